@@ -1,0 +1,78 @@
+//! The W3C `baggage` member that ties an outbound call to the request that caused it.
+
+use std::fmt;
+
+use crate::{CaptureId, Slot};
+
+/// The name of the header that carries the context.
+pub const BAGGAGE_HEADER: &str = "baggage";
+const MEMBER_KEY: &[u8] = b"shadowtee";
+
+/// The request on whose behalf a service makes an outbound call.
+///
+/// It displays as a baggage list member: `shadowtee=CAPTURE_ID-SLOT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallContext {
+    /// The inbound request.
+    pub parent: CaptureId,
+    /// The slot that stores the request's calls.
+    pub slot: Slot,
+}
+
+impl CallContext {
+    /// Finds the context in the value of a `baggage` header.
+    pub fn from_baggage(header_value: &[u8]) -> Option<Self> {
+        let value = split_members(header_value).find_map(get_context_value)?;
+        let (parent, slot) = std::str::from_utf8(value).ok()?.split_once('-')?;
+        Some(Self {
+            parent: parent.parse().ok()?,
+            slot: slot.parse::<u16>().ok()?.try_into().ok()?,
+        })
+    }
+
+    /// Returns the value of a `baggage` header without any member that has shadowtee's key,
+    /// valid or not. The result is empty if there was no other member.
+    pub fn strip_from_baggage(header_value: &[u8]) -> Vec<u8> {
+        let other_members: Vec<_> = split_members(header_value)
+            .filter(|member| get_context_value(member).is_none())
+            .collect();
+        other_members.join(&b',').trim_ascii().to_vec()
+    }
+}
+
+fn split_members(header_value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    header_value.split(|&byte| byte == b',')
+}
+
+/// Returns the value of `member`, without its properties, if it has shadowtee's key.
+fn get_context_value(member: &[u8]) -> Option<&[u8]> {
+    let after_key = member.trim_ascii_start().strip_prefix(MEMBER_KEY)?;
+    let value = after_key.trim_ascii_start().strip_prefix(b"=")?;
+    value.split(|&byte| byte == b';').next().map(<[u8]>::trim_ascii)
+}
+
+impl fmt::Display for CallContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "shadowtee={}-{}", self.parent, self.slot.index())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_and_strips_the_member_among_others() {
+        let context = CallContext { parent: CaptureId([7; 16]), slot: Slot::from_hash(12) };
+        let header_value =
+            format!("a=1, {context} ;property, shadowtee2=x").replace("tee=", "tee = ");
+        assert_eq!(CallContext::from_baggage(header_value.as_bytes()), Some(context));
+        assert_eq!(CallContext::strip_from_baggage(header_value.as_bytes()), b"a=1, shadowtee2=x");
+    }
+
+    #[test]
+    fn strips_an_invalid_member() {
+        assert_eq!(CallContext::from_baggage(b"shadowtee=forged"), None);
+        assert_eq!(CallContext::strip_from_baggage(b"shadowtee=forged"), b"");
+    }
+}

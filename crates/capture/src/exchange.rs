@@ -1,0 +1,98 @@
+//! One HTTP request and what came back, independent of the HTTP version.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Headers;
+
+/// A request and its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    /// What the caller sent.
+    pub request: Request,
+    /// What the caller got.
+    pub outcome: Outcome,
+}
+
+/// Whether the caller used TLS.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scheme {
+    /// Plain text.
+    #[default]
+    Http,
+    /// TLS.
+    Https,
+}
+
+/// An HTTP request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The method, such as `POST`.
+    pub method: String,
+    /// The scheme that the caller used.
+    pub scheme: Scheme,
+    /// `Host` or `:authority` as the caller sent it, with its port if it had one.
+    pub authority: String,
+    /// The path and query, still percent-encoded.
+    pub target: String,
+    /// Every header field except `Host` and pseudo-headers.
+    pub headers: Headers,
+    /// The body without transfer coding. Masking also removes the content coding.
+    pub body: Bytes,
+}
+
+impl Request {
+    /// The target without its query.
+    pub fn path(&self) -> &str {
+        self.target.split_once('?').map_or(&self.target, |(path, _)| path)
+    }
+
+    /// The part of the target after `?`.
+    pub fn query(&self) -> Option<&str> {
+        self.target.split_once('?').map(|(_, query)| query)
+    }
+}
+
+/// A final HTTP response.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// The status code.
+    pub status: u16,
+    /// The header fields.
+    pub headers: Headers,
+    /// The body without transfer coding. Masking also removes the content coding.
+    pub body: Bytes,
+    /// The trailer fields.
+    pub trailers: Headers,
+}
+
+/// How an exchange ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// A complete response arrived.
+    Response(Response),
+    /// No complete response arrived.
+    Failure(Failure),
+}
+
+impl Outcome {
+    /// The response, if a complete one arrived.
+    pub fn response(&self) -> Option<&Response> {
+        match self {
+            Self::Response(response) => Some(response),
+            Self::Failure(_) => None,
+        }
+    }
+}
+
+/// Why no complete response arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// No connection to the server could be made.
+    ConnectFailed,
+    /// The server closed or reset the connection.
+    Reset,
+    /// The caller, or a proxy on its behalf, stopped waiting.
+    Timeout,
+}

@@ -1,0 +1,134 @@
+//! The reasons for which a request is not copied or not compared.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Defines an enum of reasons with stable names. Binary formats store a variant's index, so new
+/// variants go at the end.
+macro_rules! define_reasons {
+    (
+        $(#[$documentation:meta])*
+        $name:ident { $(#[doc = $description:literal] $variant:ident = $text:literal,)* }
+    ) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum $name {
+            $(#[doc = $description] #[serde(rename = $text)] $variant,)*
+        }
+
+        impl $name {
+            /// Every reason, ordered by discriminant.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// The name in reports and metrics.
+            pub fn as_str(self) -> &'static str {
+                match self { $(Self::$variant => $text),* }
+            }
+
+            /// One sentence that explains the reason.
+            pub fn description(self) -> &'static str {
+                match self { $(Self::$variant => $description.trim_ascii_start()),* }
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(self.as_str())
+            }
+        }
+    };
+}
+
+define_reasons! {
+    /// Why a copied request was not compared.
+    DropReason {
+        /// The tee's ring had no room.
+        RingFull = "ring_full",
+        /// A body exceeded `max_body_bytes`.
+        BodyTooLarge = "body_too_large",
+        /// The host was overloaded and shed the whole session.
+        SessionShed = "session_shed",
+        /// The exchange ended before it was complete.
+        Aborted = "aborted",
+        /// The tee panicked while copying.
+        TeePanic = "tee_panic",
+        /// The producer had no leased sequence number.
+        NoLease = "no_lease",
+        /// A body or header could not be decoded, so it could not be masked.
+        Undecodable = "undecodable",
+        /// A body exceeded a size, nesting or decompression limit of the masker.
+        MaskingLimit = "masking_limit",
+        /// The masking policy declares no route for the request.
+        UndeclaredRoute = "undeclared_route",
+        /// The agent's key or policy is not the active one.
+        MaskingMismatch = "masking_mismatch",
+        /// The agent's clock error exceeded its bound.
+        ClockUnsynced = "clock_unsynced",
+        /// The agent's queue for the shard was full.
+        LogUnavailable = "log_unavailable",
+        /// The shard had no disk space.
+        LogFull = "log_full",
+        /// The capture reached the log after its timestamp had closed.
+        Late = "late",
+        /// The gateway's host was lost. This count is an upper bound.
+        GatewayLost = "gateway_lost",
+        /// Retention purged the capture before it was replayed.
+        RetentionExpired = "retention_expired",
+        /// The run exceeded `max_lag` and shed the whole session.
+        ShadowLag = "shadow_lag",
+        /// The session's earlier shadow writes could not be rebuilt.
+        OverlayLost = "overlay_lost",
+        /// The saved record could not be decoded or sent as an HTTP request.
+        Unreplayable = "unreplayable",
+    }
+}
+
+define_reasons! {
+    /// Why a request was not eligible for copying. These are outside the ledger's equations.
+    IneligibleReason {
+        /// A route filter excluded the request.
+        RouteFilter = "route_filter",
+        /// The session was not sampled.
+        Sampling = "sampling",
+        /// The kill switch was on.
+        KillSwitch = "kill_switch",
+        /// The request upgraded to another protocol.
+        Upgrade = "upgrade",
+    }
+}
+
+/// Counts of dropped requests by reason. A reason with a count of zero is absent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct DropCounts(BTreeMap<DropReason, u64>);
+
+impl DropCounts {
+    /// Adds `count` drops with `reason`.
+    pub fn add(&mut self, reason: DropReason, count: u64) {
+        if count > 0 {
+            *self.0.entry(reason).or_default() += count;
+        }
+    }
+
+    /// Adds every count of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(reason, count)| self.add(reason, count));
+    }
+
+    /// Returns the count for `reason`.
+    pub fn get(&self, reason: DropReason) -> u64 {
+        self.0.get(&reason).copied().unwrap_or(0)
+    }
+
+    /// The sum over all reasons.
+    pub fn total(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Iterates over the reasons that have a count.
+    pub fn iter(&self) -> impl Iterator<Item = (DropReason, u64)> {
+        self.0.iter().map(|(&reason, &count)| (reason, count))
+    }
+}

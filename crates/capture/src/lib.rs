@@ -1,0 +1,26 @@
+//! The data model that every shadowtee component shares.
+//!
+//! This crate does no I/O and reads no clock.
+
+mod baggage;
+mod exchange;
+mod headers;
+mod id;
+mod ledger;
+mod record;
+mod slot;
+mod time;
+
+pub use baggage::{BAGGAGE_HEADER, CallContext};
+pub use exchange::{Exchange, Failure, Outcome, Request, Response, Scheme};
+pub use headers::Headers;
+pub use id::{
+    CaptureId, Epoch, Fingerprint, GenerationId, ProducerId, RunId, SessionHash, SessionId,
+};
+pub use ledger::{DropCounts, DropReason, IneligibleReason};
+pub use record::{
+    Capture, CaptureKind, FormatError, PayloadDecoder, PayloadEncoder, RawCapture, RawOrigin,
+    Record, RecordHeader,
+};
+pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};
+pub use time::{MonotonicTime, Timestamp};

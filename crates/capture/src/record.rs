@@ -1,0 +1,229 @@
+//! A capture at each stage: raw from the tee, decoded after masking, and as the log stores it.
+//!
+//! Each record is compressed alone and has an uncompressed header, so the log can filter, order
+//! and index records without decompressing any.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CallContext, CaptureId, Exchange, MonotonicTime, SessionHash, SessionId, Slot, Timestamp,
+};
+
+/// The first byte of a payload. Version 1 is a zstd frame of a postcard-encoded [`Payload`].
+const PAYLOAD_VERSION: u8 = 1;
+const COMPRESSION_LEVEL: i32 = 1;
+const MAX_PAYLOAD_BYTES: u64 = 256 << 20;
+
+/// An unmasked exchange, as the tee copied it. It implements neither `Serialize` nor `Debug`.
+pub struct RawCapture {
+    /// Assigned by the tee when the request started.
+    pub id: CaptureId,
+    /// Where the exchange was observed.
+    pub origin: RawOrigin,
+    /// When the request head arrived.
+    pub started_at: MonotonicTime,
+    /// When the response head arrived from upstream, or the exchange failed.
+    pub responded_at: MonotonicTime,
+    /// The unmasked request and outcome.
+    pub exchange: Exchange,
+}
+
+/// Where the tee observed an exchange.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RawOrigin {
+    /// A user's request.
+    Inbound {
+        /// The hash of the session key that the request carried or its response created. For a
+        /// request without a key it is the hash of the capture ID.
+        session: SessionHash,
+        /// The slot in the request's [`CallContext`].
+        call_slot: Slot,
+    },
+    /// An outbound call that carried a context.
+    Call(CallContext),
+    /// An outbound call on a declared context-free route.
+    ContextFreeCall,
+    /// Any other outbound call.
+    UncorrelatedCall,
+}
+
+/// What a saved capture is. Only [`CaptureKind::Inbound`] counts in the ledger's equations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CaptureKind {
+    /// A user's request, stored in its session's slot.
+    Inbound {
+        /// The session.
+        session: SessionId,
+        /// The slot that stores the request's calls. It differs from the record's slot only if the
+        /// response created the session key.
+        call_slot: Slot,
+    },
+    /// An outbound call, stored in its parent's `call_slot`.
+    Call {
+        /// The inbound request that caused the call.
+        parent: CaptureId,
+    },
+    /// An outbound call that may answer any request. Stored in every shard; its slot is unused.
+    ContextFreeCall,
+    /// An outbound call without a context. Stored in every shard; its slot is unused.
+    UncorrelatedCall,
+}
+
+/// The part of a record that the log reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHeader {
+    /// When the response head arrived from upstream. Replay order is `(timestamp, id)`.
+    pub timestamp: Timestamp,
+    /// Unique in the cluster.
+    pub id: CaptureId,
+    /// Determines the shard and the sandbox.
+    pub slot: Slot,
+    /// What the capture is.
+    pub kind: CaptureKind,
+}
+
+/// A masked capture as the log stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The uncompressed header.
+    pub header: RecordHeader,
+    /// The rest of the capture, versioned and compressed.
+    pub payload: Bytes,
+}
+
+/// A masked capture, decoded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capture {
+    /// Identity and order.
+    pub header: RecordHeader,
+    /// The policy's path template, such as `/orders/{order_id}`. If the policy declares none, each
+    /// segment is `{}`.
+    pub route: String,
+    /// The time from the request head to `header.timestamp`.
+    pub latency: Duration,
+    /// The masked request and outcome.
+    pub exchange: Exchange,
+}
+
+/// `route`, `latency` and `exchange` of a [`Capture`].
+type Payload = (String, Duration, Exchange);
+
+/// A payload that cannot be encoded or decoded.
+#[derive(Debug, thiserror::Error)]
+pub enum FormatError {
+    /// The payload is empty or was written by a newer release.
+    #[error("unsupported payload version {0:?}; this release reads version {PAYLOAD_VERSION}")]
+    UnsupportedVersion(Option<u8>),
+    /// The zstd frame declares no size, or one above the limit.
+    #[error("payload size is unknown or exceeds {MAX_PAYLOAD_BYTES} bytes")]
+    InvalidSize,
+    /// zstd failed.
+    #[error("payload compression: {0}")]
+    Compression(#[from] std::io::Error),
+    /// postcard failed.
+    #[error("payload encoding: {0}")]
+    Encoding(#[from] postcard::Error),
+}
+
+/// Encodes captures, reusing one compression context and buffer.
+pub struct PayloadEncoder {
+    compressor: zstd::bulk::Compressor<'static>,
+    buffer: Vec<u8>,
+}
+
+impl PayloadEncoder {
+    /// Allocates the compression context.
+    pub fn new() -> Result<Self, FormatError> {
+        Ok(Self { compressor: zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?, buffer: Vec::new() })
+    }
+
+    /// Encodes `capture` as a record.
+    pub fn encode(&mut self, capture: &Capture) -> Result<Record, FormatError> {
+        self.buffer.clear();
+        postcard::to_io(&(&capture.route, capture.latency, &capture.exchange), &mut self.buffer)?;
+        let mut payload = Vec::with_capacity(1 + zstd::compress_bound(self.buffer.len()));
+        payload.push(PAYLOAD_VERSION);
+        let mut cursor = std::io::Cursor::new(payload);
+        cursor.set_position(1);
+        self.compressor.compress_to_buffer(&self.buffer, &mut cursor)?;
+        Ok(Record { header: capture.header, payload: cursor.into_inner().into() })
+    }
+}
+
+/// Decodes records, reusing one decompression context and buffer.
+pub struct PayloadDecoder {
+    decompressor: zstd::bulk::Decompressor<'static>,
+    buffer: Vec<u8>,
+}
+
+impl PayloadDecoder {
+    /// Allocates the decompression context.
+    pub fn new() -> Result<Self, FormatError> {
+        Ok(Self { decompressor: zstd::bulk::Decompressor::new()?, buffer: Vec::new() })
+    }
+
+    /// Decodes `record`.
+    pub fn decode(&mut self, record: &Record) -> Result<Capture, FormatError> {
+        let Some((&PAYLOAD_VERSION, frame)) = record.payload.split_first() else {
+            return Err(FormatError::UnsupportedVersion(record.payload.first().copied()));
+        };
+        let Ok(Some(size @ ..=MAX_PAYLOAD_BYTES)) = zstd::zstd_safe::get_frame_content_size(frame)
+        else {
+            return Err(FormatError::InvalidSize);
+        };
+        self.buffer.clear();
+        self.buffer.reserve(size as usize);
+        self.decompressor.decompress_to_buffer(frame, &mut self.buffer)?;
+        let (route, latency, exchange) = postcard::from_bytes::<Payload>(&self.buffer)?;
+        Ok(Capture { header: record.header, route, latency, exchange })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Headers, Outcome, Request, Response};
+
+    fn build_capture() -> Capture {
+        let request = Request {
+            method: "POST".into(),
+            target: "/orders/7?full=1".into(),
+            headers: Headers::from_iter([("content-type", "application/json")]),
+            body: Bytes::from_static(b"{\"quantity\":2}"),
+            ..Request::default()
+        };
+        let outcome = Outcome::Response(Response { status: 201, ..Response::default() });
+        Capture {
+            header: RecordHeader {
+                timestamp: Timestamp(5),
+                id: CaptureId([1; 16]),
+                slot: Slot::from_hash(9),
+                kind: CaptureKind::Call { parent: CaptureId([2; 16]) },
+            },
+            route: "/orders/{order_id}".into(),
+            latency: Duration::from_micros(1500),
+            exchange: Exchange { request, outcome },
+        }
+    }
+
+    #[test]
+    fn capture_survives_a_round_trip() {
+        let record = PayloadEncoder::new().unwrap().encode(&build_capture()).unwrap();
+        assert_eq!(PayloadDecoder::new().unwrap().decode(&record).unwrap(), build_capture());
+    }
+
+    #[test]
+    fn rejects_truncated_payloads_and_unknown_versions() {
+        let record = PayloadEncoder::new().unwrap().encode(&build_capture()).unwrap();
+        let mut decoder = PayloadDecoder::new().unwrap();
+        for length in 0..record.payload.len() {
+            let truncated = Record { payload: record.payload.slice(..length), ..record.clone() };
+            assert!(decoder.decode(&truncated).is_err(), "length {length}");
+        }
+        let newer = Record { payload: Bytes::from_static(&[2]), ..record };
+        assert!(matches!(decoder.decode(&newer), Err(FormatError::UnsupportedVersion(Some(2)))));
+    }
+}

@@ -1,0 +1,115 @@
+//! The schema of `shadowtee.toml`. Unknown keys are errors.
+//!
+//! Each module holds the sections that one component reads.
+
+mod capture;
+mod cluster;
+mod compare;
+mod database;
+mod egress;
+mod file;
+mod log;
+mod proxy;
+mod replay;
+mod service;
+mod validate;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+
+pub use crate::capture::*;
+pub use crate::cluster::*;
+pub use crate::compare::*;
+pub use crate::database::*;
+pub use crate::egress::*;
+pub use crate::file::{ConfigError, InvalidValue, parse_toml};
+pub use crate::log::*;
+pub use crate::proxy::*;
+pub use crate::replay::*;
+pub use crate::service::*;
+
+/// The whole of `shadowtee.toml`. After [`Config::load`], every host path in it is absolute.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// `[cluster]`
+    pub cluster: ClusterConfig,
+    /// `[masking]`
+    pub masking: MaskingConfig,
+    /// `[capture]`
+    pub capture: CaptureConfig,
+    /// `[storage]`
+    pub storage: StorageConfig,
+    /// `[database]`. Absent for a service without a database.
+    pub database: Option<DatabaseConfig>,
+    /// `[egress]`
+    pub egress: EgressConfig,
+    /// `[replay]`
+    pub replay: ReplayConfig,
+    /// `[compare]`
+    pub compare: CompareConfig,
+    /// `[service.NAME]`: the versions that a run can use as its candidate or control.
+    #[serde(rename = "service")]
+    pub services: BTreeMap<String, ServiceConfig>,
+    /// `[gateway.NAME]`
+    #[serde(rename = "gateway")]
+    pub gateways: BTreeMap<String, GatewayConfig>,
+    /// `[recorder.NAME]`
+    #[serde(rename = "recorder")]
+    pub recorders: BTreeMap<String, RecorderConfig>,
+    /// `[agent.NAME]`
+    #[serde(rename = "agent")]
+    pub agents: BTreeMap<String, AgentConfig>,
+    /// `[log.NAME]`
+    #[serde(rename = "log")]
+    pub log_nodes: BTreeMap<String, LogNodeConfig>,
+    /// `[controller.NAME]`
+    #[serde(rename = "controller")]
+    pub controllers: BTreeMap<String, ControllerConfig>,
+    /// `[worker.NAME]`
+    #[serde(rename = "worker")]
+    pub workers: BTreeMap<String, WorkerConfig>,
+}
+
+impl Config {
+    /// Reads and validates the file at `path`. Relative paths in it are resolved against its
+    /// directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let to_read_error = |source| ConfigError::Read { path: path.into(), source };
+        let text = std::fs::read_to_string(path).map_err(to_read_error)?;
+        let mut config: Self = parse_toml(path, &text)?;
+        config.validate().map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
+        let mut directory = std::path::absolute(path).map_err(to_read_error)?;
+        directory.pop();
+        config.resolve_paths(&directory);
+        Ok(config)
+    }
+
+    /// Returns the directory in which the node with `role` and `name` keeps its data.
+    pub fn get_node_directory(&self, role: &str, name: &str) -> PathBuf {
+        self.cluster.data_directory.join(role).join(name)
+    }
+
+    /// Returns the unix socket on which the agent called `name` accepts tees.
+    pub fn get_agent_socket(&self, name: &str) -> PathBuf {
+        let configured_socket = self.agents.get(name).and_then(|agent| agent.socket.clone());
+        configured_socket.unwrap_or_else(|| self.get_node_directory("agent", name).join("tee.sock"))
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let paths = [
+            &mut self.cluster.data_directory,
+            &mut self.masking.key_file,
+            &mut self.masking.policy_file,
+        ]
+        .into_iter()
+        .chain(&mut self.cluster.credentials_directory)
+        .chain(self.agents.values_mut().flat_map(|agent| &mut agent.socket))
+        .chain(self.services.values_mut().flat_map(ServiceConfig::host_paths_mut));
+        for path in paths {
+            *path = directory.join(&path);
+        }
+    }
+}

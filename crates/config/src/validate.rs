@@ -1,0 +1,57 @@
+//! Requirements that the schema's types cannot express.
+
+use shadowtee_capture::SLOT_COUNT;
+
+use crate::{Config, InvalidValue};
+
+impl Config {
+    pub(crate) fn validate(&self) -> Result<(), InvalidValue> {
+        let shard_count = self.cluster.shard_count;
+        InvalidValue::check(
+            (1..=SLOT_COUNT).contains(&shard_count),
+            "cluster.shard_count",
+            shard_count,
+            format_args!("it must be from 1 to {SLOT_COUNT}"),
+        )?;
+        let max_sandbox_count = SLOT_COUNT / shard_count;
+        InvalidValue::check(
+            (1..=max_sandbox_count).contains(&self.replay.sandboxes_per_shard),
+            "replay.sandboxes_per_shard",
+            self.replay.sandboxes_per_shard,
+            format_args!("it must be from 1 to {max_sandbox_count}"),
+        )?;
+        self.capture.validate()?;
+        for (name, service) in &self.services {
+            service.validate(&format!("service.{name}"))?;
+        }
+        self.validate_references()
+    }
+
+    fn validate_references(&self) -> Result<(), InvalidValue> {
+        for (key, name) in
+            [("candidate", &self.replay.candidate), ("control", &self.replay.control)]
+        {
+            if let Some(name) = name {
+                InvalidValue::check(
+                    self.services.contains_key(name),
+                    format_args!("replay.{key}"),
+                    name,
+                    format_args!("there is no [service.{name}] section"),
+                )?;
+            }
+        }
+        let gateway_agents =
+            self.gateways.iter().map(|(name, node)| ("gateway", name, &node.agent));
+        let recorder_agents =
+            self.recorders.iter().map(|(name, node)| ("recorder", name, &node.agent));
+        for (role, name, agent) in gateway_agents.chain(recorder_agents) {
+            InvalidValue::check(
+                self.agents.contains_key(agent),
+                format_args!("{role}.{name}.agent"),
+                agent,
+                format_args!("there is no [agent.{agent}] section"),
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! One module per subcommand. Each has an `Arguments` type and a `run` function.
+//!
+//! `run` is synchronous and is called while the process has one thread, so each command chooses
+//! its own runtime, and the sandbox's helpers can enter namespaces.
+
+pub mod options;
+
+use std::process::ExitCode;
+
+/// Declares the subcommands. A variant's help text is the documentation of its `Arguments`.
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<ExitCode> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments),)*
+                }
+            }
+        }
+    };
+}
+
+mod doctor;
+
+define_commands! {
+    Doctor => doctor,
+}

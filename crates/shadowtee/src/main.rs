@@ -1,0 +1,30 @@
+//! The `shadowtee` command: every role and tool in one binary.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// The exit status of a command that could not do its job. Status 1 is a negative result, such as
+/// a difference or a failed check.
+const ERROR_STATUS: u8 = 2;
+
+/// Replays live traffic against a sandboxed candidate and compares the results.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let filter = tracing_subscriber::EnvFilter::try_from_env("SHADOWTEE_LOG")
+        .unwrap_or_else(|_| "warn,shadowtee=info".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    cli.command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(ERROR_STATUS)
+    })
+}
