@@ -1,0 +1,100 @@
+//! What agents and workers report, and what they get back.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{Epoch, Fingerprint, GenerationId, RunId, SlotRange};
+
+use crate::{Generation, Run, Settings, WorkerId};
+
+/// How often agents and workers report.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A node that has not reported for this long is lost, and a worker's partitions are reassigned.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// An agent's report.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AgentHeartbeat {
+    /// The node's name.
+    pub name: String,
+    /// The version of the settings that the agent has applied, or 0.
+    pub settings_version: u64,
+    /// The fingerprint that the agent computed from those settings and its key.
+    pub fingerprint: Option<Fingerprint>,
+    /// The number of tees that are attached and copying.
+    pub tee_count: u32,
+    /// Current problems, one sentence each. `status` shows them.
+    pub problems: Vec<String>,
+}
+
+/// Settings that are newer than an agent's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionedSettings {
+    /// Rises with every change, starting at 1.
+    pub version: u64,
+    /// The settings.
+    pub settings: Settings,
+}
+
+/// A worker's report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerHeartbeat {
+    /// The process.
+    pub worker: WorkerId,
+    /// Each partition that the worker holds.
+    pub partitions: Vec<PartitionStatus>,
+    /// Current problems that concern no single partition, one sentence each.
+    pub problems: Vec<String>,
+}
+
+/// A partition that a worker owns, and the epoch under which it commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The run.
+    pub run: RunId,
+    /// The partition.
+    pub slots: SlotRange,
+    /// The log has already fenced every lower epoch.
+    pub epoch: Epoch,
+}
+
+/// A worker's view of one of its partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub assignment: Assignment,
+    /// What the worker is doing with it.
+    pub phase: PartitionPhase,
+    /// The generations on which it has sandboxes.
+    pub generations: Vec<GenerationId>,
+    /// The name of the overlay backend in use.
+    pub overlay_backend: Option<String>,
+    /// Whether an overlay has exceeded its quota, so that a new generation is needed.
+    pub is_over_quota: bool,
+}
+
+/// What a worker is doing with a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartitionPhase {
+    /// Its sandboxes are starting.
+    Starting,
+    /// It is replaying.
+    Replaying,
+    /// Its cursor has reached the end of the run.
+    Finished,
+    /// It cannot proceed, for this scrubbed reason. After a delay the controller assigns the
+    /// partition again under a new epoch.
+    Failed(String),
+}
+
+/// Everything that a worker should be doing. It stops any partition that is not listed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkerPlan {
+    /// The worker's partitions.
+    pub assignments: Vec<Assignment>,
+    /// The runs of those partitions. A run's `end` may appear while it is being replayed.
+    pub runs: Vec<Run>,
+    /// Every generation, oldest first.
+    pub generations: Vec<Generation>,
+}

@@ -1,0 +1,15 @@
+//! What nodes and the CLI exchange with the controller.
+//!
+//! Messages are JSON, so a field can be added with a default value.
+
+mod client;
+mod generation;
+mod heartbeat;
+mod run;
+mod settings;
+
+pub use client::{ControllerClient, ControllerError};
+pub use generation::Generation;
+pub use heartbeat::*;
+pub use run::*;
+pub use settings::{ActivePolicy, Settings};

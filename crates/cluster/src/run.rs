@@ -1,0 +1,115 @@
+//! Runs and their partitions.
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{Epoch, RunId, SessionId, SlotRange, Timestamp};
+use shadowtee_config::{CompareConfig, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig};
+
+use crate::ActivePolicy;
+
+/// A `[service.NAME]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedService {
+    /// The section's name, which reports show as the version.
+    pub name: String,
+    /// The section.
+    pub config: ServiceConfig,
+}
+
+/// How fast saved captures are replayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pace {
+    /// As fast as the candidate allows.
+    #[default]
+    Maximum,
+    /// This multiple of the recorded pace.
+    Multiple(f64),
+}
+
+/// What a run replays against. It is a copy of the configuration at `run start`, so a later edit
+/// of the file does not affect the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunSpec {
+    /// The service under test.
+    pub candidate: NamedService,
+    /// The service that production runs.
+    pub control: Option<NamedService>,
+    /// How fast to replay.
+    pub pace: Pace,
+    /// If set, the run replays only this session.
+    pub session: Option<SessionId>,
+    /// `[replay]`
+    pub replay: ReplayConfig,
+    /// `[egress]`
+    pub egress: EgressConfig,
+    /// `[database]`, without its `source_url`.
+    pub database: Option<DatabaseConfig>,
+    /// `[compare]`
+    pub compare: CompareConfig,
+}
+
+/// A request to start a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunRequest {
+    /// What to replay against.
+    pub spec: RunSpec,
+    /// Default: the newest generation's timestamp, or the current time without a database.
+    pub start: Option<Timestamp>,
+    /// Absent for a live run.
+    pub end: Option<Timestamp>,
+}
+
+/// A replay of the inbound captures with a timestamp in `start..end`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// Assigned by the controller.
+    pub id: RunId,
+    /// What it replays against.
+    pub spec: RunSpec,
+    /// The policy that masked its captures and generations.
+    pub policy: ActivePolicy,
+    /// The start of the range.
+    pub start: Timestamp,
+    /// The end of the range. A live run has none until it is stopped.
+    pub end: Option<Timestamp>,
+    /// Whether the run started without an end. Only such a run sheds sessions past `max_lag`.
+    pub is_live: bool,
+    /// Whether workers still have work on it.
+    pub state: RunState,
+    /// Disjoint slot ranges, each inside one shard.
+    pub partitions: Vec<Partition>,
+}
+
+/// The progress of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunState {
+    /// Some partition has not reached the end of the range.
+    Running,
+    /// Every capture in the range is compared or dropped.
+    Finished,
+    /// The run was ended early. The rest of its captures stay pending.
+    Cancelled,
+}
+
+/// The unit of assignment, fencing and progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// Identifies the partition within its run.
+    pub slots: SlotRange,
+    /// Rises with every assignment.
+    pub epoch: Epoch,
+    /// The worker process that replays it.
+    pub owner: Option<WorkerId>,
+    /// Whether the log's cursor has reached the end of the run.
+    pub is_finished: bool,
+}
+
+/// One worker process. A restarted worker has lost its overlays, so it is another owner.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId {
+    /// The node's name.
+    pub name: String,
+    /// Chosen at random when the process starts.
+    pub incarnation: u64,
+}
