@@ -1,19 +1,20 @@
 //! The reasons for which a request is not copied or not compared.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 /// Defines an enum of reasons with stable names. Binary formats store a variant's index, so new
 /// variants go at the end.
+#[macro_export]
 macro_rules! define_reasons {
     (
         $(#[$documentation:meta])*
         $name:ident { $(#[doc = $description:literal] $variant:ident = $text:literal,)* }
     ) => {
         $(#[$documentation])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
         pub enum $name {
             $(#[doc = $description] #[serde(rename = $text)] $variant,)*
         }
@@ -33,8 +34,8 @@ macro_rules! define_reasons {
             }
         }
 
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 formatter.pad(self.as_str())
             }
         }

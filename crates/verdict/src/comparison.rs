@@ -1,0 +1,108 @@
+//! Everything that the comparison of one request yields.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::define_reasons;
+
+use crate::{Channel, Verdict};
+
+define_reasons! {
+    /// One of the two versions that replay a request.
+    Side {
+        /// The version under test.
+        Candidate = "candidate",
+        /// The version that production runs.
+        Control = "control",
+    }
+}
+
+/// A verdict, which is stored, and the observations that only the summary keeps.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    /// The verdict.
+    pub verdict: Verdict,
+    /// How production answered.
+    pub production: Option<Measurement>,
+    /// How the candidate answered, if it was sent the request.
+    pub candidate: Option<Measurement>,
+    /// How the control answered, if it was sent the request.
+    pub control: Option<Measurement>,
+    /// The fields that differed only in a generated value.
+    pub noise: Vec<(Channel, String)>,
+    /// The names of the rules that applied.
+    pub used_rules: Vec<Arc<str>>,
+    /// Columns that only one side has, such as `added column orders.tip`.
+    pub schema_changes: Vec<String>,
+    /// All three sides, if the request may become the example of a difference group.
+    pub evidence: Option<Arc<Evidence>>,
+}
+
+impl From<Verdict> for Comparison {
+    fn from(verdict: Verdict) -> Self {
+        Self {
+            verdict,
+            production: None,
+            candidate: None,
+            control: None,
+            noise: Vec::new(),
+            used_rules: Vec::new(),
+            schema_changes: Vec::new(),
+            evidence: None,
+        }
+    }
+}
+
+/// The latency and success of one response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Measurement {
+    /// The time from the request to the response or failure.
+    pub latency: Duration,
+    /// Whether the status was 500 or above, or no complete response arrived.
+    pub is_error: bool,
+}
+
+/// One request on all sides, as scrubbed and truncated text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The masked request.
+    pub request: MessageView,
+    /// What production did.
+    pub production: SideView,
+    /// What the control did, if the run has one.
+    pub control: Option<SideView>,
+    /// What the candidate did.
+    pub candidate: SideView,
+}
+
+/// The three channels of one side.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SideView {
+    /// The response.
+    pub response: MessageView,
+    /// The outbound calls and refusals, in order.
+    pub calls: Vec<CallView>,
+    /// One line for each row change, in order.
+    pub rows: Vec<String>,
+}
+
+/// An HTTP message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageView {
+    /// The method and target, the status, or the failure.
+    pub start_line: String,
+    /// The header fields.
+    pub headers: Vec<(String, String)>,
+    /// The body.
+    pub body: String,
+}
+
+/// An outbound call.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallView {
+    /// The method and URL, or the refused destination.
+    pub start_line: String,
+    /// The request body.
+    pub body: String,
+}

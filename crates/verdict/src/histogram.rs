@@ -1,0 +1,57 @@
+//! A mergeable latency histogram.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Each power of two has `2^PRECISION_BITS` buckets, so a bucket is at most 6.25% wide.
+const PRECISION_BITS: u32 = 4;
+
+/// Counts by the lower bound of a bucket, in microseconds. It has at most 464 buckets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct LatencyHistogram(BTreeMap<u32, u64>);
+
+/// Returns the width of the bucket that contains `microseconds`.
+fn get_bucket_width(microseconds: u32) -> u32 {
+    1 << microseconds.max(1).ilog2().saturating_sub(PRECISION_BITS)
+}
+
+impl LatencyHistogram {
+    /// Counts one latency.
+    pub fn add(&mut self, latency: Duration) {
+        let microseconds = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
+        *self.0.entry(microseconds & !(get_bucket_width(microseconds) - 1)).or_default() += 1;
+    }
+
+    /// Adds every count of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for (&lower_bound, count) in &other.0 {
+            *self.0.entry(lower_bound).or_default() += count;
+        }
+    }
+
+    /// The number of latencies.
+    pub fn count(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Iterates over the midpoint and count of each bucket that is not empty, in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = (Duration, u64)> {
+        self.0.iter().map(|(&lower_bound, &count)| {
+            let midpoint = u64::from(lower_bound) + u64::from(get_bucket_width(lower_bound) / 2);
+            (Duration::from_micros(midpoint), count)
+        })
+    }
+
+    /// Returns the latency at `quantile`, from 0 to 1, or `None` if the histogram is empty.
+    pub fn get_quantile(&self, quantile: f64) -> Option<Duration> {
+        let rank = (quantile * self.count() as f64).ceil() as u64;
+        let mut cumulative_count = 0;
+        self.iter().find_map(|(latency, count)| {
+            cumulative_count += count;
+            (cumulative_count >= rank).then_some(latency)
+        })
+    }
+}
