@@ -8,6 +8,7 @@ mod headers;
 mod id;
 mod ledger;
 mod record;
+mod row;
 mod slot;
 mod time;
 
@@ -22,5 +23,6 @@ pub use record::{
     Capture, CaptureKind, FormatError, PayloadDecoder, PayloadEncoder, RawCapture, RawOrigin,
     Record, RecordHeader,
 };
+pub use row::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};
 pub use time::{MonotonicTime, Timestamp};

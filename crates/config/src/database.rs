@@ -1,19 +1,162 @@
 //! Production's PostgreSQL database and its copies.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+
+use crate::InvalidValue;
+
+const DEFAULT_PORT: u16 = 5432;
+const MAX_STREAM_COUNT: usize = 64;
 
 /// `[database]`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct DatabaseConfig {
-    /// The connection URL that `snapshot create` reads from. It is never sent to another node.
+    /// The connection URL that snapshots are read from. It is never sent to another node.
     #[serde(skip_serializing)]
     pub source_url: Option<String>,
     /// Each `HOST:PORT` at which the service reaches its database in production. In the sandbox
     /// they lead to the overlay.
     pub addresses: Vec<String>,
-    /// The directory of PostgreSQL's programs. Default: the newest installed release.
+    /// The directory of PostgreSQL's programs. Default: an installed release with production's
+    /// major version, or else the next newer one.
     pub bin_directory: Option<PathBuf>,
+    /// How an overlay is stored. Default: the best backend that works on the host.
+    pub overlay_backend: Option<OverlayBackend>,
+    /// An overlay that has grown by this much causes a new generation.
+    pub overlay_quota: ByteSize,
+    /// Server parameters of each shadow database, such as `shared_buffers`.
+    pub settings: BTreeMap<String, String>,
+    /// `[database.snapshot]`. It is never sent to another node.
+    #[serde(skip_serializing)]
+    pub snapshot: SnapshotConfig,
+}
+
+impl Default for DatabaseConfig {
+    fn default() -> Self {
+        Self {
+            source_url: None,
+            addresses: Vec::new(),
+            bin_directory: None,
+            overlay_backend: None,
+            overlay_quota: ByteSize::gib(20),
+            settings: BTreeMap::new(),
+            snapshot: SnapshotConfig::default(),
+        }
+    }
+}
+
+/// An implementation of overlays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OverlayBackend {
+    /// A block-level copy-on-write filesystem. Needs access to `/dev/fuse`.
+    Fuse,
+    /// Cloned files. Needs XFS or Btrfs.
+    Reflink,
+    /// Copied files.
+    Copy,
+}
+
+/// `[database.snapshot]`
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotConfig {
+    /// The number of parallel `COPY` streams, each with one connection to production.
+    pub stream_count: usize,
+    /// Tables that are created without their rows, as `SCHEMA.TABLE` or `SCHEMA.*`.
+    pub empty_tables: Vec<String>,
+    /// Sequences that continue from production's value instead of moving to a disjoint range, as
+    /// `SCHEMA.SEQUENCE` or `SCHEMA.*`.
+    pub continued_sequences: Vec<String>,
+    /// `HOST:PORT` at which workers on other machines reach `snapshot serve`.
+    pub address: Option<String>,
+    /// The address to bind, if it differs from `address`.
+    pub listen: Option<SocketAddr>,
+    /// How often `snapshot serve` cuts a generation.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    /// How `snapshot serve` gets the rows of a new generation.
+    pub method: SnapshotMethod,
+}
+
+impl Default for SnapshotConfig {
+    fn default() -> Self {
+        Self {
+            stream_count: 4,
+            empty_tables: Vec::new(),
+            continued_sequences: Vec::new(),
+            address: None,
+            listen: None,
+            interval: Duration::from_hours(24),
+            method: SnapshotMethod::Copy,
+        }
+    }
+}
+
+/// The source of a generation's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotMethod {
+    /// Reads every table again.
+    Copy,
+    /// Keeps a masked follower current through one logical replication slot.
+    Follow,
+}
+
+impl DatabaseConfig {
+    /// Returns the port on which a shadow database listens, on every address of its sandbox: the
+    /// port of the first of `addresses`.
+    pub fn get_listen_port(&self) -> u16 {
+        self.addresses.first().and_then(|address| parse_port(address)).unwrap_or(DEFAULT_PORT)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), InvalidValue> {
+        InvalidValue::check(
+            !self.addresses.is_empty(),
+            "database.addresses",
+            &self.addresses,
+            "it must list the HOST:PORT at which the service reaches its database",
+        )?;
+        for address in &self.addresses {
+            let is_valid = parse_port(address).is_some();
+            InvalidValue::check(is_valid, "database.addresses", address, "it must be HOST:PORT")?;
+        }
+        for name in self.settings.keys() {
+            InvalidValue::check(
+                name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte)),
+                "database.settings",
+                name,
+                "it must be the name of a PostgreSQL parameter",
+            )?;
+        }
+        self.snapshot.validate()
+    }
+}
+
+impl SnapshotConfig {
+    fn validate(&self) -> Result<(), InvalidValue> {
+        InvalidValue::check(
+            (1..=MAX_STREAM_COUNT).contains(&self.stream_count),
+            "database.snapshot.stream_count",
+            self.stream_count,
+            format_args!("it must be from 1 to {MAX_STREAM_COUNT}"),
+        )?;
+        InvalidValue::check(
+            !self.interval.is_zero(),
+            "database.snapshot.interval",
+            self.interval,
+            "it must be positive",
+        )
+    }
+}
+
+fn parse_port(address: &str) -> Option<u16> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse().ok().filter(|&port| port != 0 && !host.is_empty())
 }

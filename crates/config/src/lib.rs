@@ -106,6 +106,7 @@ impl Config {
         ]
         .into_iter()
         .chain(&mut self.cluster.credentials_directory)
+        .chain(self.database.iter_mut().flat_map(|database| &mut database.bin_directory))
         .chain(self.agents.values_mut().flat_map(|agent| &mut agent.socket))
         .chain(self.services.values_mut().flat_map(ServiceConfig::host_paths_mut));
         for path in paths {

@@ -21,6 +21,9 @@ impl Config {
             format_args!("it must be from 1 to {max_sandbox_count}"),
         )?;
         self.capture.validate()?;
+        if let Some(database) = &self.database {
+            database.validate()?;
+        }
         for (name, service) in &self.services {
             service.validate(&format!("service.{name}"))?;
         }

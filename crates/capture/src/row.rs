@@ -1,0 +1,61 @@
+//! Rows that a service wrote to its shadow database.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A value in PostgreSQL's text form, or `None` for NULL. Times are in UTC and ISO style, and
+/// booleans are `true` and `false`.
+pub type ColumnValue = Option<String>;
+
+/// One column of a table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ColumnSchema {
+    /// The unquoted name.
+    pub name: String,
+    /// The SQL name of the type without modifiers, such as `bigint`, `timestamp with time zone` or
+    /// `text[]`. For a domain, the name of its base type.
+    pub type_name: String,
+    /// Whether the column is part of the primary key.
+    pub is_key: bool,
+    /// Whether the column is part of a foreign key.
+    pub is_foreign_key: bool,
+}
+
+/// The shape of a table at the time of a change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableSchema {
+    /// The unquoted name of the schema.
+    pub schema: String,
+    /// The unquoted name of the table. For a partition, the name of its root table.
+    pub name: String,
+    /// The columns, in the order of a change's values.
+    pub columns: Vec<ColumnSchema>,
+}
+
+/// What a statement did to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowOperation {
+    /// Has new values only.
+    Insert,
+    /// Has old and new values.
+    Update,
+    /// Has old values only.
+    Delete,
+    /// Removed every row of the table. Has no values.
+    Truncate,
+}
+
+/// One committed change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowChange {
+    /// The table.
+    pub table: Arc<TableSchema>,
+    /// The kind of change.
+    pub operation: RowOperation,
+    /// The row before the change, one value per column, or empty if there was no row.
+    pub old_values: Vec<ColumnValue>,
+    /// The row after the change, one value per column, or empty if there is no row.
+    pub new_values: Vec<ColumnValue>,
+}
