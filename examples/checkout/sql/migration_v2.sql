@@ -1,0 +1,1 @@
+ALTER TABLE orders ADD COLUMN IF NOT EXISTS pricing_version integer NOT NULL DEFAULT 2;
