@@ -1,4 +1,4 @@
-//! Settings of the whole cluster, and its controller and worker nodes.
+//! Settings of the whole cluster, and its controller nodes.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -56,8 +56,3 @@ pub struct ControllerConfig {
     /// The address to bind, if it differs from `address`.
     pub listen: Option<SocketAddr>,
 }
-
-/// `[worker.NAME]`
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WorkerConfig {}

@@ -13,6 +13,7 @@ impl Config {
             shard_count,
             format_args!("it must be from 1 to {SLOT_COUNT}"),
         )?;
+        self.replay.validate()?;
         let max_sandbox_count = SLOT_COUNT / shard_count;
         InvalidValue::check(
             (1..=max_sandbox_count).contains(&self.replay.sandboxes_per_shard),
