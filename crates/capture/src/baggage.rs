@@ -6,7 +6,6 @@ use crate::{CaptureId, Slot};
 
 /// The name of the header that carries the context.
 pub const BAGGAGE_HEADER: &str = "baggage";
-const MEMBER_KEY: &[u8] = b"shadowtee";
 
 /// The request on whose behalf a service makes an outbound call.
 ///
@@ -20,9 +19,18 @@ pub struct CallContext {
 }
 
 impl CallContext {
+    /// The key of the baggage member.
+    pub const MEMBER_KEY: &str = "shadowtee";
+
+    /// Finds the value of the member with shadowtee's key in the value of a `baggage` header. For
+    /// a request that is not copied, it is the name of the reason.
+    pub fn find_member_value(header_value: &[u8]) -> Option<&[u8]> {
+        split_members(header_value).find_map(get_context_value)
+    }
+
     /// Finds the context in the value of a `baggage` header.
     pub fn from_baggage(header_value: &[u8]) -> Option<Self> {
-        let value = split_members(header_value).find_map(get_context_value)?;
+        let value = Self::find_member_value(header_value)?;
         let (parent, slot) = std::str::from_utf8(value).ok()?.split_once('-')?;
         Some(Self {
             parent: parent.parse().ok()?,
@@ -46,14 +54,18 @@ fn split_members(header_value: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Returns the value of `member`, without its properties, if it has shadowtee's key.
 fn get_context_value(member: &[u8]) -> Option<&[u8]> {
-    let after_key = member.trim_ascii_start().strip_prefix(MEMBER_KEY)?;
+    let after_key = member.trim_ascii_start().strip_prefix(CallContext::MEMBER_KEY.as_bytes())?;
     let value = after_key.trim_ascii_start().strip_prefix(b"=")?;
     value.split(|&byte| byte == b';').next().map(<[u8]>::trim_ascii)
 }
 
 impl fmt::Display for CallContext {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "shadowtee={}-{}", self.parent, self.slot.index())
+        // The gateway formats this for every request, so it avoids `CaptureId`'s allocation.
+        let mut digits = [0; 32];
+        hex::encode_to_slice(self.parent.0, &mut digits).map_err(|_| fmt::Error)?;
+        let parent = str::from_utf8(&digits).map_err(|_| fmt::Error)?;
+        write!(formatter, "{}={parent}-{}", Self::MEMBER_KEY, self.slot.index())
     }
 }
 

@@ -11,6 +11,7 @@ mod file;
 mod log;
 mod proxy;
 mod replay;
+mod route;
 mod service;
 mod validate;
 
@@ -28,6 +29,7 @@ pub use crate::file::{ConfigError, InvalidValue, parse_toml};
 pub use crate::log::*;
 pub use crate::proxy::*;
 pub use crate::replay::*;
+pub use crate::route::RoutePattern;
 pub use crate::service::*;
 
 /// The whole of `shadowtee.toml`. After [`Config::load`], every host path in it is absolute.

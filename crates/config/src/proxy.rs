@@ -2,7 +2,14 @@
 
 use std::net::SocketAddr;
 
+use std::ops::RangeInclusive;
+
 use serde::Deserialize;
+
+/// The default size of a tee's ring.
+pub const DEFAULT_RING_BYTES: u64 = 64 << 20;
+/// The allowed sizes of a tee's ring.
+pub const RING_BYTES_RANGE: RangeInclusive<u64> = 64 << 10..=2 << 30;
 
 /// `[gateway.NAME]`
 #[derive(Clone, Debug, Deserialize)]

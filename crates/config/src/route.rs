@@ -1,0 +1,109 @@
+//! The patterns in `[capture]`'s lists of routes.
+
+use std::str::FromStr;
+
+/// `[METHOD ][HOST[:PORT]]/PATH`, such as `POST /carts/{id}/items` or `auth.example.com/oauth/*`.
+///
+/// In the path, `{name}` matches one segment and a final `*` matches any number, including none.
+/// Empty segments and the query are ignored. A host without a port matches every port.
+#[derive(Clone, Debug)]
+pub struct RoutePattern {
+    method: Option<String>,
+    authority: Option<String>,
+    /// `None` matches any segment.
+    segments: Vec<Option<String>>,
+    is_prefix: bool,
+}
+
+impl FromStr for RoutePattern {
+    /// Completes the sentence "key K has the value V, but".
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (method, location) = text.split_once(' ').map_or((None, text), |(a, b)| (Some(a), b));
+        let is_method =
+            |name: &str| !name.is_empty() && name.bytes().all(|b| b.is_ascii_uppercase());
+        if !method.is_none_or(is_method) {
+            return Err("the method before the space must be in upper case");
+        }
+        if !location.bytes().all(|byte| byte.is_ascii_graphic() && !b"?#\"\\".contains(&byte)) {
+            return Err("the path must be percent-encoded and have no query");
+        }
+        let (authority, path) = (location.split_once('/'))
+            .filter(|_| !location.contains("://"))
+            .ok_or("it must have the form `[METHOD ][HOST]/PATH`, such as `GET /orders/{id}`")?;
+        let mut segments: Vec<_> = path.split('/').filter(|segment| !segment.is_empty()).collect();
+        let is_prefix = segments.pop_if(|last| *last == "*").is_some();
+        let is_parameter = |segment: &str| segment.starts_with('{') && segment.ends_with('}');
+        let is_valid = |segment: &&str| is_parameter(segment) || !segment.contains(['{', '}']);
+        if authority.contains('*') || !segments.iter().all(|s| is_valid(s) && !s.contains('*')) {
+            return Err("`{name}` must be a whole segment, and `*` the whole last segment");
+        }
+        Ok(Self {
+            method: method.map(String::from),
+            authority: (!authority.is_empty()).then(|| authority.into()),
+            segments: segments.iter().map(|&s| (!is_parameter(s)).then(|| s.into())).collect(),
+            is_prefix,
+        })
+    }
+}
+
+impl RoutePattern {
+    /// Whether a request matches. `target` is its path and query.
+    pub fn matches(&self, method: &[u8], authority: &[u8], target: &[u8]) -> bool {
+        let matches_authority = |expected: &String| {
+            authority.split_at_checked(expected.len()).is_some_and(|(start, rest)| {
+                start.eq_ignore_ascii_case(expected.as_bytes()) && matches!(rest, [] | [b':', ..])
+            })
+        };
+        self.method.as_ref().is_none_or(|expected| expected.as_bytes() == method)
+            && self.authority.as_ref().is_none_or(matches_authority)
+            && self.matches_path(target.split(|&byte| byte == b'?').next().unwrap_or(target))
+    }
+
+    fn matches_path(&self, path: &[u8]) -> bool {
+        let mut segments = path.split(|&byte| byte == b'/').filter(|segment| !segment.is_empty());
+        let has_every_segment = self.segments.iter().all(|expected| {
+            let matches = |segment| expected.as_ref().is_none_or(|text| text.as_bytes() == segment);
+            segments.next().is_some_and(matches)
+        });
+        has_every_segment && (self.is_prefix || segments.next().is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_method_authority_and_path() {
+        let cases = [
+            ("/carts/{id}/items", true),
+            ("POST /carts/*", true),
+            ("/carts/7/items/*", true),
+            ("/*", true),
+            ("SHOP.test/carts/*", true),
+            ("shop.test:8080/*", true),
+            ("GET /carts/*", false),
+            ("/carts/{id}", false),
+            ("/carts/{id}/items/{item}", false),
+            ("/cart/*", false),
+            ("shop.tes/*", false),
+            ("shop.test:80/*", false),
+        ];
+        for (text, expected) in cases {
+            let pattern: RoutePattern = text.parse().unwrap();
+            let actual = pattern.matches(b"POST", b"shop.test:8080", b"/carts/7/items/?next=/a");
+            assert_eq!(actual, expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn rejects_patterns_that_could_never_match_as_intended() {
+        let texts =
+            ["", "carts", "get /a", "/a?b=1", "/a*", "/*/a", "/a{id}", "http://a/b", "*.a/b"];
+        for text in texts {
+            assert!(text.parse::<RoutePattern>().is_err(), "{text}");
+        }
+    }
+}

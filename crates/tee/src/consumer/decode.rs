@@ -1,0 +1,146 @@
+//! Turns the frames of a copy into a [`RawCapture`]. It trusts no index or length in the segment.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use shadowtee_capture::{
+    BAGGAGE_HEADER, CallContext, Exchange, Headers, MonotonicTime, Outcome, RawCapture, RawOrigin,
+    Request, Response, SessionHash,
+};
+
+use crate::frame::{FrameKind, Origin, PREFIX_BYTES, Prefix, Summary, is_hop_by_hop};
+use crate::memory::{CHUNK_BYTES, Segment};
+
+const INITIAL_HEADER_BYTES: usize = 512;
+
+/// Reads the bytes of a list of chunks.
+struct ChainReader<'a> {
+    segment: &'a Segment,
+    chunk: u32,
+    offset: usize,
+    remaining: usize,
+}
+
+impl ChainReader<'_> {
+    fn append_to(&mut self, output: &mut Vec<u8>, mut length: usize) -> Option<()> {
+        self.remaining = self.remaining.checked_sub(length)?;
+        output.reserve(length);
+        while length > 0 {
+            let link = self.segment.links().get(self.chunk as usize)?;
+            if self.offset == CHUNK_BYTES {
+                (self.chunk, self.offset) = (link.load(Relaxed), 0);
+                continue;
+            }
+            let step = length.min(CHUNK_BYTES - self.offset);
+            self.segment.read_chunk(self.chunk, self.offset, step, output);
+            self.offset += step;
+            length -= step;
+        }
+        Some(())
+    }
+
+    fn read<'a>(&mut self, scratch: &'a mut Vec<u8>, length: usize) -> Option<&'a [u8]> {
+        scratch.clear();
+        self.append_to(scratch, length)?;
+        Some(scratch)
+    }
+}
+
+/// An exchange whose frames are being read.
+#[derive(Default)]
+struct Builder {
+    request: Request,
+    request_body: Vec<u8>,
+    /// HTTP/2 splits the `Cookie` header, and HTTP/1.1 allows only one.
+    cookies: Vec<u8>,
+    response: Response,
+    response_body: Vec<u8>,
+}
+
+pub(super) fn decode_capture(
+    segment: &Segment,
+    first_chunk: u32,
+    byte_count: usize,
+    scratch: &mut Vec<u8>,
+) -> Option<RawCapture> {
+    if byte_count.div_ceil(CHUNK_BYTES) > segment.chunk_count() as usize {
+        return None;
+    }
+    let mut chain = ChainReader { segment, chunk: first_chunk, offset: 0, remaining: byte_count };
+    let mut builder = Builder::default();
+    builder.request.headers = Headers::with_capacity(INITIAL_HEADER_BYTES);
+    builder.response.headers = Headers::with_capacity(INITIAL_HEADER_BYTES);
+    loop {
+        let Prefix { kind, name_length, value_length } =
+            Prefix::decode(chain.read(scratch, PREFIX_BYTES)?)?;
+        match kind {
+            FrameKind::RequestBody => chain.append_to(&mut builder.request_body, value_length)?,
+            FrameKind::ResponseBody => chain.append_to(&mut builder.response_body, value_length)?,
+            FrameKind::Summary => {
+                let summary = postcard::from_bytes(chain.read(scratch, value_length)?).ok()?;
+                return Some(builder.finish(summary));
+            }
+            _ => {
+                let content = chain.read(scratch, name_length + value_length)?;
+                let (name, value) = content.split_at(name_length);
+                builder.add_field(kind, str::from_utf8(name).ok()?, value)?;
+            }
+        }
+    }
+}
+
+impl Builder {
+    fn add_field(&mut self, kind: FrameKind, name: &str, value: &[u8]) -> Option<()> {
+        let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
+        match kind {
+            FrameKind::RequestLine => {
+                self.request.method = name.into();
+                self.request.target = str::from_utf8(value).ok()?.into();
+            }
+            FrameKind::Authority => self.request.authority = str::from_utf8(value).ok()?.into(),
+            _ if name.starts_with(':') || is_hop_by_hop(name.as_bytes()) => {}
+            FrameKind::ResponseHeader => self.response.headers.push(name, value),
+            FrameKind::ResponseTrailer => self.response.trailers.push(name, value),
+            _ if is_named("host") || is_named("expect") => {}
+            _ if is_named("cookie") => {
+                if !self.cookies.is_empty() {
+                    self.cookies.extend_from_slice(b"; ");
+                }
+                self.cookies.extend_from_slice(value);
+            }
+            _ if is_named(BAGGAGE_HEADER) => {
+                let other_members = CallContext::strip_from_baggage(value);
+                if !other_members.is_empty() {
+                    self.request.headers.push(name, &other_members);
+                }
+            }
+            _ => self.request.headers.push(name, value),
+        }
+        Some(())
+    }
+
+    fn finish(mut self, summary: Summary) -> RawCapture {
+        if !self.cookies.is_empty() {
+            self.request.headers.push("cookie", &self.cookies);
+        }
+        let request =
+            Request { scheme: summary.scheme, body: self.request_body.into(), ..self.request };
+        let outcome = summary.status.map_or_else(Outcome::Failure, |status| {
+            Outcome::Response(Response { status, body: self.response_body.into(), ..self.response })
+        });
+        let origin = match summary.origin {
+            Origin::Inbound { session, call_slot } => {
+                RawOrigin::Inbound { session: SessionHash(u128::from_le_bytes(session)), call_slot }
+            }
+            Origin::Call { parent, slot } => RawOrigin::Call(CallContext { parent, slot }),
+            Origin::ContextFreeCall => RawOrigin::ContextFreeCall,
+            Origin::UncorrelatedCall => RawOrigin::UncorrelatedCall,
+        };
+        RawCapture {
+            id: summary.id,
+            origin,
+            started_at: MonotonicTime(summary.started_at),
+            responded_at: MonotonicTime(summary.responded_at),
+            exchange: Exchange { request, outcome },
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Reads one tee's captures and counters, and sends it settings.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{DropReason, ProducerId, RawCapture};
+use shadowtee_config::CaptureConfig;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::decode::decode_capture;
+use crate::memory::{CHUNK_BYTES, Descriptor, MAX_CONFIG_BYTES, Segment};
+use crate::{AgentRegion, Direction, TeeCounters, handshake, read_monotonic_clock};
+
+/// A position in a tee's queue, with the counts of what precedes it. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    position: u64,
+    chunk_count: u64,
+    /// Indexed by `Direction`.
+    read_counts: [u64; 2],
+    undecodable_counts: [u32; 2],
+}
+
+impl Cursor {
+    /// Encodes the cursor in a fixed size. The default cursor is all zeros.
+    pub fn to_bytes(self) -> [u8; 40] {
+        let [inbound, calls] = self.undecodable_counts.map(u64::from);
+        let [read_inbound, read_calls] = self.read_counts;
+        let words =
+            [self.position, self.chunk_count, read_inbound, read_calls, inbound | calls << 32];
+        std::array::from_fn(|index| words[index / 8].to_le_bytes()[index % 8])
+    }
+
+    /// Decodes the result of [`Cursor::to_bytes`].
+    pub fn from_bytes(bytes: [u8; 40]) -> Self {
+        let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        Self {
+            position: get_word(0),
+            chunk_count: get_word(1),
+            read_counts: [get_word(2), get_word(3)],
+            undecodable_counts: [get_word(4) as u32, (get_word(4) >> 32) as u32],
+        }
+    }
+}
+
+/// The agent's handle on one tee process. It stays usable after that process has exited.
+///
+/// Reading frees nothing. The agent reads, commits [`cursor`](Self::cursor) together with its own
+/// state, and then calls [`release`](Self::release). After a restart it calls [`seek`](Self::seek)
+/// with the committed cursor, and so accounts for every capture exactly once.
+pub struct TeeReader {
+    connection: OwnedFd,
+    segment: Segment,
+    name: String,
+    cursor: Cursor,
+    released: Cursor,
+    has_exited: bool,
+    is_agent_region_mapped: bool,
+    scratch: Vec<u8>,
+}
+
+impl TeeReader {
+    pub(super) fn new(connection: OwnedFd, segment: Segment, name: String) -> Self {
+        Self {
+            connection,
+            segment,
+            name,
+            cursor: Cursor::default(),
+            released: Cursor::default(),
+            has_exited: false,
+            is_agent_region_mapped: false,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Identifies the tee process. It is the prefix of its capture IDs.
+    pub fn producer(&self) -> ProducerId {
+        ProducerId(self.segment.header().producer.load(Relaxed).to_be_bytes())
+    }
+
+    /// The name that the tee was configured with.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Maps the part of the segment that belongs to the agent. Fails on a second call. Drop the
+    /// region no later than the reader, since the tee then passes it to the next reader.
+    pub fn map_agent_region(&mut self) -> io::Result<AgentRegion> {
+        if std::mem::replace(&mut self.is_agent_region_mapped, true) {
+            return Err(io::Error::other("the agent region is already mapped"));
+        }
+        self.segment.map_agent_region()
+    }
+
+    /// The position after the last capture that was read.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Continues reading at `cursor`, which must not precede the last released one.
+    pub fn seek(&mut self, cursor: Cursor) {
+        self.cursor = cursor;
+    }
+
+    /// Lets the tee reuse the memory of every capture before `cursor`. Idempotent.
+    pub fn release(&mut self, cursor: Cursor) {
+        if cursor.position > self.released.position {
+            self.released = cursor;
+            self.segment.header().settings.released_position.fetch_max(cursor.position, Release);
+        }
+    }
+
+    /// Returns the next capture, if one is complete.
+    ///
+    /// An exchange whose method, authority, target or a header name is not UTF-8 is skipped and
+    /// counted as `Undecodable`.
+    pub fn read_next(&mut self) -> Option<RawCapture> {
+        loop {
+            let Some(descriptor) = get_published(&self.segment, self.cursor.position) else {
+                if !self.has_exited || self.is_finished() {
+                    return None;
+                }
+                // The tee died between reserving this position and publishing it.
+                self.cursor.position += 1;
+                continue;
+            };
+            let direction = usize::from(descriptor.direction.load(Relaxed) != 0);
+            let byte_count = descriptor.byte_count.load(Relaxed) as usize;
+            let first_chunk = descriptor.first_chunk.load(Relaxed);
+            self.cursor.position += 1;
+            self.cursor.chunk_count += byte_count.div_ceil(CHUNK_BYTES) as u64;
+            let capture = decode_capture(&self.segment, first_chunk, byte_count, &mut self.scratch);
+            if capture.is_some() {
+                self.cursor.read_counts[direction] += 1;
+                return capture;
+            }
+            let undecodable_count = &mut self.cursor.undecodable_counts[direction];
+            *undecodable_count = undecodable_count.saturating_add(1);
+        }
+    }
+
+    /// Returns the cumulative counters. Once [`is_finished`](Self::is_finished), they are final,
+    /// and exchanges that the tee's exit interrupted are dropped as `Aborted`.
+    pub fn read_counters(&self) -> TeeCounters {
+        let mut counters = TeeCounters::load(&self.segment);
+        let directions = [
+            (Direction::Inbound, &mut counters.inbound),
+            (Direction::Outbound, &mut counters.calls),
+        ];
+        for (direction, counters) in directions {
+            counters.read = self.cursor.read_counts[direction as usize];
+            let undecodable_count = self.cursor.undecodable_counts[direction as usize];
+            counters.dropped.add(DropReason::Undecodable, undecodable_count.into());
+            if self.is_finished() {
+                let settled_count = counters.read + counters.dropped.total();
+                let interrupted_count = counters.copied.saturating_sub(settled_count);
+                counters.dropped.add(DropReason::Aborted, interrupted_count);
+            }
+        }
+        counters
+    }
+
+    /// Checks, with one system call, whether the tee has exited.
+    pub fn poll_exit(&mut self) -> bool {
+        self.has_exited = self.has_exited || handshake::is_closed(&self.connection);
+        self.has_exited
+    }
+
+    /// Whether [`poll_exit`](Self::poll_exit) has seen the exit and every capture has been read.
+    pub fn is_finished(&self) -> bool {
+        let tail = self.segment.header().queue.tail.load(Acquire);
+        let pending_count = tail.saturating_sub(self.cursor.position);
+        // More pending descriptors than the queue holds means that `tail` is corrupt.
+        self.has_exited && (pending_count == 0 || pending_count > self.segment.chunk_count().into())
+    }
+
+    /// Sends the configuration, which the tee applies within 100 ms. Until it has one, the tee
+    /// counts every exchange as copied and dropped with `NoLease`.
+    pub fn set_config(&self, config: &CaptureConfig) {
+        let json = serde_json::to_vec(config).ok().filter(|json| json.len() <= MAX_CONFIG_BYTES);
+        let Some(json) = json else {
+            return tracing::error!("[capture] does not fit in {MAX_CONFIG_BYTES} bytes of JSON");
+        };
+        let settings = &self.segment.header().settings;
+        settings.config.iter().zip(&json).for_each(|(target, &byte)| target.store(byte, Relaxed));
+        settings.config_length.store(json.len() as u64, Relaxed);
+        settings.config_hash.store(xxh3_64(&json), Release);
+    }
+
+    /// Whether the tee has applied the last configuration that was sent.
+    pub fn is_configured(&self) -> bool {
+        let header = self.segment.header();
+        let applied_hash = header.applied_config_hash.load(Acquire);
+        applied_hash != 0 && applied_hash == header.settings.config_hash.load(Relaxed)
+    }
+
+    /// Sets the bound on `inbound.copied - inbound.dropped[NoLease]`, which starts at 0. Outbound
+    /// calls need no lease.
+    pub fn set_lease_limit(&self, limit: u64) {
+        self.segment.header().settings.lease_limit.store(limit, Release);
+    }
+
+    /// Sets the share of sampled sessions that the tee keeps, from 0 to 1. It starts at 1.
+    pub fn set_keep_ratio(&self, keep_ratio: f64) {
+        let shed_ratio = 1.0 - keep_ratio.clamp(0.0, 1.0);
+        self.segment.header().settings.shed_ratio.store(shed_ratio.to_bits(), Relaxed);
+    }
+
+    /// Returns the share of the ring that complete, unreleased captures occupy.
+    pub fn get_fill_ratio(&self) -> f64 {
+        let published_count = self.segment.header().queue.chunk_count.load(Relaxed);
+        let used_count = published_count.saturating_sub(self.released.chunk_count);
+        (used_count as f64 / f64::from(self.segment.chunk_count())).min(1.0)
+    }
+
+    /// Returns how long the next capture has been waiting, or zero if there is none.
+    pub fn get_backlog_age(&self) -> Duration {
+        get_published(&self.segment, self.cursor.position).map_or(Duration::ZERO, |descriptor| {
+            let published_at = descriptor.published_at.load(Relaxed);
+            Duration::from_nanos(read_monotonic_clock().0.saturating_sub(published_at))
+        })
+    }
+}
+
+fn get_published(segment: &Segment, position: u64) -> Option<&Descriptor> {
+    let descriptor = segment.get_descriptor(position);
+    (descriptor.sequence.load(Acquire) == position + 1).then_some(descriptor)
+}

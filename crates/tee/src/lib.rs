@@ -1,0 +1,25 @@
+//! The only shadowtee code on the user path, and the agent's end of it.
+//!
+//! A production process creates a [`Tee`] and streams each exchange through an [`ExchangeCopy`]
+//! into shared memory. No method of either takes a lock, waits, makes a system call or unwinds:
+//! when there is no room, the copy is dropped and counted.
+//!
+//! The agent, a separate process, accepts tees with a [`TeeListener`] and reads each one's captures
+//! and counters with a [`TeeReader`]. Either process may die without the other losing a count.
+
+mod clock;
+mod consumer;
+mod counters;
+mod frame;
+mod handshake;
+mod memory;
+mod producer;
+mod shed;
+
+pub use clock::read_monotonic_clock;
+pub use consumer::{Cursor, TeeListener, TeeReader};
+pub use counters::{TeeCounters, TrafficCounters};
+pub use frame::is_hop_by_hop;
+pub use memory::{AGENT_REGION_BYTES, AgentRegion};
+pub use producer::{Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path};
+pub use shed::ShedController;

@@ -1,0 +1,58 @@
+//! What a request's `baggage` member tells the tee that sees the request's calls.
+
+use std::io::Write;
+
+use shadowtee_capture::{CallContext, DropReason, IneligibleReason};
+
+/// Why an exchange is not copied.
+#[derive(Clone, Copy)]
+pub(super) enum Skip {
+    Ineligible(IneligibleReason),
+    Dropped(DropReason),
+}
+
+/// The context of a copied request, or the reason that it and its calls are not copied, as in
+/// `shadowtee=sampling`.
+pub(super) type Member = Result<CallContext, Skip>;
+
+/// Finds the member in the value of a `baggage` header.
+pub(super) fn parse_member(header_value: &[u8]) -> Option<Member> {
+    if let Some(context) = CallContext::from_baggage(header_value) {
+        return Some(Ok(context));
+    }
+    let value = CallContext::find_member_value(header_value)?;
+    let ineligible = IneligibleReason::ALL.iter().copied().map(Skip::Ineligible);
+    let dropped = DropReason::ALL.iter().copied().map(Skip::Dropped);
+    ineligible.chain(dropped).find(|skip| skip.as_str().as_bytes() == value).map(Err)
+}
+
+/// Returns `member`, followed by every member of `header_values` that is not shadowtee's.
+///
+/// It comes first because a propagator that enforces the W3C limits drops members from the end.
+pub(super) fn build_baggage<'a>(
+    member: Option<Member>,
+    header_values: impl Iterator<Item = &'a [u8]>,
+) -> Vec<u8> {
+    let mut baggage = Vec::with_capacity(member.map_or(0, |_| 64));
+    let _ = match member {
+        Some(Ok(context)) => write!(baggage, "{context}"),
+        Some(Err(skip)) => write!(baggage, "{}={}", CallContext::MEMBER_KEY, skip.as_str()),
+        None => Ok(()),
+    };
+    for other_members in header_values.map(CallContext::strip_from_baggage) {
+        if !baggage.is_empty() && !other_members.is_empty() {
+            baggage.push(b',');
+        }
+        baggage.extend_from_slice(&other_members);
+    }
+    baggage
+}
+
+impl Skip {
+    fn as_str(self) -> &'static str {
+        match self {
+            Self::Ineligible(reason) => reason.as_str(),
+            Self::Dropped(reason) => reason.as_str(),
+        }
+    }
+}

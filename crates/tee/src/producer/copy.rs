@@ -1,0 +1,329 @@
+//! The copy of one exchange, written as the exchange streams.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use shadowtee_capture::{CallContext, DropReason, Failure, IneligibleReason, SessionHash};
+use shadowtee_config::SessionKey;
+
+use super::baggage::{Member, Skip, build_baggage};
+use super::ring::{Chain, RingFull};
+use super::session;
+use super::tee::Shared;
+use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, Origin, Summary};
+use crate::{Direction, RequestHead, read_monotonic_clock};
+
+/// Receives the parts of one exchange. The default value ignores them.
+///
+/// The copy is published when both the request and the response have ended. Dropping it earlier
+/// counts it as `Aborted`. No method blocks or unwinds.
+#[derive(Default)]
+pub struct ExchangeCopy {
+    member: Option<Member>,
+    writer: Option<Writer>,
+}
+
+struct Writer {
+    shared: Arc<Shared>,
+    direction: Direction,
+    chain: Chain,
+    summary: Summary,
+    /// The response may still create the session, so the exchange is neither sampled nor counted.
+    is_provisional: bool,
+    /// What the request body and the response body may still add.
+    body_budgets: [u64; 2],
+    has_request_ended: bool,
+    has_response_ended: bool,
+}
+
+/// Why a writer stops.
+enum Stop {
+    Published,
+    /// The exchange has already been counted.
+    Skipped,
+    Dropped(DropReason),
+}
+
+impl From<RingFull> for Stop {
+    fn from(_: RingFull) -> Self {
+        Self::Dropped(DropReason::RingFull)
+    }
+}
+
+impl ExchangeCopy {
+    pub(super) fn start<'a, H>(
+        shared: &Arc<Shared>,
+        direction: Direction,
+        head: RequestHead<'a, H>,
+    ) -> Self
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    {
+        let admission = catch_unwind(AssertUnwindSafe(|| Writer::create(shared, direction, &head)))
+            .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
+        let decision = match &admission {
+            Ok(writer) if writer.is_provisional => Ok(()),
+            Ok(_) => shared.count_decision(direction, Ok(())),
+            Err(skip) => shared.count_decision(direction, Err(*skip)),
+        };
+        let mut copy = match decision.and(admission) {
+            Ok(writer) => Self { member: writer.get_context().map(Ok), writer: Some(writer) },
+            Err(skip) => {
+                let member = (direction == Direction::Inbound).then_some(Err(skip));
+                return Self { member, writer: None };
+            }
+        };
+        copy.update(|writer| {
+            writer.write(FrameKind::RequestLine, head.method, head.target)?;
+            writer.write(FrameKind::Authority, b"", head.authority)?;
+            writer.write_fields(FrameKind::RequestHeader, head.headers)
+        });
+        copy
+    }
+
+    /// Whether the exchange is still being copied.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// Given the values of the request's `baggage` headers, returns the one value to forward in
+    /// their place. If it is empty, forward none.
+    ///
+    /// Any member with shadowtee's key is removed. An inbound request gets a new one.
+    pub fn build_baggage<'a>(&self, header_values: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+        build_baggage(self.member, header_values)
+    }
+
+    /// Appends to the request body.
+    #[inline]
+    pub fn push_request_body(&mut self, bytes: &[u8]) {
+        self.update(|writer| writer.write_body(FrameKind::RequestBody, bytes));
+    }
+
+    /// Marks the request as complete.
+    #[inline]
+    pub fn end_request(&mut self) {
+        self.update(|writer| {
+            writer.has_request_ended = true;
+            writer.publish_if_complete()
+        });
+    }
+
+    /// Records the final response head and stamps the capture. Call it before the caller can see
+    /// the response, so that the session's next request gets a later timestamp.
+    #[inline]
+    pub fn set_response_head<'a>(
+        &mut self,
+        status: u16,
+        headers: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    ) {
+        self.update(|writer| {
+            writer.summary.responded_at = read_monotonic_clock().0;
+            writer.summary.status = Ok(status);
+            writer.adopt_created_session(headers.clone());
+            writer.settle_provisional()?;
+            writer.write_fields(FrameKind::ResponseHeader, headers)
+        });
+    }
+
+    /// Appends to the response body.
+    #[inline]
+    pub fn push_response_body(&mut self, bytes: &[u8]) {
+        self.update(|writer| writer.write_body(FrameKind::ResponseBody, bytes));
+    }
+
+    /// Appends the response's trailer fields.
+    pub fn push_response_trailers<'a>(
+        &mut self,
+        trailers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    ) {
+        self.update(|writer| writer.write_fields(FrameKind::ResponseTrailer, trailers));
+    }
+
+    /// Marks the response as complete.
+    #[inline]
+    pub fn end_response(&mut self) {
+        self.update(|writer| {
+            writer.has_response_ended = true;
+            writer.publish_if_complete()
+        });
+    }
+
+    /// Records that the upstream gave no complete response.
+    ///
+    /// The copy is dropped as `Aborted` if its request is incomplete, or if it is an inbound
+    /// request that production never received, whose replay would add writes that production lacks.
+    pub fn fail(&mut self, failure: Failure) {
+        self.update(|writer| {
+            let is_unreceived =
+                writer.direction == Direction::Inbound && failure == Failure::ConnectFailed;
+            if is_unreceived || !writer.has_request_ended {
+                return Err(Stop::Dropped(DropReason::Aborted));
+            }
+            if writer.summary.status.is_err() {
+                writer.summary.responded_at = read_monotonic_clock().0;
+            }
+            writer.summary.status = Err(failure);
+            writer.has_response_ended = true;
+            writer.publish_if_complete()
+        });
+    }
+
+    /// Records that the caller stopped waiting. For an outbound call, that is the timeout which
+    /// production saw. An inbound request is dropped as `Aborted`.
+    pub fn cancel(&mut self) {
+        match self.writer.as_ref().map(|writer| writer.direction) {
+            Some(Direction::Outbound) => self.fail(Failure::Timeout),
+            _ => self.update(|_| Err(Stop::Dropped(DropReason::Aborted))),
+        }
+    }
+
+    /// Drops the copy as `TeePanic`. For a host that caught a panic in its own glue code.
+    pub fn discard_after_panic(&mut self) {
+        self.update(|_| Err(Stop::Dropped(DropReason::TeePanic)));
+    }
+
+    #[inline]
+    fn update(&mut self, operation: impl FnOnce(&mut Writer) -> Result<(), Stop>) {
+        let Some(writer) = &mut self.writer else { return };
+        let result = catch_unwind(AssertUnwindSafe(|| operation(writer)));
+        if let Err(stop) = result.unwrap_or(Err(Stop::Dropped(DropReason::TeePanic))) {
+            self.stop(stop);
+        }
+    }
+
+    fn stop(&mut self, stop: Stop) {
+        let Some(mut writer) = self.writer.take() else { return };
+        if let Stop::Dropped(reason) = stop
+            && writer.settle_provisional().is_ok()
+        {
+            let header = writer.shared.ring.segment.header();
+            header.counters[writer.direction as usize].count_dropped(reason);
+        }
+        writer.shared.ring.discard(writer.chain);
+    }
+}
+
+impl Drop for ExchangeCopy {
+    #[inline]
+    fn drop(&mut self) {
+        if self.is_active() {
+            self.stop(Stop::Dropped(DropReason::Aborted));
+        }
+    }
+}
+
+impl Writer {
+    /// Applies the rules. Counts nothing.
+    fn create<'a, H>(
+        shared: &Arc<Shared>,
+        direction: Direction,
+        head: &RequestHead<'a, H>,
+    ) -> Result<Self, Skip>
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    {
+        let rules = shared.rules.load();
+        let is_disabled = rules.as_ref().is_some_and(|rules| !rules.is_enabled);
+        if is_disabled || shared.is_disabled_locally.load(Relaxed) {
+            return Err(Skip::Ineligible(IneligibleReason::KillSwitch));
+        }
+        if head.is_upgrade {
+            return Err(Skip::Ineligible(IneligibleReason::Upgrade));
+        }
+        let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
+        let id = shared.allocate_id();
+        let mut is_provisional = false;
+        let origin = if direction == Direction::Outbound {
+            rules.classify_call(head)?
+        } else {
+            rules.check_route(head)?;
+            let session = rules.find_session(head.headers.clone());
+            is_provisional =
+                session.is_none() && matches!(rules.session_key, Some(SessionKey::Cookie(_)));
+            let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
+            if !is_provisional {
+                rules.check_session(session, shared.get_shed_ratio())?;
+            }
+            Origin::Inbound { session: session.0.to_le_bytes(), call_slot: session.slot() }
+        };
+        let started_at = read_monotonic_clock().0;
+        let (scheme, status) = (head.scheme, Err(Failure::Reset));
+        Ok(Self {
+            shared: Arc::clone(shared),
+            direction,
+            chain: Chain::EMPTY,
+            summary: Summary { id, origin, scheme, started_at, responded_at: started_at, status },
+            is_provisional,
+            body_budgets: [rules.max_body_bytes; 2],
+            has_request_ended: false,
+            has_response_ended: false,
+        })
+    }
+
+    fn get_context(&self) -> Option<CallContext> {
+        let Origin::Inbound { call_slot, .. } = self.summary.origin else { return None };
+        Some(CallContext { parent: self.summary.id, slot: call_slot })
+    }
+
+    /// Moves the request to the session whose cookie the response sets, if it sets one.
+    fn adopt_created_session<'a>(&mut self, headers: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+        let rules = self.shared.rules.load();
+        if let Origin::Inbound { session, .. } = &mut self.summary.origin
+            && let Some(key) = rules.as_ref().and_then(|rules| rules.session_key.as_ref())
+            && let Some(created) = headers
+                .filter_map(|(name, value)| session::find_in_response(key, name, value))
+                .last()
+        {
+            *session = created.0.to_le_bytes();
+        }
+    }
+
+    /// Samples and counts a provisional exchange by the session that it now has.
+    fn settle_provisional(&mut self) -> Result<(), Stop> {
+        if std::mem::take(&mut self.is_provisional)
+            && let Origin::Inbound { session, .. } = self.summary.origin
+            && let Some(rules) = &*self.shared.rules.load()
+        {
+            let session = SessionHash(u128::from_le_bytes(session));
+            let decision = rules.check_session(session, self.shared.get_shed_ratio());
+            self.shared.count_decision(self.direction, decision).map_err(|_| Stop::Skipped)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn write(&mut self, kind: FrameKind, name: &[u8], value: &[u8]) -> Result<(), Stop> {
+        Ok(self.shared.ring.write_frame(&mut self.chain, kind, name, value)?)
+    }
+
+    #[inline]
+    fn write_fields<'a>(
+        &mut self,
+        kind: FrameKind,
+        mut fields: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    ) -> Result<(), Stop> {
+        fields.try_for_each(|(name, value)| self.write(kind, name, value))
+    }
+
+    fn write_body(&mut self, kind: FrameKind, bytes: &[u8]) -> Result<(), Stop> {
+        let budget = &mut self.body_budgets[usize::from(kind == FrameKind::ResponseBody)];
+        let remaining = budget.checked_sub(bytes.len() as u64);
+        *budget = remaining.ok_or(Stop::Dropped(DropReason::BodyTooLarge))?;
+        self.write(kind, b"", bytes)
+    }
+
+    fn publish_if_complete(&mut self) -> Result<(), Stop> {
+        if !(self.has_request_ended && self.has_response_ended) {
+            return Ok(());
+        }
+        self.settle_provisional()?;
+        let mut buffer = [0; MAX_SUMMARY_BYTES];
+        let summary = postcard::to_slice(&self.summary, &mut buffer).map_err(|_| RingFull)?;
+        self.write(FrameKind::Summary, b"", summary)?;
+        self.shared.ring.publish(std::mem::replace(&mut self.chain, Chain::EMPTY), self.direction);
+        Err(Stop::Published)
+    }
+}

@@ -1,0 +1,13 @@
+//! The production process's end.
+
+mod admission;
+mod baggage;
+mod control;
+mod copy;
+mod ring;
+mod session;
+mod tee;
+
+pub use control::get_kill_switch_path;
+pub use copy::ExchangeCopy;
+pub use tee::{Direction, RequestHead, Tee, TeeOptions};

@@ -1,0 +1,163 @@
+//! The state that all of a process's copies share.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use arc_swap::ArcSwapOption;
+use shadowtee_capture::{CaptureId, DropReason, ProducerId, Scheme};
+use shadowtee_config::{DEFAULT_RING_BYTES, RING_BYTES_RANGE};
+
+use super::admission::Rules;
+use super::baggage::Skip;
+use super::control;
+use super::ring::Ring;
+use crate::memory::{CHUNK_BYTES, Segment};
+use crate::{ExchangeCopy, TeeCounters};
+
+/// Which way an exchange crosses the production service's boundary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// A user's request.
+    Inbound,
+    /// The service's call to a provider.
+    Outbound,
+}
+
+/// The head of a request, borrowed from the proxy or server that received it.
+#[derive(Clone)]
+pub struct RequestHead<'a, H> {
+    /// The method.
+    pub method: &'a [u8],
+    /// The scheme that the caller used.
+    pub scheme: Scheme,
+    /// `Host` or `:authority`.
+    pub authority: &'a [u8],
+    /// The path and query.
+    pub target: &'a [u8],
+    /// `(name, value)` pairs. Pseudo-headers and hop-by-hop fields may be included.
+    pub headers: H,
+    /// Whether the request asks to switch protocols or to open a tunnel.
+    pub is_upgrade: bool,
+}
+
+/// How to start a [`Tee`].
+#[derive(Clone, Debug)]
+pub struct TeeOptions {
+    /// Identifies the process in the agent's reports.
+    pub name: String,
+    /// The agent's socket. It need not exist yet.
+    pub agent_socket: PathBuf,
+    /// The memory for copies that the agent has not released.
+    pub ring_bytes: u64,
+}
+
+impl TeeOptions {
+    /// Returns options with the default ring of 64 MiB.
+    pub fn new(name: impl Into<String>, agent_socket: impl Into<PathBuf>) -> Self {
+        Self {
+            name: name.into(),
+            agent_socket: agent_socket.into(),
+            ring_bytes: DEFAULT_RING_BYTES,
+        }
+    }
+}
+
+/// A process's source of copies. Clones share one ring, and any thread may use them.
+///
+/// The agent sees the tee exit when the last clone and the last copy have been dropped.
+#[derive(Clone)]
+pub struct Tee(Arc<Shared>);
+
+pub(super) struct Shared {
+    pub ring: Ring,
+    /// `None` until the agent has sent a configuration.
+    pub rules: ArcSwapOption<Rules>,
+    pub is_disabled_locally: AtomicBool,
+    producer: ProducerId,
+    next_sequence: AtomicU64,
+}
+
+impl Tee {
+    /// Allocates the ring and starts the thread that keeps it connected to the agent.
+    pub fn start(options: TeeOptions) -> io::Result<Self> {
+        if !RING_BYTES_RANGE.contains(&options.ring_bytes) {
+            let message =
+                format!("ring_bytes is {}, outside {RING_BYTES_RANGE:?}", options.ring_bytes);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let segment = Segment::create((options.ring_bytes / CHUNK_BYTES as u64) as u32)?;
+        if let Err(error) = segment.lock_pages() {
+            let ring_bytes = options.ring_bytes;
+            tracing::warn!(%error, ring_bytes, "the ring may be swapped; raise RLIMIT_MEMLOCK");
+        }
+        let producer = ProducerId(rand::random());
+        segment.header().producer.store(u64::from_be_bytes(producer.0), Relaxed);
+        let shared = Arc::new(Shared {
+            ring: Ring::new(segment),
+            rules: ArcSwapOption::empty(),
+            is_disabled_locally: AtomicBool::new(false),
+            producer,
+            next_sequence: AtomicU64::new(0),
+        });
+        control::spawn_thread(&shared, options)?;
+        Ok(Self(shared))
+    }
+
+    /// Starts to copy an exchange. The result ignores its input if the exchange is not copied.
+    #[inline]
+    pub fn start_copy<'a, H>(&self, direction: Direction, head: RequestHead<'a, H>) -> ExchangeCopy
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    {
+        ExchangeCopy::start(&self.0, direction, head)
+    }
+
+    /// Returns the cumulative counters.
+    pub fn read_counters(&self) -> TeeCounters {
+        TeeCounters::load(&self.0.ring.segment)
+    }
+
+    /// Whether the agent has sent a configuration and a lease.
+    pub fn is_ready(&self) -> bool {
+        let lease_limit = self.0.ring.segment.header().settings.lease_limit.load(Acquire);
+        self.0.rules.load().is_some() && lease_limit > 0
+    }
+}
+
+impl Shared {
+    pub fn allocate_id(&self) -> CaptureId {
+        CaptureId::new(self.producer, self.next_sequence.fetch_add(1, Relaxed))
+    }
+
+    pub fn get_shed_ratio(&self) -> f64 {
+        f64::from_bits(self.ring.segment.header().settings.shed_ratio.load(Relaxed))
+    }
+
+    /// Counts an exchange once, as ineligible or as copied, and returns the final decision.
+    pub fn count_decision(
+        &self,
+        direction: Direction,
+        decision: Result<(), Skip>,
+    ) -> Result<(), Skip> {
+        let header = self.ring.segment.header();
+        let counters = &header.counters[direction as usize];
+        let limit = match direction {
+            Direction::Inbound => header.settings.lease_limit.load(Acquire),
+            Direction::Outbound => u64::MAX,
+        };
+        let decision = match decision {
+            Err(Skip::Ineligible(_) | Skip::Dropped(DropReason::NoLease)) => decision,
+            _ if counters.try_admit(limit) => decision,
+            _ => Err(Skip::Dropped(DropReason::NoLease)),
+        };
+        match decision {
+            Ok(()) => {}
+            Err(Skip::Ineligible(reason)) => counters.count_ineligible(reason),
+            Err(Skip::Dropped(reason)) => counters.count_dropped(reason),
+        }
+        decision
+    }
+}
