@@ -5,6 +5,7 @@
 mod client;
 mod database;
 mod dataset;
+mod demo;
 mod providers;
 mod regression;
 mod server;
@@ -27,6 +28,8 @@ enum Command {
     /// Runs a fake SMS provider that journals every call.
     SmsProvider(providers::Arguments),
     Traffic(traffic::Arguments),
+    Demo(demo::Arguments),
+    Baseline(demo::baseline::Arguments),
 }
 
 /// Runs the command in the process's arguments.
@@ -39,6 +42,8 @@ pub async fn run_command_line() -> anyhow::Result<ExitCode> {
         Command::PaymentProvider(arguments) => providers::run_payments(arguments).await?,
         Command::SmsProvider(arguments) => providers::run_sms(arguments).await?,
         Command::Traffic(arguments) => traffic::run(arguments).await?,
+        Command::Demo(arguments) => return demo::run(arguments).await,
+        Command::Baseline(arguments) => demo::baseline::run(arguments).await?,
     }
     Ok(ExitCode::SUCCESS)
 }

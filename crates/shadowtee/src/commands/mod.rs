@@ -25,8 +25,10 @@ macro_rules! define_commands {
     };
 }
 
+mod demo;
 mod doctor;
 
 define_commands! {
+    Demo => demo,
     Doctor => doctor,
 }

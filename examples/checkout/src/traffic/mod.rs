@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::session::{RequestRecord, Target};
+use self::session::Target;
+pub use self::session::{RequestRecord, Step};
 use crate::client::HttpClient;
 use crate::dataset::DatasetSize;
 

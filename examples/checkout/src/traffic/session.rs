@@ -54,6 +54,7 @@ pub struct RequestRecord {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PlacedOrder {
     pub order_id: i64,
+    pub item_count: i64,
     pub total_cents: i64,
     pub is_paid: bool,
 }
@@ -101,10 +102,10 @@ impl Session<'_> {
         let checkout =
             self.send(Step::CheckOut, &path, Some(body), if is_paid { 201 } else { 402 }).await?;
         let order_id = get_integer(&checkout, "order_id")?;
-        let total_cents = plan.total_cents();
+        let (item_count, total_cents) = (plan.order_size().item_count, plan.total_cents());
         let mut regressions = Regression::ALL.to_vec();
         regressions.retain(|regression| regression.is_triggered_by(plan.order_size()));
-        self.last_record().order = Some(PlacedOrder { order_id, total_cents, is_paid });
+        self.last_record().order = Some(PlacedOrder { order_id, item_count, total_cents, is_paid });
         self.last_record().regressions.clone_from(&regressions);
 
         let order = self.send(Step::GetOrder, &format!("/orders/{order_id}"), None, 200).await?;
