@@ -1,0 +1,17 @@
+//! Replicated state machines: many Raft groups in one process, on a checksummed segment store.
+//!
+//! A process creates one [`Node`], adds its methods to the RPC router, and starts a [`Group`] for
+//! each state machine. The Raft log doubles as the user's data store: committed entries can be read
+//! by index, and are deleted only by [`Group::purge_before`].
+
+mod error;
+mod group;
+mod node;
+mod state_machine;
+mod status;
+
+pub use crate::error::{MembershipError, ProposeError, ReadError, StartError};
+pub use crate::group::{Group, LogEntry, MAX_COMMAND_BYTES, Proposal};
+pub use crate::node::{GroupOptions, Node};
+pub use crate::state_machine::{RestoreError, StateMachine};
+pub use crate::status::{GroupStatus, Leadership, Member, MemberStatus, ReplicaPhase};
