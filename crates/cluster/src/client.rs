@@ -1,9 +1,21 @@
 //! The client of the controller.
 
-use shadowtee_capture::GenerationId;
-use shadowtee_config::Config;
+use std::time::Duration;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_config::Config;
+use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
+
+use crate::protocol::{self, ControllerMethod, Json};
 use crate::*;
+
+/// A paused leader may cost a heartbeat this long before the next node is tried.
+const HEARTBEAT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const HEARTBEAT_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A failed call to the controller.
 #[derive(Debug, thiserror::Error)]
@@ -11,17 +23,22 @@ pub enum ControllerError {
     /// The controller refused the request, for this reason.
     #[error("{0}")]
     Refused(String),
+    /// No leader answered in time. The request may have taken effect.
+    #[error("the controller is unavailable: {0}")]
+    Unavailable(CallError),
 }
 
 /// Calls the controllers' leader.
 #[derive(Clone)]
-pub struct ControllerClient {}
+pub struct ControllerClient {
+    leader: LeaderClient,
+}
 
-#[allow(unused_variables)]
 impl ControllerClient {
     /// Creates a client for the `[controller.NAME]` nodes. It connects on first use.
-    pub fn new(config: &Config) -> Result<Self, ControllerError> {
-        todo!()
+    pub fn new(config: &Config, transport: &Transport) -> Self {
+        let addresses = config.controllers.values().map(|controller| &controller.address);
+        Self { leader: LeaderClient::new(transport, Role::Controller, addresses) }
     }
 
     /// Reports an agent's health. Returns the settings if their version differs from the agent's.
@@ -29,7 +46,13 @@ impl ControllerClient {
         &self,
         heartbeat: AgentHeartbeat,
     ) -> Result<Option<VersionedSettings>, ControllerError> {
-        todo!()
+        self.call_within(
+            protocol::AGENT_HEARTBEAT,
+            heartbeat,
+            HEARTBEAT_ATTEMPT_TIMEOUT,
+            HEARTBEAT_CALL_TIMEOUT,
+        )
+        .await
     }
 
     /// Reports a worker's health and returns its plan.
@@ -37,12 +60,24 @@ impl ControllerClient {
         &self,
         heartbeat: WorkerHeartbeat,
     ) -> Result<WorkerPlan, ControllerError> {
-        todo!()
+        self.call_within(
+            protocol::WORKER_HEARTBEAT,
+            heartbeat,
+            HEARTBEAT_ATTEMPT_TIMEOUT,
+            HEARTBEAT_CALL_TIMEOUT,
+        )
+        .await
     }
 
     /// Returns the active settings, or `None` before the first `shadowtee apply`.
     pub async fn get_settings(&self) -> Result<Option<Settings>, ControllerError> {
-        todo!()
+        self.call(protocol::GET_SETTINGS, ()).await
+    }
+
+    /// Activates `settings`, and returns their version once every shard accepts their fingerprint.
+    /// A new fingerprint is refused while a run needs the old one.
+    pub async fn apply_settings(&self, settings: Settings) -> Result<u64, ControllerError> {
+        self.call(protocol::APPLY_SETTINGS, settings).await
     }
 
     /// Registers a complete snapshot. Refused unless it has the active fingerprint.
@@ -50,16 +85,74 @@ impl ControllerClient {
         &self,
         generation: Generation,
     ) -> Result<GenerationId, ControllerError> {
-        todo!()
+        self.call(protocol::ADD_GENERATION, generation).await
     }
 
     /// Returns every generation, oldest first.
     pub async fn list_generations(&self) -> Result<Vec<Generation>, ControllerError> {
-        todo!()
+        self.call(protocol::LIST_GENERATIONS, ()).await
     }
 
     /// Removes a generation from the catalog. Refused while a run needs it.
     pub async fn remove_generation(&self, id: GenerationId) -> Result<(), ControllerError> {
-        todo!()
+        self.call(protocol::REMOVE_GENERATION, id).await
+    }
+
+    /// Starts a run. Refused if its range spans two fingerprints or precedes every snapshot.
+    pub async fn start_run(&self, request: RunRequest) -> Result<Run, ControllerError> {
+        self.call(protocol::START_RUN, (rand::random(), request)).await
+    }
+
+    /// Stops, cancels or deletes a run.
+    pub async fn change_run(&self, id: RunId, change: RunChange) -> Result<(), ControllerError> {
+        self.call(protocol::CHANGE_RUN, (id, change)).await
+    }
+
+    /// Returns the run `id`, or the newest run.
+    pub async fn get_run(&self, id: Option<RunId>) -> Result<Run, ControllerError> {
+        self.call(protocol::GET_RUN, id).await
+    }
+
+    /// Returns every run, oldest first.
+    pub async fn list_runs(&self) -> Result<Vec<Run>, ControllerError> {
+        self.call(protocol::LIST_RUNS, ()).await
+    }
+
+    /// Returns the health of the cluster.
+    pub async fn get_status(&self) -> Result<ClusterStatus, ControllerError> {
+        self.call(protocol::GET_STATUS, ()).await
+    }
+
+    async fn call<Request, Response>(
+        &self,
+        method: ControllerMethod<Request, Response>,
+        request: Request,
+    ) -> Result<Response, ControllerError>
+    where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Serialize + DeserializeOwned + Send + 'static,
+    {
+        self.call_within(method, request, ATTEMPT_TIMEOUT, CALL_TIMEOUT).await
+    }
+
+    async fn call_within<Request, Response>(
+        &self,
+        method: ControllerMethod<Request, Response>,
+        request: Request,
+        attempt_timeout: Duration,
+        timeout: Duration,
+    ) -> Result<Response, ControllerError>
+    where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Serialize + DeserializeOwned + Send + 'static,
+    {
+        let leader = self.leader.with_attempt_timeout(attempt_timeout);
+        match leader.call(method, &Json(request), timeout).await {
+            Ok(Json(response)) => Ok(response),
+            Err(CallError::Status(Status::Rejected(reason) | Status::PermissionDenied(reason))) => {
+                Err(ControllerError::Refused(reason))
+            }
+            Err(error) => Err(ControllerError::Unavailable(error)),
+        }
     }
 }

@@ -5,11 +5,14 @@
 mod client;
 mod generation;
 mod heartbeat;
+pub mod protocol;
 mod run;
 mod settings;
+mod status;
 
 pub use client::{ControllerClient, ControllerError};
 pub use generation::Generation;
 pub use heartbeat::*;
 pub use run::*;
 pub use settings::{ActivePolicy, Settings};
+pub use status::*;

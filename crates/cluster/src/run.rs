@@ -74,10 +74,31 @@ pub struct Run {
     pub end: Option<Timestamp>,
     /// Whether the run started without an end. Only such a run sheds sessions past `max_lag`.
     pub is_live: bool,
+    /// Every capture before this time is settled. It advances about once a minute.
+    pub replayed_until: Timestamp,
     /// Whether workers still have work on it.
     pub state: RunState,
     /// Disjoint slot ranges, each inside one shard.
     pub partitions: Vec<Partition>,
+}
+
+impl Run {
+    /// Whether workers still have work on it.
+    pub fn is_running(&self) -> bool {
+        self.state == RunState::Running
+    }
+}
+
+/// A change to an existing run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunChange {
+    /// Ends a live run's range at the current time. Its pending captures are still replayed.
+    Stop,
+    /// Stops replaying at once.
+    Cancel,
+    /// Removes the run and its verdicts.
+    Delete,
 }
 
 /// The progress of a run.

@@ -13,6 +13,9 @@ pub enum CodecError {
     /// The message is shorter or longer than its content declares.
     #[error("the message length does not match its content")]
     Length,
+    /// The error of a custom [`Message`] implementation.
+    #[error(transparent)]
+    Other(Box<dyn std::error::Error + Send + Sync>),
 }
 
 /// A request or a response. Every serde type is one, encoded with postcard, so it must not use

@@ -1,0 +1,72 @@
+//! The controller's methods.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_rpc::Role::{Admin, Agent, Worker};
+use shadowtee_rpc::{CodecError, Message, Method, Role};
+
+use crate::*;
+
+/// A message that is encoded as JSON.
+pub struct Json<T>(pub T);
+
+impl<T: Serialize + DeserializeOwned + Send + 'static> Message for Json<T> {
+    fn encode(&self, chunks: &mut Vec<Bytes>) -> Result<(), CodecError> {
+        chunks.push(
+            serde_json::to_vec(&self.0).map_err(|error| CodecError::Other(error.into()))?.into(),
+        );
+        Ok(())
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self, CodecError> {
+        serde_json::from_slice(&bytes).map(Self).map_err(|error| CodecError::Other(error.into()))
+    }
+}
+
+/// A method of the controller. Every one may be repeated.
+pub type ControllerMethod<Request, Response> = Method<Json<Request>, Json<Response>>;
+
+const fn declare<Request, Response>(
+    name: &'static str,
+    roles: &[Role],
+) -> ControllerMethod<Request, Response> {
+    Method::new(name, roles).idempotent()
+}
+
+/// See [`ControllerClient::send_agent_heartbeat`].
+pub const AGENT_HEARTBEAT: ControllerMethod<AgentHeartbeat, Option<VersionedSettings>> =
+    declare("controller.agent_heartbeat", &[Agent]);
+/// See [`ControllerClient::send_worker_heartbeat`].
+pub const WORKER_HEARTBEAT: ControllerMethod<WorkerHeartbeat, WorkerPlan> =
+    declare("controller.worker_heartbeat", &[Worker]);
+/// See [`ControllerClient::get_settings`].
+pub const GET_SETTINGS: ControllerMethod<(), Option<Settings>> =
+    declare("controller.get_settings", &[Admin, Worker]);
+/// See [`ControllerClient::apply_settings`].
+pub const APPLY_SETTINGS: ControllerMethod<Settings, u64> =
+    declare("controller.apply_settings", &[Admin]);
+/// See [`ControllerClient::add_generation`].
+pub const ADD_GENERATION: ControllerMethod<Generation, GenerationId> =
+    declare("controller.add_generation", &[Admin]);
+/// See [`ControllerClient::list_generations`].
+pub const LIST_GENERATIONS: ControllerMethod<(), Vec<Generation>> =
+    declare("controller.list_generations", &[Admin, Worker]);
+/// See [`ControllerClient::remove_generation`].
+pub const REMOVE_GENERATION: ControllerMethod<GenerationId, ()> =
+    declare("controller.remove_generation", &[Admin]);
+/// See [`ControllerClient::start_run`]. The number is random, and makes a retry recognizable.
+pub const START_RUN: ControllerMethod<(u64, RunRequest), Run> =
+    declare("controller.start_run", &[Admin]);
+/// See [`ControllerClient::change_run`].
+pub const CHANGE_RUN: ControllerMethod<(RunId, RunChange), ()> =
+    declare("controller.change_run", &[Admin]);
+/// See [`ControllerClient::get_run`].
+pub const GET_RUN: ControllerMethod<Option<RunId>, Run> =
+    declare("controller.get_run", &[Admin, Worker]);
+/// See [`ControllerClient::list_runs`].
+pub const LIST_RUNS: ControllerMethod<(), Vec<Run>> = declare("controller.list_runs", &[Admin]);
+/// See [`ControllerClient::get_status`].
+pub const GET_STATUS: ControllerMethod<(), ClusterStatus> =
+    declare("controller.get_status", &[Admin]);

@@ -1,0 +1,33 @@
+//! The health of the cluster.
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::Fingerprint;
+
+use crate::{AgentHeartbeat, WorkerHeartbeat};
+
+/// What the controllers' leader knows about every node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The name of the controller that answered.
+    pub controller: String,
+    /// The version of the active settings, or 0.
+    pub settings_version: u64,
+    /// The fingerprint that every shard accepts, if there is one.
+    pub fingerprint: Option<Fingerprint>,
+    /// Each agent that has reported to this leader.
+    pub agents: Vec<NodeStatus<AgentHeartbeat>>,
+    /// Each worker that has reported to this leader.
+    pub workers: Vec<NodeStatus<WorkerHeartbeat>>,
+    /// Everything that is wrong, one sentence each, starting with the node or shard concerned.
+    pub problems: Vec<String>,
+}
+
+/// A node's last heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus<Heartbeat> {
+    /// Whether it arrived within [`HEARTBEAT_TIMEOUT`](crate::HEARTBEAT_TIMEOUT).
+    pub is_alive: bool,
+    /// Its content.
+    #[serde(flatten)]
+    pub heartbeat: Heartbeat,
+}
