@@ -1,0 +1,128 @@
+//! The client of all shards.
+
+mod read;
+mod runs;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shadowtee_capture::{FormatError, ShardId, ShardMap, SlotRange, Timestamp};
+use shadowtee_config::Config;
+use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
+
+pub use self::read::{Chunk, Lookup, Reader};
+pub use self::runs::VerdictPage;
+use crate::protocol::{self, ShardMethod};
+use crate::{Ledger, ShardStatus, sum_ledgers};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A request to the log failed.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// No leader answered in time, or it refused the request.
+    #[error("log shard {shard}: {error}")]
+    Call {
+        /// The shard.
+        shard: ShardId,
+        /// The error of the last attempt.
+        error: CallError,
+    },
+    /// A slot range is empty or spans shards.
+    #[error("the slot range {0} is not inside one shard")]
+    InvalidSlots(SlotRange),
+    /// Verdicts or a dictionary could not be encoded or decoded.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+}
+
+impl LogError {
+    /// Whether the same request can succeed later. Every request is safe to repeat.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Call { error, .. } if error.is_transient())
+    }
+}
+
+/// A client of the whole log. Clones share connections and known leaders.
+///
+/// Each method follows leader changes and retries until the client's timeout, 10 s by default.
+/// Every method is idempotent.
+#[derive(Clone)]
+pub struct LogClient {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+struct Shared {
+    shard_map: ShardMap,
+    leaders: Vec<LeaderClient>,
+    /// Finds any node that has cluster time.
+    time_source: LeaderClient,
+}
+
+impl LogClient {
+    /// Creates a client of the `[log.NAME]` nodes in `config`. It connects on demand.
+    pub fn new(transport: &Transport, config: &Config) -> Self {
+        let create_client = || {
+            let addresses = config.log_nodes.values().map(|node| &node.address);
+            LeaderClient::new(transport, Role::Log, addresses)
+        };
+        let shard_map = config.cluster.shard_map();
+        let leaders = shard_map.shards().map(|_| create_client()).collect();
+        let shared = Shared { shard_map, leaders, time_source: create_client() };
+        Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Returns a clone that retries each request for at most `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// The mapping of slots to shards.
+    pub fn shard_map(&self) -> ShardMap {
+        self.shared.shard_map
+    }
+
+    /// Returns cluster time at some instant during the call.
+    pub async fn get_cluster_time(&self) -> Result<Timestamp, LogError> {
+        let result = self.shared.time_source.call(protocol::GET_TIME, &(), self.timeout).await;
+        Ok(result.map_err(|error| LogError::Call { shard: ShardId(0), error })?.time)
+    }
+
+    /// Returns the health and ledger terms of `shard`. The read is linearizable.
+    pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, LogError> {
+        self.call(shard, protocol::GET_STATUS, ()).await
+    }
+
+    /// Reads every shard and sums the ledgers.
+    pub async fn get_ledger(&self) -> Result<Ledger, LogError> {
+        let calls = self.shard_map().shards().map(|shard| self.get_shard_status(shard));
+        Ok(sum_ledgers(&try_join_all(calls).await?))
+    }
+
+    async fn call<Request, Response>(
+        &self,
+        shard: ShardId,
+        method: ShardMethod<Request, Response>,
+        request: Request,
+    ) -> Result<Response, LogError>
+    where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Message,
+    {
+        let leader = &self.shared.leaders[usize::from(shard.0)];
+        let result = leader.call(method, &(shard, request), self.timeout).await;
+        result.map_err(|error| LogError::Call { shard, error })
+    }
+
+    /// Returns the shard that contains all of `slots`.
+    fn find_shard(&self, slots: SlotRange) -> Result<ShardId, LogError> {
+        let shard = self.shard_map().get_shard(slots.first());
+        let is_inside =
+            slots.start < slots.end && slots.end <= self.shard_map().get_slots(shard).end;
+        is_inside.then_some(shard).ok_or(LogError::InvalidSlots(slots))
+    }
+}

@@ -1,0 +1,218 @@
+//! Sums the shards' counters into the two ledgers.
+//!
+//! ```text
+//! copied = saved + dropped before saving + in flight     (cluster)
+//! saved  = compared + dropped after saving + pending     (each run)
+//! ```
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{DropCounts, DropReason, Fingerprint, IneligibleReason, ProducerId, RunId};
+
+use crate::{ProducerReport, ProducerStatus, RunStatus, ShardStatus};
+
+/// Both ledgers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The sum over all producers.
+    pub cluster: ClusterLedger,
+    /// Each producer's part of `cluster`.
+    pub producers: BTreeMap<ProducerId, ProducerLedger>,
+    /// Each run.
+    pub runs: BTreeMap<RunId, RunLedger>,
+}
+
+/// What happened to copied requests before they were saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterLedger {
+    /// Counted by the tees. For a lost producer it includes the unreported rest of its lease.
+    pub copied: u64,
+    /// Counted by the shards.
+    pub saved: u64,
+    /// Counted by the tees, the agents and the shards. `gateway_lost` is an upper bound.
+    pub dropped: DropCounts,
+    /// In a ring, in an agent's queue or on the way to a shard.
+    pub in_flight: u64,
+    /// Requests that were not eligible. They are outside the equation.
+    pub ineligible: BTreeMap<IneligibleReason, u64>,
+    /// Outbound calls. They are outside the equation.
+    pub calls: CallLedger,
+    /// The masker's drops of requests and calls, by `METHOD template`.
+    pub masking_drops: BTreeMap<String, DropCounts>,
+}
+
+/// What happened to outbound calls.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallLedger {
+    /// Counted by the tees, as of their latest reports.
+    pub copied: u64,
+    /// Counted by the shards.
+    pub saved: u64,
+    /// Counted by the tees, the agents and the shards.
+    pub dropped: DropCounts,
+}
+
+/// One tee process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerLedger {
+    /// The name of its agent.
+    pub node_name: String,
+    /// The name of its gateway or recorder.
+    pub tee_name: String,
+    /// Its agent's masking fingerprint.
+    pub fingerprint: Option<Fingerprint>,
+    /// Whether its counters can still change.
+    pub state: ProducerState,
+    /// Its terms.
+    pub ledger: ClusterLedger,
+}
+
+/// The stage of a producer's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProducerState {
+    /// At least one shard heard from it recently.
+    Active,
+    /// It exited, and its counters are exact and final.
+    Finished,
+    /// Every shard fenced it, and the rest of its lease is written off as `gateway_lost`.
+    Lost,
+}
+
+/// What happened to the captures saved in a run's time range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunLedger {
+    /// Counted by the shards.
+    pub saved: u64,
+    /// Committed by the workers.
+    pub compared: u64,
+    /// Committed by the workers, except `retention_expired`.
+    pub dropped: DropCounts,
+    /// Counted by the shards, after each partition's cursor.
+    pub pending: u64,
+}
+
+impl ClusterLedger {
+    /// Whether `copied = saved + dropped + in_flight`.
+    pub fn is_balanced(&self) -> bool {
+        self.copied == self.saved + self.dropped.total() + self.in_flight
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.copied += other.copied;
+        self.saved += other.saved;
+        self.dropped.merge(&other.dropped);
+        self.in_flight += other.in_flight;
+        for (&reason, count) in &other.ineligible {
+            *self.ineligible.entry(reason).or_default() += count;
+        }
+        self.calls.copied += other.calls.copied;
+        self.calls.saved += other.calls.saved;
+        self.calls.dropped.merge(&other.calls.dropped);
+        for (route, drops) in &other.masking_drops {
+            self.masking_drops.entry(route.clone()).or_default().merge(drops);
+        }
+    }
+}
+
+impl RunLedger {
+    /// Whether `saved = compared + dropped + pending`.
+    pub fn is_balanced(&self) -> bool {
+        self.saved == self.compared + self.dropped.total() + self.pending
+    }
+
+    fn add(&mut self, status: &RunStatus) {
+        self.saved += status.saved;
+        self.compared += status.compared;
+        self.dropped.merge(&status.dropped);
+        self.pending += status.partitions.iter().map(|partition| partition.pending).sum::<u64>();
+    }
+}
+
+/// Sums `shards`, which need not have been read at the same instant.
+///
+/// If a shard is missing, its captures appear as in flight and are absent from the runs.
+pub fn sum_ledgers<'a>(shards: impl IntoIterator<Item = &'a ShardStatus>) -> Ledger {
+    let mut ledger = Ledger::default();
+    let mut views: BTreeMap<ProducerId, BTreeMap<usize, &ProducerStatus>> = BTreeMap::new();
+    let mut shard_count = 0;
+    for status in shards {
+        shard_count += 1;
+        for (&producer, view) in &status.producers {
+            views.entry(producer).or_default().insert(status.shard.0.into(), view);
+        }
+        for (&run, run_status) in &status.runs {
+            ledger.runs.entry(run).or_default().add(run_status);
+        }
+    }
+    for (producer, views) in views {
+        let producer_ledger = sum_producer(&views, shard_count);
+        ledger.cluster.merge(&producer_ledger.ledger);
+        ledger.producers.insert(producer, producer_ledger);
+    }
+    ledger
+}
+
+/// Sums one producer. `views` is keyed by shard index and is not empty.
+fn sum_producer(views: &BTreeMap<usize, &ProducerStatus>, shard_count: usize) -> ProducerLedger {
+    let reports = views.values().map(|view| &view.report);
+    let report = reports.max_by_key(|report| report.version).expect("views is not empty");
+    let mut ledger = build_reported_terms(report, views);
+    for view in views.values() {
+        ledger.saved += view.inbound.saved;
+        ledger.dropped.merge(&view.inbound.dropped);
+        ledger.calls.saved += view.calls.saved;
+        ledger.calls.dropped.merge(&view.calls.dropped);
+    }
+    let has_every_shard = shard_count >= report.enqueued.len();
+    let state = if report.is_final {
+        ProducerState::Finished
+    } else if has_every_shard && views.values().all(|view| view.is_fenced) {
+        let leased_count = ledger.copied.saturating_sub(report.dropped.get(DropReason::NoLease));
+        let unreported_count = report.lease_limit.saturating_sub(leased_count);
+        ledger.copied += unreported_count;
+        let lost_count = unreported_count + std::mem::take(&mut ledger.in_flight);
+        ledger.dropped.add(DropReason::GatewayLost, lost_count);
+        ProducerState::Lost
+    } else {
+        ProducerState::Active
+    };
+    ProducerLedger {
+        node_name: report.node_name.clone(),
+        tee_name: report.tee_name.clone(),
+        fingerprint: report.fingerprint,
+        state,
+        ledger,
+    }
+}
+
+/// Returns the terms that the tee and the agent counted.
+///
+/// A shard can be behind the report or ahead of it. The agent's sequence numbers give the
+/// distance: requests that a shard lacks are in flight, and requests that it received after the
+/// report were either in the tee at the time or copied since.
+fn build_reported_terms(
+    report: &ProducerReport,
+    views: &BTreeMap<usize, &ProducerStatus>,
+) -> ClusterLedger {
+    let (mut queued_count, mut newer_count) = (0, 0);
+    for (shard_index, &enqueued) in report.enqueued.iter().enumerate() {
+        let received = views.get(&shard_index).map_or(0, |view| view.inbound_sequence);
+        queued_count += enqueued.saturating_sub(received);
+        newer_count += received.saturating_sub(enqueued);
+    }
+    ClusterLedger {
+        copied: report.copied + newer_count.saturating_sub(report.in_tee),
+        saved: 0,
+        dropped: report.dropped.clone(),
+        in_flight: queued_count + report.in_tee.saturating_sub(newer_count),
+        ineligible: report.ineligible.clone(),
+        calls: CallLedger {
+            copied: report.calls_copied,
+            saved: 0,
+            dropped: report.calls_dropped.clone(),
+        },
+        masking_drops: report.masking_drops.clone(),
+    }
+}

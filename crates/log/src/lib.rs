@@ -1,0 +1,22 @@
+//! The replicated capture log and its ledger.
+//!
+//! Each shard is one Raft group whose log is the capture store. This crate never sees unmasked
+//! data or the masking key.
+
+mod client;
+mod ledger;
+mod producer;
+mod protocol;
+mod run;
+mod status;
+
+pub use crate::client::{Chunk, LogClient, LogError, Lookup, Reader, VerdictPage};
+pub use crate::ledger::{
+    CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RunLedger, sum_ledgers,
+};
+pub use crate::producer::{ProducerReport, ProducerStatus, ReceivedCounts};
+pub use crate::protocol::VerdictPageToken;
+pub use crate::run::{
+    Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
+};
+pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus};
