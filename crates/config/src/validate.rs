@@ -22,6 +22,7 @@ impl Config {
             format_args!("it must be from 1 to {max_sandbox_count}"),
         )?;
         self.capture.validate()?;
+        self.compare.validate()?;
         if let Some(database) = &self.database {
             database.validate()?;
         }

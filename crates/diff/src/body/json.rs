@@ -1,0 +1,82 @@
+//! JSON, with numbers kept as written and strings borrowed where they have no escape.
+
+use std::borrow::Cow;
+
+use jiter::{Jiter, JiterError, Peek};
+
+use super::{DecodeError, MAX_DEPTH};
+use crate::value::Value;
+
+pub(crate) fn parse_json(text: &str) -> Result<Value<'_>, DecodeError> {
+    let mut parser = Parser { text, jiter: Jiter::new(text.as_bytes()) };
+    parser.parse_document().map_err(|error| match error {
+        ParseError::Syntax(error) => DecodeError::Json(error.description(&parser.jiter)),
+        ParseError::TooDeep => DecodeError::TooDeep,
+    })
+}
+
+enum ParseError {
+    Syntax(JiterError),
+    TooDeep,
+}
+
+impl From<JiterError> for ParseError {
+    fn from(error: JiterError) -> Self {
+        Self::Syntax(error)
+    }
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    jiter: Jiter<'a>,
+}
+
+/// Returns `decoded` with the lifetime of `text` if it is a part of `text`, and a copy otherwise.
+fn borrow_from<'a>(text: &'a str, decoded: &str) -> Cow<'a, str> {
+    let start = decoded.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
+    let part = text.get(start..start.wrapping_add(decoded.len()));
+    part.map_or_else(|| Cow::Owned(decoded.into()), Cow::Borrowed)
+}
+
+impl<'a> Parser<'a> {
+    fn parse_document(&mut self) -> Result<Value<'a>, ParseError> {
+        let peek = self.jiter.peek()?;
+        let value = self.parse_value(peek, 0)?;
+        self.jiter.finish()?;
+        Ok(value)
+    }
+
+    fn parse_value(&mut self, peek: Peek, depth: usize) -> Result<Value<'a>, ParseError> {
+        let text = self.text;
+        Ok(match peek {
+            Peek::Array | Peek::Object if depth == MAX_DEPTH => return Err(ParseError::TooDeep),
+            Peek::Null => self.jiter.known_null().map(|()| Value::Null)?,
+            Peek::True | Peek::False => Value::Bool(self.jiter.known_bool(peek)?),
+            Peek::String => Value::String(borrow_from(text, self.jiter.known_str()?)),
+            Peek::Array => {
+                let mut elements = Vec::new();
+                let mut next = self.jiter.known_array()?;
+                while let Some(peek) = next {
+                    elements.push(self.parse_value(peek, depth + 1)?);
+                    next = self.jiter.array_step()?;
+                }
+                Value::Array(elements)
+            }
+            Peek::Object => {
+                let mut members = Vec::with_capacity(if depth == 0 { 16 } else { 4 });
+                let mut next = self.jiter.known_object()?.map(|key| borrow_from(text, key));
+                while let Some(key) = next {
+                    let peek = self.jiter.peek()?;
+                    members.push((key, self.parse_value(peek, depth + 1)?));
+                    next = self.jiter.next_key()?.map(|key| borrow_from(text, key));
+                }
+                Value::Object(members)
+            }
+            _ => {
+                let length = self.jiter.known_number_bytes(peek)?.len();
+                let end = self.jiter.current_index();
+                Value::Number(text[end - length..end].into())
+            }
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! Decodes bodies, so that formatting is not a difference.
+
+mod json;
+mod xml;
+
+use std::borrow::Cow;
+
+use shadowtee_capture::Headers;
+
+pub(crate) use self::json::parse_json;
+use crate::value::{Member, Value};
+
+/// The deepest nesting of JSON and XML that is decoded.
+const MAX_DEPTH: usize = 256;
+
+/// The syntax of a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// One JSON value.
+    Json,
+    /// One JSON value on each line.
+    JsonLines,
+    /// `application/x-www-form-urlencoded`.
+    Form,
+    /// Parts between boundary lines.
+    Multipart,
+    /// An XML document.
+    Xml,
+    /// Tags and text, with whitespace collapsed.
+    Html,
+    /// Lines of text, or binary data.
+    Text,
+}
+
+/// A body that is not valid in its format.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    /// The body is not UTF-8.
+    #[error("not UTF-8 text: {0}")]
+    Encoding(#[from] std::str::Utf8Error),
+    /// The body is not JSON.
+    #[error("invalid JSON: {0}")]
+    Json(String),
+    /// The body is not XML.
+    #[error("invalid XML: {0}")]
+    Xml(String),
+    /// The body is nested too deeply.
+    #[error("nested deeper than the limit of {MAX_DEPTH} levels")]
+    TooDeep,
+}
+
+impl Format {
+    /// Returns the format of a `Content-Type`.
+    pub fn from_content_type(content_type: &str) -> Self {
+        let media_type = content_type.split(';').next().unwrap_or_default().trim();
+        let has_suffix = |suffix: &str| {
+            let start = media_type.len().saturating_sub(suffix.len());
+            media_type.as_bytes()[start..].eq_ignore_ascii_case(suffix.as_bytes())
+        };
+        let suffixes = [
+            ("ndjson", Self::JsonLines),
+            ("jsonl", Self::JsonLines),
+            ("json", Self::Json),
+            ("/x-www-form-urlencoded", Self::Form),
+            ("multipart/form-data", Self::Multipart),
+            ("multipart/mixed", Self::Multipart),
+            ("xml", Self::Xml),
+            ("/html", Self::Html),
+        ];
+        suffixes.into_iter().find(|entry| has_suffix(entry.0)).map_or(Self::Text, |entry| entry.1)
+    }
+}
+
+/// Decodes `body`, which must be valid in `format`.
+pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeError> {
+    let to_text = || std::str::from_utf8(body).map(|text| text.trim_start_matches('\u{feff}'));
+    Ok(match format {
+        Format::Json => parse_json(to_text()?)?,
+        Format::JsonLines => {
+            let lines = to_text()?.lines().filter(|line| !line.trim().is_empty());
+            Value::Array(lines.map(parse_json).collect::<Result<_, _>>()?)
+        }
+        Format::Form => Value::Object(parse_form(to_text()?.trim_end_matches(['\r', '\n']))),
+        Format::Multipart => parse_multipart(body),
+        Format::Xml => xml::parse_xml(to_text()?)?,
+        Format::Html => parse_html(to_text()?),
+        Format::Text => to_text().map_or(Value::Binary(body), parse_lines),
+    })
+}
+
+/// Decodes the body of an HTTP message. A body that is invalid in its format is text.
+pub(crate) fn decode_message_body<'a>(headers: &Headers, body: &'a [u8]) -> Value<'a> {
+    let content_type = headers.get("content-type").unwrap_or_default();
+    let format = match Format::from_content_type(&String::from_utf8_lossy(content_type)) {
+        Format::Text if matches!(body.first(), Some(b'{' | b'[')) => Format::Json,
+        format => format,
+    };
+    decode(format, body).or_else(|_| decode(Format::Text, body)).unwrap_or(Value::Binary(body))
+}
+
+/// Decodes a form or a query.
+pub(crate) fn parse_form(text: &str) -> Vec<Member<'_>> {
+    let pairs = form_urlencoded::parse(text.as_bytes());
+    // Decoding replaces invalid UTF-8, which would make different values equal.
+    if text.contains('%') && pairs.clone().any(|pair| (pair.0 + pair.1).contains('\u{fffd}')) {
+        let raw_pairs = text.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, "")));
+        return raw_pairs.map(|(key, value)| (key.into(), Value::String(value.into()))).collect();
+    }
+    pairs.map(|(key, value)| (key, Value::String(value))).collect()
+}
+
+fn parse_lines(text: &str) -> Value<'_> {
+    let lines = text.trim_end().lines();
+    Value::Array(lines.map(|line| Value::String(line.trim_end().into())).collect())
+}
+
+/// Splits `text` into tags and the text between them.
+fn parse_html(text: &str) -> Value<'_> {
+    let pieces = text.split_inclusive('>').flat_map(|piece| {
+        let (content, tag) = piece.split_at(piece.find('<').unwrap_or(0));
+        [content.trim(), tag.trim()]
+    });
+    let collapse_whitespace = |piece| -> Cow<str> {
+        if str::contains(piece, ['\n', '\t']) || piece.contains("  ") {
+            piece.split_ascii_whitespace().collect::<Vec<_>>().join(" ").into()
+        } else {
+            piece.into()
+        }
+    };
+    let pieces = pieces.filter(|piece| !piece.is_empty());
+    Value::Array(pieces.map(|piece| Value::String(collapse_whitespace(piece))).collect())
+}
+
+/// Splits `body` at each repeat of its first line, which is the random boundary.
+fn parse_multipart(body: &[u8]) -> Value<'_> {
+    let body = body.trim_ascii_start();
+    let Some(boundary_length @ 3..) = memchr::memmem::find(body, b"\r\n") else {
+        return Value::from_bytes(body);
+    };
+    let starts: Vec<_> = memchr::memmem::find_iter(body, &body[..boundary_length]).collect();
+    if starts.len() < 2 {
+        return Value::from_bytes(body);
+    }
+    let parts = starts.windows(2).map(|bounds| {
+        let part = &body[bounds[0] + boundary_length..bounds[1]];
+        let head_length = memchr::memmem::find(part, b"\r\n\r\n").map_or(0, |index| index + 4);
+        let (head, content) = part.split_at(head_length);
+        let content = Value::from_bytes(content.strip_suffix(b"\r\n").unwrap_or(content));
+        let head = std::str::from_utf8(head).unwrap_or_default();
+        let name = head.split_once(" name=\"").and_then(|(_, rest)| rest.split('"').next());
+        let members = vec![("headers".into(), parse_lines(head)), ("content".into(), content)];
+        (name.unwrap_or("part").into(), Value::Object(members))
+    });
+    Value::Object(parts.collect())
+}

@@ -1,0 +1,154 @@
+//! Relates each regression to the first difference of its session that explains it.
+
+use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition, Location};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::findings::Finding;
+use crate::identifier::SessionState;
+use crate::value::Decimal;
+
+const MAX_CAUSE_COUNT: usize = 8;
+
+/// Identifies a wrong value wherever it reappears.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Signature {
+    /// A hash of the expected and the actual value. Numbers count without their decimal point.
+    pair: Option<u32>,
+    /// A hash of the error of a number, which reappears in every sum that includes the number.
+    error: Option<u32>,
+}
+
+impl Signature {
+    pub(crate) fn new(terms: Option<(&str, &str)>) -> Self {
+        let Some((expected, actual)) = terms else {
+            return Self::default();
+        };
+        let hash_pair = |left, right| Some(xxh3_64_with_seed(left, xxh3_64(right)) as u32);
+        let Some((left, right)) = Decimal::parse(expected).zip(Decimal::parse(actual)) else {
+            return Self { pair: hash_pair(expected.as_bytes(), actual.as_bytes()), error: None };
+        };
+        // Unrelated counts are often wrong by the same small amount.
+        let error = left
+            .subtract(&right)
+            .filter(|error| error.digits().len() > 1 || error.magnitude() >= 10.0);
+        Self {
+            pair: hash_pair(left.digits(), right.digits()),
+            error: error.map(|error| xxh3_64(error.digits()) as u32),
+        }
+    }
+
+    fn matches(self, other: Self) -> bool {
+        (self.pair.is_some() && self.pair == other.pair)
+            || (self.error.is_some() && self.error == other.error)
+    }
+}
+
+/// A first cause that a session remembers.
+#[derive(Clone, Debug)]
+pub(crate) struct Cause {
+    location: Location,
+    signature: Signature,
+    /// Whether it left the candidate with more or fewer rows or resources than the control.
+    has_changed_state: bool,
+}
+
+/// The order in which the differences of one request can cause each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// A call that got an error because production never made it.
+    FailedCall,
+    /// A different status, or no response.
+    Outcome,
+    Other,
+}
+
+fn get_stage(difference: &Difference) -> Stage {
+    match (difference.channel, difference.kind) {
+        (_, DifferenceKind::Refused | DifferenceKind::Repeated) => Stage::FailedCall,
+        (Channel::Calls, DifferenceKind::Extra) if is_whole_call(difference) => Stage::FailedCall,
+        (Channel::Response, _) if difference.field == "status" => Stage::Outcome,
+        _ => Stage::Other,
+    }
+}
+
+/// Whether the field is `METHOD destination` alone.
+fn is_whole_call(difference: &Difference) -> bool {
+    difference.field.matches(' ').count() < 2
+}
+
+fn is_whole_row(difference: &Difference) -> bool {
+    difference.channel == Channel::Rows && difference.field.contains(' ')
+}
+
+/// Whether a missing or extra row can explain `difference`.
+fn depends_on_rows(difference: &Difference) -> bool {
+    let is_element = difference.field.ends_with("[]")
+        && matches!(difference.kind, DifferenceKind::Missing | DifferenceKind::Extra);
+    get_stage(difference) == Stage::Outcome || is_element
+}
+
+/// Sets the cause of each regression in `findings`, and remembers the first causes in `session`.
+pub(crate) fn assign_causes(session: &mut SessionState, route: &str, findings: &mut [Finding]) {
+    findings.sort_by_key(|Finding { difference, .. }| {
+        (
+            difference.disposition != Disposition::Regression,
+            get_stage(difference),
+            difference.channel,
+        )
+    });
+    // What everything else in this request follows from, once the request took another path.
+    let mut failed_call: Option<Location> = None;
+    let mut wrong_outcome: Option<Location> = None;
+    for Finding { difference, signature } in findings {
+        if difference.disposition != Disposition::Regression {
+            break;
+        }
+        let location = Location {
+            route: route.into(),
+            channel: difference.channel,
+            field: difference.field.clone(),
+        };
+        let stage = get_stage(difference);
+        let causes = &mut session.data_mut().causes;
+        let find_cause = |test: &dyn Fn(&Cause) -> bool| {
+            causes.iter().rev().find(|cause| test(cause)).map(|cause| cause.location.clone())
+        };
+        let cause = match stage {
+            Stage::FailedCall => None,
+            Stage::Outcome => failed_call.clone(),
+            Stage::Other => wrong_outcome
+                .clone()
+                .or_else(|| find_cause(&|cause| cause.signature.matches(*signature)))
+                .or_else(|| failed_call.clone().filter(|_| is_whole_row(difference))),
+        }
+        .or_else(|| find_cause(&|cause| cause.has_changed_state && depends_on_rows(difference)));
+
+        let first_cause = cause.unwrap_or_else(|| location.clone());
+        match stage {
+            Stage::FailedCall => drop(failed_call.get_or_insert_with(|| first_cause.clone())),
+            Stage::Outcome => wrong_outcome = Some(first_cause.clone()),
+            Stage::Other => {}
+        }
+        difference.cause = (first_cause != location).then(|| first_cause.clone());
+        let is_write_failure = stage == Stage::Outcome && !route.starts_with("GET ");
+        let cause = Cause {
+            location: first_cause,
+            signature: if stage == Stage::Other { *signature } else { Signature::default() },
+            has_changed_state: is_write_failure || is_whole_row(difference),
+        };
+        remember_cause(causes, cause);
+    }
+}
+
+fn remember_cause(causes: &mut Vec<Cause>, cause: Cause) {
+    if !cause.has_changed_state && cause.signature == Signature::default() {
+        return;
+    }
+    causes.retain(|known| {
+        (known.signature, known.has_changed_state) != (cause.signature, cause.has_changed_state)
+    });
+    if causes.len() == MAX_CAUSE_COUNT {
+        causes.remove(0);
+    }
+    causes.push(cause);
+}

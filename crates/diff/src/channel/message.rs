@@ -1,0 +1,117 @@
+//! The headers and cookies of an HTTP message as a tree.
+
+use std::borrow::Cow;
+
+use shadowtee_capture::Headers;
+
+use crate::value::{Member, Value};
+
+/// Whether a header describes the transport, the client library or one execution, and so is not
+/// behaviour of the service.
+fn is_incidental(name: &str) -> bool {
+    const PREFIXES: &[&str] = &[
+        "proxy-",
+        "x-amzn-trace",
+        "x-b3-",
+        "x-datadog-",
+        "x-envoy-",
+        "x-forwarded-",
+        "x-ratelimit-",
+        "x-shadowtee-",
+        "x-stainless-",
+        "x-stripe-client-",
+    ];
+    matches!(
+        name,
+        "accept-encoding"
+            | "age"
+            | "alt-svc"
+            | "b3"
+            | "baggage"
+            | "connection"
+            | "content-encoding"
+            | "content-length"
+            | "date"
+            | "expect"
+            | "forwarded"
+            | "host"
+            | "keep-alive"
+            | "request-id"
+            | "sentry-trace"
+            | "server"
+            | "server-timing"
+            | "te"
+            | "traceparent"
+            | "tracestate"
+            | "trailer"
+            | "transfer-encoding"
+            | "user-agent"
+            | "via"
+            | "x-correlation-id"
+            | "x-powered-by"
+            | "x-process-time"
+            | "x-request-id"
+            | "x-response-time"
+            | "x-runtime"
+            | "x-trace-id"
+            | "x-twilio-client"
+    ) || ((name.starts_with("x-") || name.starts_with('p'))
+        && PREFIXES.iter().any(|prefix| name.starts_with(prefix)))
+}
+
+fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
+    headers.iter().filter(|(name, _)| !is_incidental(name))
+}
+
+/// Whether the compared fields are equal and in the same order.
+pub(super) fn are_headers_identical(left: &Headers, right: &Headers) -> bool {
+    left == right || list_compared_fields(left).eq(list_compared_fields(right))
+}
+
+/// Returns the compared fields other than `Set-Cookie`, sorted by name.
+pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
+    let fields = list_compared_fields(headers).filter(|(name, _)| *name != "set-cookie");
+    let to_member = |(name, value)| {
+        let value = match (name, Value::from_bytes(<[u8]>::trim_ascii(value))) {
+            // A sandboxed service has no real credential.
+            ("authorization" | "x-api-key", _) => Value::String("(present)".into()),
+            ("content-type", Value::String(text)) => Value::String(normalize_content_type(text)),
+            (_, value) => value,
+        };
+        (Cow::Borrowed(name), value)
+    };
+    let mut members: Vec<_> = fields.map(to_member).collect();
+    members.sort_by(|left, right| left.0.cmp(&right.0));
+    Value::Object(members)
+}
+
+/// Drops letter case, spaces, the random multipart boundary and the default character set.
+fn normalize_content_type(text: Cow<'_, str>) -> Cow<'_, str> {
+    if !text.contains(|character: char| character == ';' || character.is_ascii_uppercase()) {
+        return text;
+    }
+    let text = text.to_ascii_lowercase().replace('"', "");
+    let parts = text.split(';').map(str::trim);
+    let parts = parts.filter(|part| *part != "charset=utf-8" && !part.starts_with("boundary="));
+    parts.collect::<Vec<_>>().join(";").into()
+}
+
+/// Returns `NAME: {value, ATTRIBUTE...}` for each `Set-Cookie`.
+pub(super) fn build_cookies(headers: &Headers) -> Value<'_> {
+    let values = headers.iter().filter(|(name, _)| *name == "set-cookie");
+    Value::Object(values.map(|(_, value)| build_cookie(value)).collect())
+}
+
+fn build_cookie(header_value: &[u8]) -> Member<'_> {
+    let Ok(text) = std::str::from_utf8(header_value) else {
+        return ("{}".into(), Value::Binary(header_value));
+    };
+    let mut pairs = text.split(';').map(|pair| {
+        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+        (name.trim(), Value::String(value.trim().into()))
+    });
+    let (name, value) = pairs.next().unwrap_or(("", Value::Null));
+    let attributes = pairs.filter(|(name, _)| !name.is_empty());
+    let attributes = attributes.map(|(name, value)| (name.to_ascii_lowercase().into(), value));
+    (name.into(), Value::Object([("value".into(), value)].into_iter().chain(attributes).collect()))
+}

@@ -1,0 +1,355 @@
+//! The steps of comparing one request, and its verdict.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shadowtee_capture::{Capture, CaptureKind, Exchange, Outcome, Request, SessionId};
+use shadowtee_config::CompareConfig;
+use shadowtee_verdict::{
+    Channel, Comparison, Difference, Disposition, GroupKey, InconclusiveReason, MAX_EXAMPLE_COUNT,
+    Measurement, Side, Suspect, Verdict, VerdictKind,
+};
+
+use crate::cause::assign_causes;
+use crate::channel::{RowComparison, compare_calls, compare_responses};
+use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
+use crate::findings::{Finding, FindingList, Findings};
+use crate::identifier::{AliasStatistics, Rewriter, SessionState};
+use crate::input::{Caveats, Effects, Production, Reply, Sides, TextMasker, format_route};
+use crate::rules::Rules;
+
+const MAX_EXAMPLE_GROUP_COUNT: usize = 4096;
+
+/// Compares the requests of one run.
+pub struct Comparator {
+    masker: Arc<dyn TextMasker>,
+    rules: Rules,
+    tolerance_seconds: u64,
+    aliases: AliasStatistics,
+    /// The lowest key that a shadow sequence has produced.
+    lowest_serial: AtomicU64,
+    /// How often evidence was built for each group. `None` if every request gets evidence.
+    example_counts: Option<Mutex<HashMap<GroupKey, usize>>>,
+}
+
+/// A request whose responses are compared, and whose calls and rows are not yet complete.
+#[derive(Debug)]
+pub struct PendingComparison {
+    production: Production,
+    route: String,
+    candidate: SideOutcome,
+    control: Option<SideOutcome>,
+    list: FindingList,
+    /// Whether the control has a difference from production that the candidate lacks.
+    is_control_deviant: bool,
+}
+
+#[derive(Debug)]
+struct SideOutcome {
+    /// The outcome, with only as much of its body as evidence needs.
+    outcome: Outcome,
+    measurement: Measurement,
+}
+
+impl SideOutcome {
+    fn new(Reply { mut outcome, latency, .. }: Reply, production: &Outcome) -> Self {
+        if let Outcome::Response(response) = &mut outcome {
+            response.body = match production.response() {
+                Some(expected) if expected.body == response.body => expected.body.clone(),
+                _ => Bytes::copy_from_slice(
+                    &response.body[..response.body.len().min(2 * MAX_BODY_BYTES)],
+                ),
+            };
+        }
+        Self { measurement: Measurement { latency, is_error: is_error(&outcome) }, outcome }
+    }
+}
+
+fn is_error(outcome: &Outcome) -> bool {
+    outcome.response().is_none_or(|response| response.status >= 500)
+}
+
+fn get_status(outcome: &Outcome) -> Option<u16> {
+    outcome.response().map(|response| response.status)
+}
+
+impl PendingComparison {
+    /// What production did.
+    pub fn production(&self) -> &Production {
+        &self.production
+    }
+
+    /// Appends a call that was correlated late, and returns its index in [`Production::calls`].
+    pub fn add_recording(&mut self, recording: Capture) -> usize {
+        self.production.calls.push(recording);
+        self.production.calls.len() - 1
+    }
+
+    /// An upper estimate of the memory that the value holds.
+    pub fn byte_count(&self) -> usize {
+        let count_outcome = |outcome: &Outcome| {
+            outcome
+                .response()
+                .map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
+        };
+        let count_capture = |Capture { exchange: Exchange { request, outcome }, .. }: &Capture| {
+            size_of::<Capture>()
+                + request.target.len()
+                + request.headers.as_bytes().len()
+                + request.body.len()
+                + count_outcome(outcome)
+        };
+        let captures = self.production.calls.iter().chain([&self.production.capture]);
+        let sides = self.control.iter().chain([&self.candidate]);
+        size_of::<Self>()
+            + captures.map(count_capture).sum::<usize>()
+            + sides.map(|side| count_outcome(&side.outcome)).sum::<usize>()
+    }
+
+    /// `METHOD template`.
+    pub fn route(&self) -> &str {
+        &self.route
+    }
+}
+
+impl Comparator {
+    /// Creates a comparator that builds evidence only for the first examples of each group.
+    pub fn new(config: &CompareConfig, masker: Arc<dyn TextMasker>) -> Self {
+        Self {
+            masker,
+            rules: Rules::new(&config.rules),
+            tolerance_seconds: config.clock_tolerance.as_secs(),
+            aliases: AliasStatistics::default(),
+            lowest_serial: AtomicU64::new(u64::MAX),
+            example_counts: Some(Mutex::default()),
+        }
+    }
+
+    /// Makes the comparator build evidence for every request.
+    pub fn with_full_evidence(self) -> Self {
+        Self { example_counts: None, ..self }
+    }
+
+    /// Returns the request of `capture` with each side's own identifiers. `Content-Length` is not
+    /// updated.
+    pub fn rewrite_request(&self, session: &mut SessionState, capture: &Capture) -> Sides<Request> {
+        let request = &capture.exchange.request;
+        if session.mapping_count() == 0 {
+            return Sides { candidate: request.clone(), control: request.clone() };
+        }
+        let mut rewriter = Rewriter::new(session, Some(&self.aliases));
+        let requests = rewriter.rewrite_request(request);
+        for index in rewriter.used_indexes {
+            session.mark_used(index);
+        }
+        requests
+    }
+
+    /// Puts the identifiers of `side` into a recorded call. `Content-Length` is not updated.
+    pub fn rewrite_recording(&self, session: &SessionState, side: Side, recording: &mut Exchange) {
+        if session.mapping_count() == 0 {
+            return;
+        }
+        let mut rewriter = Rewriter::new(session, None);
+        let requests = rewriter.rewrite_request(&recording.request);
+        recording.request =
+            if side == Side::Candidate { requests.candidate } else { requests.control };
+        if let Outcome::Response(response) = &mut recording.outcome {
+            rewriter.rewrite_response(response, side);
+        }
+    }
+
+    /// Compares the responses, and learns the identifiers in them and in the calls so far.
+    pub fn compare_responses(
+        &self,
+        session: &mut SessionState,
+        production: Production,
+        candidate: Reply,
+        control: Option<Reply>,
+    ) -> PendingComparison {
+        let route = format_route(&production.capture);
+        let findings = self.create_findings(&route, FindingList::default());
+        let expected = &production.capture.exchange.outcome;
+        let is_control_deviant = expected.response().is_some_and(|expected| {
+            let control = control.as_ref().map(|reply| &reply.outcome);
+            compare_responses(
+                &findings,
+                session,
+                &production,
+                expected,
+                &candidate.outcome,
+                control,
+            )
+        });
+        if !candidate.calls.is_empty() {
+            // The calls are not complete, so only what is learned from them is kept.
+            let discarded = self.create_findings(&route, FindingList::default());
+            let control = control.as_ref().map(|reply| (reply.calls, &[][..]));
+            compare_calls(&discarded, session, &production, (candidate.calls, &[]), control);
+        }
+        PendingComparison {
+            list: findings.list.into_inner(),
+            candidate: SideOutcome::new(candidate, expected),
+            control: control.map(|reply| SideOutcome::new(reply, expected)),
+            production,
+            route,
+            is_control_deviant,
+        }
+    }
+
+    /// Compares the calls and rows, and returns the verdict. Call it in the session's order.
+    pub fn finish(
+        &self,
+        session: &mut SessionState,
+        mut pending: PendingComparison,
+        candidate: &Effects,
+        control: Option<&Effects>,
+        caveats: Caveats,
+    ) -> Comparison {
+        let mut list = self.compare_effects(session, &mut pending, candidate, control);
+        apply_caveats(&mut list.findings, &pending, caveats);
+        assign_causes(session, &pending.route, &mut list.findings);
+        let differences: Vec<_> = list.findings.into_iter().map(|found| found.difference).collect();
+        let kind = decide_verdict(&differences, &pending, caveats);
+        let evidence = self.needs_evidence(&pending.route, &differences).then(|| {
+            let control = pending.control.as_ref().map(|side| &side.outcome).zip(control);
+            let candidate = (&pending.candidate.outcome, candidate);
+            Arc::new(EvidenceBuilder(&*self.masker).build(&pending.production, candidate, control))
+        });
+        let Capture { header, latency, exchange, .. } = pending.production.capture;
+        let session = match header.kind {
+            CaptureKind::Inbound { session, .. } => session,
+            _ => SessionId::default(),
+        };
+        let (capture_id, timestamp, route) = (header.id, header.timestamp, pending.route);
+        Comparison {
+            verdict: Verdict { capture_id, session, timestamp, route, kind, differences },
+            production: Some(Measurement { latency, is_error: is_error(&exchange.outcome) }),
+            candidate: Some(pending.candidate.measurement),
+            control: pending.control.map(|side| side.measurement),
+            noise: list.noise,
+            used_rules: list.used_rules,
+            schema_changes: list.schema_changes,
+            evidence,
+        }
+    }
+
+    fn create_findings<'a>(&'a self, route: &'a str, list: FindingList) -> Findings<'a> {
+        let (masker, tolerance_seconds) = (&*self.masker, self.tolerance_seconds);
+        Findings { masker, route, tolerance_seconds, rules: &self.rules, list: list.into() }
+    }
+
+    fn compare_effects(
+        &self,
+        session: &mut SessionState,
+        pending: &mut PendingComparison,
+        candidate: &Effects,
+        control: Option<&Effects>,
+    ) -> FindingList {
+        let findings = self.create_findings(&pending.route, std::mem::take(&mut pending.list));
+        let production = &pending.production;
+        let Some(expected_status) = get_status(&production.capture.exchange.outcome) else {
+            return findings.list.into_inner();
+        };
+        let control_calls = control.map(|effects| (&*effects.calls, &*effects.refusals));
+        let candidate_calls = (&*candidate.calls, &*candidate.refusals);
+        pending.is_control_deviant |=
+            compare_calls(&findings, session, production, candidate_calls, control_calls);
+
+        let control_rows = control.and_then(|effects| effects.rows.as_deref());
+        if let Some((control_rows, candidate_rows)) = control_rows.zip(candidate.rows.as_deref())
+            && !(control_rows.is_empty() && candidate_rows.is_empty())
+        {
+            let has_diverged = session.data().is_some_and(|data| data.has_control_diverged);
+            let disposition = match pending.is_control_deviant || has_diverged {
+                true => Disposition::Unattributed(Suspect::State),
+                false => Disposition::Regression,
+            };
+            let lowest_serial = &self.lowest_serial;
+            RowComparison { findings: &findings, production, session, disposition, lowest_serial }
+                .compare(control_rows, candidate_rows);
+            let control_status =
+                pending.control.as_ref().and_then(|side| get_status(&side.outcome));
+            if control_status != Some(expected_status)
+                && control_status != get_status(&pending.candidate.outcome)
+            {
+                session.data_mut().has_control_diverged = true;
+            }
+        }
+        findings.list.into_inner()
+    }
+
+    fn needs_evidence(&self, route: &str, differences: &[Difference]) -> bool {
+        let Some(example_counts) = &self.example_counts else {
+            return true;
+        };
+        let mut is_needed = false;
+        for difference in differences {
+            let mut example_counts = example_counts.lock();
+            let key = GroupKey::new(route, difference);
+            if example_counts.len() < MAX_EXAMPLE_GROUP_COUNT || example_counts.contains_key(&key) {
+                let example_count = example_counts.entry(key).or_default();
+                is_needed |= *example_count < MAX_EXAMPLE_COUNT;
+                *example_count += 1;
+            }
+        }
+        is_needed
+    }
+}
+
+/// Stops blaming the candidate for what an imperfect replay can explain.
+fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats: Caveats) {
+    let is_state_wrong = caveats.session_gap || caveats.stale_state;
+    for Finding { difference, .. } in findings {
+        let is_affected = match difference.channel {
+            Channel::Rows if caveats.ambiguous_rows => true,
+            Channel::Calls if caveats.ambiguous_calls => true,
+            // A control would have suffered in the same way as the candidate.
+            _ => {
+                let is_unchecked =
+                    pending.control.is_none() || difference.disposition != Disposition::Regression;
+                is_unchecked
+                    && (is_state_wrong || caveats.incomplete_recording || caveats.ambiguous_calls)
+            }
+        };
+        if is_affected && !matches!(difference.disposition, Disposition::Accepted(_)) {
+            difference.disposition = Disposition::Unattributed(Suspect::Replay);
+        }
+    }
+}
+
+fn decide_verdict(
+    differences: &[Difference],
+    pending: &PendingComparison,
+    caveats: Caveats,
+) -> VerdictKind {
+    if pending.production.capture.exchange.outcome.response().is_none() {
+        return VerdictKind::Inconclusive(InconclusiveReason::ProductionFailed);
+    }
+    if differences.iter().any(|difference| difference.disposition == Disposition::Regression) {
+        return VerdictKind::Mismatch;
+    }
+    let is_unattributed =
+        |difference: &&Difference| matches!(difference.disposition, Disposition::Unattributed(_));
+    let Some(first) = differences.iter().find(is_unattributed) else {
+        return VerdictKind::Match;
+    };
+    let has_control_failed =
+        pending.control.as_ref().is_some_and(|side| side.outcome.response().is_none());
+    let reasons = [
+        (has_control_failed, InconclusiveReason::ControlFailed),
+        (
+            caveats.ambiguous_rows && first.channel == Channel::Rows,
+            InconclusiveReason::AmbiguousRows,
+        ),
+        (caveats.ambiguous_calls, InconclusiveReason::AmbiguousCall),
+        (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
+        (caveats.session_gap, InconclusiveReason::SessionGap),
+        (caveats.stale_state, InconclusiveReason::StaleState),
+    ];
+    let reason = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));
+    VerdictKind::Inconclusive(reason.unwrap_or(InconclusiveReason::ControlDiffers))
+}

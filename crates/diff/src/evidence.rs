@@ -1,0 +1,131 @@
+//! Renders a request on all sides as scrubbed text, for the examples of a report.
+
+use shadowtee_capture::{Headers, Outcome, Request, RowChange, RowOperation};
+use shadowtee_verdict::{CallView, Evidence, MessageView, SideView};
+
+use crate::channel::format_table_name;
+use crate::findings::scrub_and_truncate;
+use crate::input::{Effects, Production, TextMasker};
+
+/// The most bytes of a body that evidence shows.
+pub(crate) const MAX_BODY_BYTES: usize = 2048;
+const MAX_LINE_BYTES: usize = 400;
+const MAX_ITEM_COUNT: usize = 16;
+
+pub(crate) struct EvidenceBuilder<'a>(pub(crate) &'a dyn TextMasker);
+
+impl EvidenceBuilder<'_> {
+    pub(crate) fn build(
+        &self,
+        production: &Production,
+        candidate: (&Outcome, &Effects),
+        control: Option<(&Outcome, &Effects)>,
+    ) -> Evidence {
+        let exchange = &production.capture.exchange;
+        let request = &exchange.request;
+        let start_line = format!("{} {}", request.method, request.target);
+        let calls = production.calls.iter().take(MAX_ITEM_COUNT);
+        Evidence {
+            request: self.render_message(&start_line, &request.headers, &request.body),
+            production: SideView {
+                response: self.render_outcome(&exchange.outcome),
+                calls: calls.map(|call| self.render_call(&call.exchange.request)).collect(),
+                rows: Vec::new(),
+            },
+            control: control.map(|side| self.render_side(side)),
+            candidate: self.render_side(candidate),
+        }
+    }
+
+    /// Scrubs production's text too, so that equal values still look equal.
+    fn render_text(&self, bytes: &[u8], max_bytes: usize) -> String {
+        let text = String::from_utf8_lossy(&bytes[..bytes.len().min(max_bytes + MAX_BODY_BYTES)]);
+        if text.contains('\0') {
+            return "(binary)".into();
+        }
+        scrub_and_truncate(self.0, &text, max_bytes)
+    }
+
+    fn render_line(&self, line: &str) -> String {
+        scrub_and_truncate(self.0, line, MAX_LINE_BYTES)
+    }
+
+    fn render_message(&self, start_line: &str, headers: &Headers, body: &[u8]) -> MessageView {
+        let headers = headers.iter().take(MAX_ITEM_COUNT).map(|(name, value)| {
+            let value = match name {
+                "authorization" => "(not shown)".into(),
+                _ => self.render_text(value, MAX_LINE_BYTES),
+            };
+            (self.render_line(name), value)
+        });
+        MessageView {
+            start_line: self.render_line(start_line),
+            headers: headers.collect(),
+            body: self.render_text(body, MAX_BODY_BYTES),
+        }
+    }
+
+    fn render_outcome(&self, outcome: &Outcome) -> MessageView {
+        match outcome {
+            Outcome::Response(response) => {
+                self.render_message(&response.status.to_string(), &response.headers, &response.body)
+            }
+            Outcome::Failure(failure) => MessageView {
+                start_line: format!("no response: {failure:?}"),
+                ..MessageView::default()
+            },
+        }
+    }
+
+    fn render_call(&self, request: &Request) -> CallView {
+        CallView {
+            start_line: self.render_line(&format!(
+                "{} {}{}",
+                request.method, request.authority, request.target
+            )),
+            body: self.render_text(&request.body, MAX_LINE_BYTES),
+        }
+    }
+
+    fn render_side(&self, (outcome, effects): (&Outcome, &Effects)) -> SideView {
+        let calls = effects.calls.iter().map(|call| self.render_call(&call.request));
+        let refusals = effects.refusals.iter().map(|destination| CallView {
+            start_line: self.render_line(&format!("REFUSED {destination}")),
+            body: String::new(),
+        });
+        let rows = effects.rows.iter().flatten().take(MAX_ITEM_COUNT);
+        SideView {
+            response: self.render_outcome(outcome),
+            calls: calls.chain(refusals).take(MAX_ITEM_COUNT).collect(),
+            rows: rows.map(|change| self.render_line(&format_change(change))).collect(),
+        }
+    }
+}
+
+/// Returns every column of an insert, the key of a delete, and the key and changes of an update.
+fn format_change(change: &RowChange) -> String {
+    let columns = change.table.columns.iter().enumerate().filter_map(|(index, column)| {
+        let [old_value, new_value] = [&change.old_values, &change.new_values]
+            .map(|values| values.get(index).map(|value| value.as_deref().unwrap_or("NULL")));
+        let name = &column.name;
+        match (old_value, new_value) {
+            (Some(old_value), Some(new_value)) if old_value != new_value => {
+                Some(format!("{name}={old_value} -> {new_value}"))
+            }
+            (Some(value), _) if column.is_key => Some(format!("{name}={value}")),
+            (None, Some(value)) => Some(format!("{name}={value}")),
+            _ => None,
+        }
+    });
+    let operation = match change.operation {
+        RowOperation::Insert => "INSERT",
+        RowOperation::Update => "UPDATE",
+        RowOperation::Delete => "DELETE",
+        RowOperation::Truncate => "TRUNCATE",
+    };
+    format!(
+        "{operation} {} {}",
+        format_table_name(&change.table),
+        columns.collect::<Vec<_>>().join(", ")
+    )
+}

@@ -1,0 +1,16 @@
+//! Generated identifiers: how they are recognized, remembered and rewritten.
+
+mod name;
+mod rewrite;
+mod session;
+mod shape;
+
+pub(crate) use self::name::{FieldName, Namespace};
+pub use self::rewrite::echo_generated_values;
+pub(crate) use self::rewrite::{AliasStatistics, Rewriter};
+pub(crate) use self::session::NewMapping;
+pub use self::session::SessionState;
+pub(crate) use self::shape::{
+    Generated, MIN_SHADOW_OFFSET, are_independent, is_identifier_key, is_opaque, is_uuid,
+    looks_random,
+};

@@ -1,0 +1,325 @@
+//! Replaces production's generated identifiers with one side's.
+//!
+//! The rewriter scans bytes instead of decoding them, so it treats paths, headers, JSON, forms, XML
+//! and multipart alike and changes nothing else. A UUID or token is replaced wherever it occurs. An
+//! integer may equally be a quantity or another table's key, so the word before it must name its
+//! namespace or a known alias.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use shadowtee_capture::{Headers, Request, Response};
+use shadowtee_verdict::Side;
+
+use super::{FieldName, Generated, Namespace, NewMapping, SessionState};
+use crate::channel::list_changed_terms;
+use crate::input::Sides;
+use crate::value::is_digits;
+
+const UUID_LENGTH: usize = 36;
+/// An integer with this many digits is unlikely to equal another entity's key by chance.
+const DISTINCTIVE_DIGIT_COUNT: usize = 6;
+const ALIAS_BUCKET_COUNT: usize = 4096;
+const SKIPPED_HEADER_PREFIXES: &[&str] =
+    &["accept", "baggage", "content-", "sec-", "trace", "user-agent", "x-forwarded-"];
+
+pub(super) fn is_term_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | 0x80..)
+}
+
+/// Learns which names refer to which namespaces, as `author_id` refers to users.
+///
+/// For each name and namespace it counts how often the name's value was, and was not, an identifier
+/// that the session had generated in that namespace. Coincidences are a small minority.
+pub(crate) struct AliasStatistics(Box<[[AtomicU32; 2]]>);
+
+impl Default for AliasStatistics {
+    fn default() -> Self {
+        Self((0..ALIAS_BUCKET_COUNT).map(|_| Default::default()).collect())
+    }
+}
+
+impl AliasStatistics {
+    /// Counts one observation. Returns by how much hits now outnumber misses.
+    fn observe(&self, name: Namespace, namespace: Namespace, is_hit: bool) -> i64 {
+        let hash = (name.0.rotate_left(13) ^ namespace.0).wrapping_mul(0x9e37_79b1) >> 16;
+        let [misses, hits] = &self.0[hash as usize % ALIAS_BUCKET_COUNT];
+        let counter = if is_hit { hits } else { misses };
+        if counter.fetch_add(1, Relaxed) > 1 << 20 {
+            [misses, hits].iter().for_each(|count| count.store(count.load(Relaxed) / 2, Relaxed));
+        }
+        i64::from(hits.load(Relaxed)) - i64::from(misses.load(Relaxed))
+    }
+}
+
+/// One occurrence of a mapped identifier.
+struct Edit {
+    range: Range<usize>,
+    mapping_index: usize,
+    is_percent_encoded: bool,
+}
+
+pub(crate) struct Rewriter<'a> {
+    session: &'a SessionState,
+    aliases: Option<&'a AliasStatistics>,
+    /// Bit `n % 64` is set if an identifier has `n` bytes.
+    length_mask: u64,
+    /// The namespaces of the newest mappings.
+    namespaces: Vec<Namespace>,
+    /// The indexes of the mappings that have separators.
+    separated_indexes: Vec<usize>,
+    /// The indexes of the mappings that were applied.
+    pub(crate) used_indexes: Vec<usize>,
+}
+
+fn percent_encode(text: &str) -> String {
+    form_urlencoded::byte_serialize(text.as_bytes()).collect()
+}
+
+impl<'a> Rewriter<'a> {
+    /// Without `aliases`, the result depends on the session alone.
+    pub(crate) fn new(session: &'a SessionState, aliases: Option<&'a AliasStatistics>) -> Self {
+        let (length_mask, namespaces, separated_indexes, used_indexes) = Default::default();
+        let mut rewriter =
+            Self { session, aliases, length_mask, namespaces, separated_indexes, used_indexes };
+        for (index, mapping) in session.mappings().iter().enumerate().rev() {
+            let length = mapping.production().len();
+            rewriter.length_mask |= 1 << (length % 64);
+            if mapping.has_separators && rewriter.separated_indexes.len() < 32 {
+                rewriter.separated_indexes.push(index);
+            }
+            if let Some(namespace) = mapping.namespace
+                && length > 0
+                && rewriter.namespaces.len() < 16
+                && !rewriter.namespaces.contains(&namespace)
+            {
+                rewriter.namespaces.push(namespace);
+            }
+        }
+        rewriter
+    }
+
+    pub(crate) fn rewrite_request(&mut self, request: &Request) -> Sides<Request> {
+        let path_length = request.path().len();
+        let target_edits = self.find_edits(request.target.as_bytes(), "", path_length);
+        let header_edits = self.find_header_edits(&request.headers);
+        let body_edits = self.find_edits(&request.body, "", 0);
+        let build = |side| {
+            let mut request = request.clone();
+            if let Some(target) = self.apply(request.target.as_bytes(), &target_edits, side) {
+                request.target = String::from_utf8_lossy(&target).into_owned();
+            }
+            self.apply_to_headers(&mut request.headers, &header_edits, side);
+            if let Some(body) = self.apply(&request.body, &body_edits, side) {
+                request.body = body.into();
+            }
+            request
+        };
+        Sides { candidate: build(Side::Candidate), control: build(Side::Control) }
+    }
+
+    pub(crate) fn rewrite_response(&mut self, response: &mut Response, side: Side) {
+        let header_edits = self.find_header_edits(&response.headers);
+        self.apply_to_headers(&mut response.headers, &header_edits, side);
+        let body_edits = self.find_edits(&response.body, "", 0);
+        if let Some(body) = self.apply(&response.body, &body_edits, side) {
+            response.body = body.into();
+        }
+    }
+
+    /// Returns the index and edits of each header that has any.
+    fn find_header_edits(&mut self, headers: &Headers) -> Vec<(usize, Vec<Edit>)> {
+        let is_skipped =
+            |name: &str| SKIPPED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+        let fields = headers.iter().enumerate().filter(|(_, (name, _))| !is_skipped(name));
+        let edits = fields.map(|(index, (name, value))| (index, self.find_edits(value, name, 0)));
+        edits.filter(|(_, edits)| !edits.is_empty()).collect()
+    }
+
+    fn apply_to_headers(&self, headers: &mut Headers, edits: &[(usize, Vec<Edit>)], side: Side) {
+        if edits.is_empty() {
+            return;
+        }
+        let mut rewritten = Headers::with_capacity(headers.as_bytes().len() + 32);
+        for (index, (name, value)) in headers.iter().enumerate() {
+            let edits = edits.iter().find(|entry| entry.0 == index);
+            let new_value = edits.and_then(|entry| self.apply(value, &entry.1, side));
+            rewritten.push(name, new_value.as_deref().unwrap_or(value));
+        }
+        *headers = rewritten;
+    }
+
+    /// Returns `text` with `edits` applied, or `None` if there are none.
+    fn apply(&self, text: &[u8], edits: &[Edit], side: Side) -> Option<Vec<u8>> {
+        edits.first()?;
+        let mut output = Vec::with_capacity(text.len() + 16 * edits.len());
+        let mut copied_length = 0;
+        for edit in edits {
+            let value = self.session.mappings()[edit.mapping_index].get_shadow_value(side);
+            if edit.range.start < copied_length || value.is_empty() {
+                continue;
+            }
+            output.extend(&text[copied_length..edit.range.start]);
+            match edit.is_percent_encoded {
+                true => output.extend(percent_encode(value).as_bytes()),
+                false => output.extend(value.as_bytes()),
+            }
+            copied_length = edit.range.end;
+        }
+        output.extend(&text[copied_length..]);
+        Some(output)
+    }
+
+    /// Finds the identifiers in `text`. `name` names a value at its start. Every integer in the
+    /// first `path_length` bytes is an identifier.
+    fn find_edits(&mut self, text: &[u8], name: &str, path_length: usize) -> Vec<Edit> {
+        let mut edits = self.find_separated_identifiers(text);
+        let (mut name, mut parent) = (name.as_bytes(), &b""[..]);
+        for range in split_terms(text) {
+            let term = &text[range.clone()];
+            let site = Site { name, parent, is_in_path: range.start < path_length };
+            if let Some(mapping_index) = self.find_mapping(term, site) {
+                edits.push(Edit { range, mapping_index, is_percent_encoded: false });
+            } else if memchr::memchr2(b'-', b'_', term).is_some_and(|index| index > 0) {
+                self.find_word_edits(term, range.start, &mut edits);
+            }
+            if term[0].is_ascii_alphabetic() {
+                (name, parent) = (term, name);
+            }
+        }
+        edits.sort_by_key(|edit| (edit.range.start, std::cmp::Reverse(edit.range.end)));
+        self.used_indexes.extend(edits.iter().map(|edit| edit.mapping_index));
+        edits
+    }
+
+    /// Finds the identifiers among the words of a compound `term`, such as `order-1001`.
+    fn find_word_edits(&self, term: &[u8], term_start: usize, edits: &mut Vec<Edit>) {
+        let (mut start, mut name) = (0, &b""[..]);
+        for word in term.split(|byte| matches!(byte, b'-' | b'_')) {
+            let site = Site { name, parent: b"", is_in_path: false };
+            for value in term.get(start..start + UUID_LENGTH).into_iter().chain([word]) {
+                if let Some(mapping_index) = self.find_mapping(value, site) {
+                    let range = term_start + start..term_start + start + value.len();
+                    edits.push(Edit { range, mapping_index, is_percent_encoded: false });
+                }
+            }
+            (start, name) = (start + word.len() + 1, word);
+        }
+    }
+
+    fn find_separated_identifiers(&self, text: &[u8]) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for &mapping_index in &self.separated_indexes {
+            let value = self.session.mappings()[mapping_index].production();
+            let encoded = text.contains(&b'%').then(|| percent_encode(value));
+            let spellings = [(Some(value), false), (encoded.as_deref(), true)];
+            for (spelling, is_percent_encoded) in spellings {
+                let Some(spelling) = spelling else { continue };
+                edits.extend(memchr::memmem::find_iter(text, spelling).map(|start| Edit {
+                    range: start..start + spelling.len(),
+                    mapping_index,
+                    is_percent_encoded,
+                }));
+            }
+        }
+        edits
+    }
+
+    fn find_mapping(&self, term: &[u8], site: Site) -> Option<usize> {
+        let is_integer = term.iter().all(u8::is_ascii_digit);
+        if !is_integer && self.length_mask & 1 << (term.len() % 64) == 0 {
+            return None;
+        }
+        let term = std::str::from_utf8(term).ok()?;
+        let find_mappings = || self.session.find_by_production(term);
+        if !is_digits(term) {
+            return find_mappings().next().map(|(index, _)| index);
+        }
+        let name = FieldName::from_word(std::str::from_utf8(site.name).ok()?);
+        let word = if name.is_bare_identifier() { site.parent } else { site.name };
+        let namespace = Namespace::from_name(std::str::from_utf8(word).ok()?);
+        let named = find_mappings().find(|(_, mapping)| match mapping.namespace {
+            Some(mapping_namespace) => mapping_namespace == namespace,
+            None => !name.is_quantity(),
+        });
+        if named.is_some() || !(site.is_in_path || name.is_identifier()) {
+            return named.map(|(index, _)| index);
+        }
+        if term.len() >= DISTINCTIVE_DIGIT_COUNT {
+            return find_mappings().next().map(|(index, _)| index);
+        }
+        // The word before a bare `id` may be any value, so all bare ones count as one name.
+        let alias = if name.is_bare_identifier() { Namespace::default() } else { namespace };
+        let aliases = self.aliases?;
+        let mut best_index = None;
+        for &other in self.namespaces.iter().filter(|&&other| other != namespace) {
+            let hit = find_mappings().find(|(_, mapping)| mapping.namespace == Some(other));
+            let lead = aliases.observe(alias, other, hit.is_some());
+            if let Some((index, mapping)) = hit
+                && lead > if mapping.is_namespace_inferred { 0 } else { 2 }
+            {
+                best_index = best_index.or(Some(index));
+            }
+        }
+        best_index
+    }
+}
+
+/// The context of a term.
+#[derive(Clone, Copy)]
+struct Site<'a> {
+    /// The word before it.
+    name: &'a [u8],
+    /// The word before that one.
+    parent: &'a [u8],
+    is_in_path: bool,
+}
+
+/// Iterates over the terms of `text`. Percent and backslash escapes are separators.
+fn split_terms(text: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut index = 0;
+    let is_at = |index: usize, test: fn(&u8) -> bool| text.get(index).is_some_and(test);
+    std::iter::from_fn(move || {
+        while !is_term_byte(*text.get(index)?) {
+            index += match text[index] {
+                b'%' if (1..=2).all(|offset| is_at(index + offset, u8::is_ascii_hexdigit)) => 3,
+                b'\\' if text.get(index + 1) == Some(&b'u') => 6,
+                b'\\' => 2,
+                _ => 1,
+            };
+        }
+        let start = index;
+        while text.get(index).is_some_and(|&byte| {
+            is_term_byte(byte)
+                || (byte == b'.'
+                    && is_at(index - 1, u8::is_ascii_digit)
+                    && is_at(index + 1, u8::is_ascii_digit))
+        }) {
+            index += 1;
+        }
+        Some(start..index)
+    })
+}
+
+/// Makes a recorded `response` echo the identifiers of the `shadow` call where it echoes those of
+/// the `recorded` call. It needs no session, so it covers identifiers that the request in progress
+/// generated. `Content-Length` is not updated.
+pub fn echo_generated_values(recorded: &Request, shadow: &Request, response: &mut Response) {
+    let mut session = SessionState::default();
+    list_changed_terms(recorded, shadow, |name, term| {
+        let generated = Generated::classify(name, term.reference, term.actual);
+        if generated.is_some_and(Generated::is_identifier) {
+            session.learn(NewMapping {
+                production: term.reference,
+                control: term.actual,
+                candidate: term.actual,
+                namespace: (generated == Some(Generated::Serial))
+                    .then(|| name.get_namespace().unwrap_or_default()),
+                is_namespace_inferred: false,
+            });
+        }
+    });
+    if session.mapping_count() > 0 {
+        Rewriter::new(&session, None).rewrite_response(response, Side::Candidate);
+    }
+}

@@ -1,0 +1,189 @@
+//! What the comparison remembers about one session.
+
+use shadowtee_verdict::Side;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Namespace;
+use crate::cause::Cause;
+
+const MAX_MAPPING_COUNT: usize = 1024;
+/// Limits the text of all mappings of a session.
+const MAX_MAPPING_BYTES: usize = 128 << 10;
+const MAX_IDENTIFIER_BYTES: usize = 8 << 10;
+
+/// A session's identifier mappings and first causes. It allocates nothing while it is empty.
+#[derive(Clone, Debug, Default)]
+pub struct SessionState(Option<Box<SessionData>>);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SessionData {
+    /// Oldest first.
+    mappings: Vec<Mapping>,
+    mapping_bytes: usize,
+    pub(crate) causes: Vec<Cause>,
+    /// Whether the control failed a request that the candidate did not, so that its rows differ.
+    pub(crate) has_control_diverged: bool,
+}
+
+/// One identifier as each side generated it. A side without a value has an empty string.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NewMapping<'a> {
+    pub(crate) production: &'a str,
+    pub(crate) control: &'a str,
+    pub(crate) candidate: &'a str,
+    /// `None` for a value that is unique by itself, such as a UUID.
+    pub(crate) namespace: Option<Namespace>,
+    /// Whether the namespace comes from a route's last segment, which may be a verb.
+    pub(crate) is_namespace_inferred: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Mapping {
+    /// Production's, the control's and the candidate's value, concatenated.
+    text: Box<str>,
+    hashes: [u16; 3],
+    lengths: [u16; 2],
+    pub(crate) namespace: Option<Namespace>,
+    pub(crate) is_namespace_inferred: bool,
+    /// Whether production's value has characters that end a term.
+    pub(crate) has_separators: bool,
+    /// Whether a request contained the value since eviction last passed over it.
+    was_used: bool,
+}
+
+const PRODUCTION: usize = 0;
+
+fn get_column(side: Side) -> usize {
+    match side {
+        Side::Control => 1,
+        Side::Candidate => 2,
+    }
+}
+
+fn hash_text(text: &str) -> u16 {
+    xxh3_64(text.as_bytes()) as u16
+}
+
+impl Mapping {
+    fn get_value(&self, column: usize) -> &str {
+        let (production, rest) = self.text.split_at(self.lengths[0].into());
+        let (control, candidate) = rest.split_at(self.lengths[1].into());
+        [production, control, candidate][column]
+    }
+
+    pub(crate) fn production(&self) -> &str {
+        self.get_value(PRODUCTION)
+    }
+
+    pub(crate) fn get_shadow_value(&self, side: Side) -> &str {
+        self.get_value(get_column(side))
+    }
+}
+
+impl SessionState {
+    /// The number of generated identifiers that the session remembers.
+    pub fn mapping_count(&self) -> usize {
+        self.mappings().len()
+    }
+
+    pub(crate) fn data(&self) -> Option<&SessionData> {
+        self.0.as_deref()
+    }
+
+    pub(crate) fn data_mut(&mut self) -> &mut SessionData {
+        self.0.get_or_insert_default()
+    }
+
+    pub(crate) fn mappings(&self) -> &[Mapping] {
+        self.data().map_or(&[], |data| &data.mappings)
+    }
+
+    /// Iterates over the indexes and mappings that have `value` in `column`, newest first.
+    fn find(&self, column: usize, value: &str) -> impl Iterator<Item = (usize, &Mapping)> + Clone {
+        let hash = hash_text(value);
+        self.mappings().iter().enumerate().rev().filter(move |(_, mapping)| {
+            mapping.hashes[column] == hash
+                && !value.is_empty()
+                && mapping.get_value(column) == value
+        })
+    }
+
+    pub(crate) fn find_by_production(
+        &self,
+        value: &str,
+    ) -> impl Iterator<Item = (usize, &Mapping)> + Clone {
+        self.find(PRODUCTION, value)
+    }
+
+    pub(crate) fn find_by_side(
+        &self,
+        side: Side,
+        value: &str,
+    ) -> impl Iterator<Item = &Mapping> + Clone {
+        self.find(get_column(side), value).map(|(_, mapping)| mapping)
+    }
+
+    /// Whether the two values are the control's and the candidate's for one identifier.
+    pub(crate) fn is_shadow_pair(&self, control: &str, candidate: &str) -> bool {
+        self.find_by_side(Side::Control, control)
+            .any(|mapping| mapping.get_shadow_value(Side::Candidate) == candidate)
+    }
+
+    /// Whether `mapping` would break the one-to-one relation of the control's and the candidate's
+    /// values within its namespace.
+    pub(crate) fn conflicts_with(&self, mapping: &NewMapping) -> bool {
+        let conflicts = |side, value, other_side, other_value| {
+            self.find_by_side(side, value).any(|known| {
+                let known_value = known.get_shadow_value(other_side);
+                known.namespace == mapping.namespace
+                    && !known.is_namespace_inferred
+                    && !known_value.is_empty()
+                    && known_value != other_value
+            })
+        };
+        conflicts(Side::Candidate, mapping.candidate, Side::Control, mapping.control)
+            || conflicts(Side::Control, mapping.control, Side::Candidate, mapping.candidate)
+    }
+
+    pub(crate) fn mark_used(&mut self, index: usize) {
+        self.data_mut().mappings[index].was_used = true;
+    }
+
+    /// Adds `mapping` unless it is known or too long.
+    pub(crate) fn learn(&mut self, mapping: NewMapping) {
+        let values = [mapping.production, mapping.control, mapping.candidate];
+        let is_known = self.find_by_side(Side::Control, mapping.control).any(|known| {
+            known.get_shadow_value(Side::Candidate) == mapping.candidate
+                && (mapping.production.is_empty() || known.production() == mapping.production)
+        });
+        if is_known || values.iter().any(|value| value.len() > MAX_IDENTIFIER_BYTES) {
+            return;
+        }
+        let text = values.concat().into_boxed_str();
+        let data = self.data_mut();
+        data.mapping_bytes += text.len();
+        while data.mappings.len() >= MAX_MAPPING_COUNT || data.mapping_bytes > MAX_MAPPING_BYTES {
+            data.evict_mapping();
+        }
+        data.mappings.push(Mapping {
+            text,
+            hashes: values.map(hash_text),
+            lengths: [values[0].len() as u16, values[1].len() as u16],
+            namespace: mapping.namespace,
+            is_namespace_inferred: mapping.is_namespace_inferred,
+            has_separators: !mapping.production.bytes().all(super::rewrite::is_term_byte),
+            was_used: false,
+        });
+    }
+}
+
+impl SessionData {
+    /// Removes the oldest mapping that no request has used lately. So a session cookie outlives
+    /// any number of request identifiers.
+    fn evict_mapping(&mut self) {
+        let used_count = self.mappings.iter().take_while(|mapping| mapping.was_used).count();
+        self.mappings[..used_count].iter_mut().for_each(|mapping| mapping.was_used = false);
+        self.mappings.rotate_left(used_count);
+        self.mapping_bytes -= self.mappings.remove(0).text.len();
+    }
+}

@@ -1,0 +1,126 @@
+//! What the caller observed.
+
+use std::time::Duration;
+
+use shadowtee_capture::{Capture, Outcome, Request, RowChange};
+
+/// The masking functions that the comparison needs. Only the implementation has the key.
+pub trait TextMasker: Send + Sync {
+    /// Tokenizes `text` as a policy's action `tokenize` would.
+    fn mask_text(&self, text: &str) -> String;
+    /// Replaces only what the detectors find in `text`, so that it can be stored.
+    fn scrub_text(&self, text: &str) -> String;
+    /// Whether `text` is what the action `redact` leaves.
+    fn is_redacted(&self, text: &str) -> bool;
+}
+
+/// The masker for data that was never masked.
+pub struct NoMasking;
+
+impl TextMasker for NoMasking {
+    fn mask_text(&self, text: &str) -> String {
+        text.into()
+    }
+
+    fn scrub_text(&self, text: &str) -> String {
+        text.into()
+    }
+
+    fn is_redacted(&self, _text: &str) -> bool {
+        false
+    }
+}
+
+/// One value for each side.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sides<T> {
+    /// The candidate's.
+    pub candidate: T,
+    /// The control's.
+    pub control: T,
+}
+
+/// What production did, masked and not rewritten.
+#[derive(Clone, Debug)]
+pub struct Production {
+    /// The inbound request.
+    pub capture: Capture,
+    /// Its outbound calls, in order, without context-free ones.
+    pub calls: Vec<Capture>,
+}
+
+impl Production {
+    /// Whether `text` occurs in the request or in a recorded answer, so that a side that returns it
+    /// did not generate it.
+    pub(crate) fn has_input(&self, text: &str) -> bool {
+        let finder = memchr::memmem::Finder::new(text);
+        let request = &self.capture.exchange.request;
+        let answers = self.calls.iter().filter_map(|call| call.exchange.outcome.response());
+        [request.target.as_bytes(), request.headers.as_bytes(), &request.body]
+            .into_iter()
+            .chain(answers.map(|response| &*response.body))
+            .any(|input| finder.find(input).is_some())
+    }
+}
+
+/// How one side answered the request. Bodies have no content coding.
+#[derive(Clone, Debug)]
+pub struct Reply<'a> {
+    /// The response or failure.
+    pub outcome: Outcome,
+    /// The time from the request to the response or failure.
+    pub latency: Duration,
+    /// The calls that the side has made so far.
+    pub calls: &'a [ObservedCall],
+}
+
+/// Everything that one side did for a request besides answering it.
+#[derive(Clone, Debug, Default)]
+pub struct Effects {
+    /// The calls to declared origins, in order.
+    pub calls: Vec<ObservedCall>,
+    /// The destination of each refused attempt.
+    pub refusals: Vec<String>,
+    /// The committed row changes, in order, or `None` if rows are not observed.
+    pub rows: Option<Vec<RowChange>>,
+}
+
+/// An outbound call of the candidate or the control.
+#[derive(Clone, Debug)]
+pub struct ObservedCall {
+    /// What the side sent. The body has no content coding.
+    pub request: Request,
+    /// What answered it.
+    pub answer: CallAnswer,
+}
+
+/// What answered an [`ObservedCall`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallAnswer {
+    /// The recording at this index of [`Production::calls`].
+    Recording(usize),
+    /// A context-free recording or a stub. The call is not compared.
+    Shared,
+    /// Nothing corresponded, so the side got an error.
+    Unanswered,
+}
+
+/// What the caller knows to be imperfect about a replay. A caveat never changes a match.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caveats {
+    /// An earlier request of the session was not captured or not replayed.
+    pub session_gap: bool,
+    /// The session began before the snapshot.
+    pub stale_state: bool,
+    /// One of production's calls may be missing.
+    pub incomplete_recording: bool,
+    /// A call without context could belong to another request.
+    pub ambiguous_calls: bool,
+    /// A row change could belong to another request.
+    pub ambiguous_rows: bool,
+}
+
+/// Returns `METHOD template`, the route of a verdict.
+pub fn format_route(capture: &Capture) -> String {
+    [&capture.exchange.request.method, " ", &capture.route].concat()
+}

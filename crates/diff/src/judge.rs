@@ -1,0 +1,487 @@
+//! The three-way judgement: which of the candidate's deltas from production are its own.
+
+use std::cell::OnceCell;
+
+use shadowtee_config::RuleAction;
+use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
+
+use crate::findings::{Findings, Judgement};
+use crate::identifier::{
+    FieldName, Generated, Namespace, NewMapping, SessionState, are_independent, is_opaque,
+};
+use crate::input::Production;
+use crate::text::{Term, align_terms};
+use crate::timestamp::Time;
+use crate::value::is_digits;
+use crate::walk::Delta;
+
+/// Fields that measure the execution itself, or digest a body's formatting.
+const VOLATILE_NAMES: &[&str] = &[
+    "duration_ms",
+    "elapsed",
+    "elapsed_ms",
+    "etag",
+    "latency_ms",
+    "processing_time_ms",
+    "response_time_ms",
+    "took",
+    "took_ms",
+];
+/// A shorter cookie is a setting, not a credential.
+const MIN_CREDENTIAL_LENGTH: usize = 12;
+
+/// What the control says about one channel.
+#[derive(Clone, Copy)]
+pub(crate) enum Control<'a> {
+    /// The run has no control.
+    Absent,
+    /// The control failed, or its status differs from production's.
+    Unusable,
+    /// The control's deltas from production, sorted by position.
+    Deltas(&'a [Delta<'a>]),
+}
+
+/// A term in which the control differs from production. Without a usable control, the candidate
+/// takes its place, and only the term's shape can show that it is generated.
+struct Variation<'a> {
+    delta_index: usize,
+    term: Term<'a>,
+    is_whole: bool,
+    /// The candidate's term, if it differs from production too.
+    candidate: Option<&'a str>,
+    generated: Option<Generated>,
+    /// Whether the candidate's term is the same kind of generated value.
+    is_conforming: bool,
+}
+
+pub(crate) struct Judge<'a> {
+    pub(crate) findings: &'a Findings<'a>,
+    /// `None` when documents are compared.
+    pub(crate) production: Option<&'a Production>,
+    pub(crate) channel: Channel,
+    pub(crate) control: Control<'a>,
+}
+
+fn find_delta(deltas: &[Delta], position: &[u64]) -> Option<usize> {
+    deltas.binary_search_by(|delta| delta.position.as_slice().cmp(position)).ok()
+}
+
+impl<'a> Judge<'a> {
+    /// Learns generated identifiers, and records the differences among the candidate's `deltas`.
+    /// Returns whether the control has a difference from production that the candidate lacks.
+    pub(crate) fn judge(&self, session: &mut SessionState, deltas: &'a [Delta<'a>]) -> bool {
+        let witnesses = if let Control::Deltas(control) = self.control { control } else { deltas };
+        let mut terms: Vec<_> =
+            deltas.iter().map(|delta| self.resolve(session, delta, Side::Candidate)).collect();
+        let mut variations = Vec::new();
+        for (delta_index, witness) in witnesses.iter().enumerate() {
+            let counterpart = find_delta(deltas, &witness.position);
+            let candidate = counterpart.map(|index| (&deltas[index], &mut terms[index]));
+            variations.extend(self.find_variations(session, delta_index, witness, candidate));
+        }
+        // A value in a field of its own has a better name than the same value in a sentence.
+        for is_whole in [true, false] {
+            for variation in variations.iter_mut().filter(|found| found.is_whole == is_whole) {
+                self.learn(session, &witnesses[variation.delta_index], variation);
+            }
+        }
+        variations.retain(|found| {
+            found.generated.is_some()
+                || !self.is_mapped(session, &found.term, self.get_witness_side())
+        });
+        self.learn_compound_values(session, deltas, witnesses, &variations);
+        for (delta, terms) in deltas.iter().zip(&terms) {
+            self.judge_delta(session, delta, terms, witnesses, &variations);
+        }
+
+        let is_shared = |witness: &Delta| {
+            find_delta(deltas, &witness.position)
+                .is_some_and(|index| deltas[index].actual.as_deref() == witness.actual.as_deref())
+        };
+        let unexplained_values = variations.iter().filter(|found| found.generated.is_none());
+        unexplained_values.clone().any(|found| found.candidate != Some(found.term.actual))
+            || witnesses.iter().any(|witness| witness.as_texts().is_none() && !is_shared(witness))
+    }
+
+    fn get_witness_side(&self) -> Side {
+        if matches!(self.control, Control::Deltas(_)) { Side::Control } else { Side::Candidate }
+    }
+
+    /// Whether `term` is a known identifier. Production's may be masked in only one of two places.
+    fn is_mapped(&self, session: &SessionState, term: &Term, side: Side) -> bool {
+        let known_values =
+            || session.find_by_side(side, term.actual).map(|known| known.production());
+        let mask = |text| self.findings.masker.mask_text(text);
+        known_values().any(|known| known == term.reference)
+            || known_values().any(|known| {
+                known.len() == term.reference.len()
+                    && (mask(known) == term.reference || mask(term.reference) == known)
+            })
+    }
+
+    /// Returns the terms of `delta` that are neither masked nor mapped forms of production's.
+    fn resolve(&self, session: &SessionState, delta: &'a Delta<'a>, side: Side) -> Vec<Term<'a>> {
+        let Some((reference, actual)) = delta.as_texts() else {
+            return Vec::new();
+        };
+        let whole = Term::from_whole(reference, actual);
+        if self.is_mapped(session, &whole, side) {
+            return Vec::new();
+        }
+        let masked = OnceCell::new();
+        let get_masked = || masked.get_or_init(|| self.findings.masker.mask_text(actual));
+        let mut is_equivalent = |term: &Term| {
+            if self.is_mapped(session, term, side) {
+                return true;
+            }
+            if term.reference.chars().count() != term.actual.chars().count()
+                || Time::parse(term.reference).is_some_and(|time| time.length > 10)
+            {
+                return false;
+            }
+            // Detectors claim values that span terms, so the whole text is masked at once.
+            let range = term.actual_start..term.actual_start + term.actual.len();
+            match get_masked() {
+                masked if masked.len() == actual.len() => masked.get(range) == Some(term.reference),
+                _ => self.findings.masker.mask_text(term.actual) == term.reference,
+            }
+        };
+        align_terms(reference, actual, &mut is_equivalent)
+            .unwrap_or_else(|| if get_masked() == reference { Vec::new() } else { vec![whole] })
+    }
+
+    /// Classifies the terms of `witness`. If only its whole value is recognizably generated, the
+    /// candidate's terms are replaced by its whole value too.
+    fn find_variations(
+        &self,
+        session: &SessionState,
+        delta_index: usize,
+        witness: &'a Delta<'a>,
+        candidate: Option<(&'a Delta<'a>, &mut Vec<Term<'a>>)>,
+    ) -> Vec<Variation<'a>> {
+        let Some((reference, actual)) = witness.as_texts() else {
+            return Vec::new();
+        };
+        let candidate_text = candidate.as_ref().and_then(|(delta, _)| Some(delta.as_texts()?.1));
+        let candidate_terms = candidate.as_ref().map_or(&[][..], |(_, terms)| terms);
+        let build_variation = |term: Term<'a>, candidate| {
+            let is_whole = term.range.len() == reference.len();
+            let generated = self.classify(witness, &term, is_whole, candidate);
+            Variation { delta_index, term, is_whole, candidate, generated, is_conforming: false }
+        };
+        let terms = match self.control {
+            Control::Deltas(_) => self.resolve(session, witness, Side::Control),
+            _ => candidate_terms.to_vec(),
+        };
+        let variations: Vec<_> = terms
+            .into_iter()
+            .map(|term| {
+                let index = candidate_terms
+                    .binary_search_by_key(&term.range.start, |other| other.range.start);
+                let counterpart = index.ok().map(|index| &candidate_terms[index]);
+                let counterpart = counterpart.filter(|other| other.range == term.range);
+                build_variation(term, counterpart.map(|other| other.actual))
+            })
+            .collect();
+
+        let is_split = variations.iter().any(|found| !found.is_whole);
+        let is_candidate_split =
+            candidate_terms.iter().any(|term| term.range.len() < reference.len());
+        let needs_whole = if is_split {
+            variations.iter().any(|found| found.generated.is_none())
+                || (!is_candidate_split
+                    && candidate_text.is_some_and(|text| are_independent(actual, text)))
+                || self.is_declared_generated(witness)
+        } else {
+            is_candidate_split && !variations.is_empty()
+        };
+        if needs_whole {
+            let whole = build_variation(Term::from_whole(reference, actual), candidate_text);
+            if whole.generated.is_some() {
+                if let Some(((_, terms), text)) = candidate.zip(candidate_text) {
+                    *terms = vec![Term::from_whole(reference, text)];
+                }
+                return vec![whole];
+            }
+        }
+        variations
+    }
+
+    /// Whether a rule or the field's role says that its value is generated.
+    fn is_declared_generated(&self, delta: &Delta) -> bool {
+        let is_credential = delta.field.starts_with("cookies.")
+            && delta.field.ends_with(".value")
+            && delta.as_texts().is_some_and(|(reference, actual)| {
+                reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH
+            });
+        is_credential || self.is_always_generated(delta)
+    }
+
+    /// Whether the value is generated even where the control happens to agree with production.
+    fn is_always_generated(&self, delta: &Delta) -> bool {
+        VOLATILE_NAMES.contains(&delta.field.rsplit('.').next().unwrap_or_default())
+            || self.findings.use_rule(RuleAction::Generated, &delta.field).is_some()
+    }
+
+    fn classify(
+        &self,
+        delta: &Delta,
+        term: &Term,
+        is_whole: bool,
+        candidate: Option<&str>,
+    ) -> Option<Generated> {
+        let name = get_name(delta, term, is_whole);
+        let has_control = matches!(self.control, Control::Deltas(_));
+        let is_input =
+            || self.production.is_some_and(|production| production.has_input(term.actual));
+        let by_shape =
+            Generated::classify(name, term.reference, term.actual).filter(|kind| match kind {
+                Generated::Uuid | Generated::Token => !is_input(),
+                Generated::Time if !has_control => Time::parse(term.reference)
+                    .zip(Time::parse(term.actual))
+                    .is_none_or(|(earlier, later)| {
+                        later.may_follow(earlier, self.findings.tolerance_seconds)
+                    }),
+                _ => true,
+            });
+        if is_whole && self.is_declared_generated(delta) {
+            return Some(Generated::Unchecked);
+        }
+        by_shape.or_else(|| {
+            if is_digits(term.reference) && is_digits(term.actual) && self.names_new_resource(name)
+            {
+                return Some(Generated::Serial);
+            }
+            let is_random = has_control
+                && candidate.is_some_and(|candidate| are_independent(term.actual, candidate))
+                && (name.is_secret() || term.actual.contains(char::is_alphabetic));
+            (is_random || self.findings.masker.is_redacted(term.reference))
+                .then_some(Generated::Token)
+        })
+    }
+
+    /// Whether `name` is the identifier of what a writing request creates. Such a value is
+    /// generated even if its sequence is not in the database.
+    fn names_new_resource(&self, name: FieldName) -> bool {
+        let route = self.findings.route;
+        let is_in_route = |namespace| {
+            self.get_route_segment()
+                .is_some_and(|segment| Namespace::from_name(segment) == namespace)
+        };
+        name.is_identifier()
+            && (route.starts_with("POST ") || route.starts_with("PUT "))
+            && name.get_namespace().is_none_or(is_in_route)
+    }
+
+    /// The route's last segment that is not a parameter.
+    fn get_route_segment(&self) -> Option<&'a str> {
+        let mut segments = self.findings.route.rsplit('/');
+        segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))
+    }
+
+    fn learn(&self, session: &mut SessionState, delta: &Delta, variation: &mut Variation) {
+        let Variation { term, is_whole, candidate, generated: Some(generated), .. } = variation
+        else {
+            return;
+        };
+        self.findings.add_noise(self.channel, &delta.field);
+        let tolerance = self.findings.tolerance_seconds;
+        variation.is_conforming = candidate.is_some_and(|candidate| {
+            generated.accepts(term.actual, candidate, tolerance) && keeps_prefix(term, candidate)
+        });
+        let name = get_name(delta, term, *is_whole);
+        let is_short_measurement =
+            *generated == Generated::Unchecked && term.reference.len() < 4 && !name.is_identifier();
+        if matches!(generated, Generated::Time | Generated::UnixTime(_))
+            || is_short_measurement
+            || self.findings.masker.is_redacted(term.reference)
+        {
+            return;
+        }
+        let is_serial =
+            is_digits(term.reference) && (*generated == Generated::Serial || name.is_identifier());
+        let segment = self.get_route_segment().unwrap_or_default();
+        let mut mapping = NewMapping {
+            production: term.reference,
+            control: term.actual,
+            candidate: candidate.filter(|_| variation.is_conforming).unwrap_or_default(),
+            namespace: is_serial
+                .then(|| name.get_namespace().unwrap_or_else(|| Namespace::from_name(segment))),
+            is_namespace_inferred: !name.is_identifier()
+                || (name.get_namespace().is_none() && !segment.ends_with('s')),
+        };
+        mapping.is_namespace_inferred &= is_serial;
+        if self.is_mapped(session, term, self.get_witness_side()) {
+            // The identifier was learned from another field, so the candidate must repeat its own.
+            let candidate_term = Term { actual: mapping.candidate, ..term.clone() };
+            variation.is_conforming &= self.is_mapped(session, &candidate_term, Side::Candidate);
+            return;
+        }
+        if *generated != Generated::Unchecked
+            && variation.is_conforming
+            && session.conflicts_with(&mapping)
+        {
+            (variation.is_conforming, mapping.candidate) = (false, "");
+        }
+        session.learn(mapping);
+    }
+
+    /// Learns the whole of each credential that consists of several terms, such as a JWT, because
+    /// its constant terms may be masked in production's form.
+    fn learn_compound_values(
+        &self,
+        session: &mut SessionState,
+        deltas: &[Delta],
+        witnesses: &[Delta],
+        variations: &[Variation],
+    ) {
+        let is_part = |found: &&Variation| {
+            !found.is_whole && found.is_conforming && found.generated == Some(Generated::Token)
+        };
+        for witness in variations.iter().filter(is_part).map(|found| &witnesses[found.delta_index])
+        {
+            let candidate =
+                find_delta(deltas, &witness.position).and_then(|index| deltas[index].as_texts());
+            if let Some(((production, control), (_, candidate))) = witness.as_texts().zip(candidate)
+                && is_opaque(control)
+            {
+                let (namespace, is_namespace_inferred) = (None, false);
+                session.learn(NewMapping {
+                    production,
+                    control,
+                    candidate,
+                    namespace,
+                    is_namespace_inferred,
+                });
+            }
+        }
+    }
+
+    fn judge_delta(
+        &self,
+        session: &mut SessionState,
+        delta: &Delta,
+        terms: &[Term],
+        witnesses: &[Delta],
+        variations: &[Variation],
+    ) {
+        let witness_index = find_delta(witnesses, &delta.position);
+        let start = variations.partition_point(|found| Some(found.delta_index) < witness_index);
+        let end = variations.partition_point(|found| Some(found.delta_index) <= witness_index);
+        // The first term that is wrong, and whether the control is wrong there too.
+        let mut wrong_term: Option<(&Term, bool)> = None;
+        let mut remaining = &variations[start..end];
+        for term in terms {
+            let passed_count =
+                remaining.partition_point(|found| found.term.range.end < term.range.start);
+            remaining = &remaining[passed_count..];
+            let nearby =
+                remaining.iter().take_while(|found| found.term.range.start <= term.range.end);
+            let mut overlapping = nearby.filter(|found| found.term.overlaps(term));
+            let is_noise = overlapping
+                .clone()
+                .any(|found| found.term.range == term.range && found.is_conforming);
+            if !is_noise && !self.is_mapped(session, term, Side::Candidate) {
+                let is_shared = overlapping.any(|found| found.generated.is_none());
+                if wrong_term.is_none_or(|(_, was_shared)| was_shared && !is_shared) {
+                    wrong_term = Some((term, is_shared));
+                }
+            }
+        }
+        if let Some((production, candidate)) = delta.as_texts() {
+            if wrong_term.is_none() {
+                return;
+            }
+            if self.is_always_generated(delta) {
+                if production.len() >= MIN_CREDENTIAL_LENGTH {
+                    let (control, namespace, is_namespace_inferred) = ("", None, false);
+                    session.learn(NewMapping {
+                        production,
+                        control,
+                        candidate,
+                        namespace,
+                        is_namespace_inferred,
+                    });
+                }
+                return self.findings.add_noise(self.channel, &delta.field);
+            }
+        }
+        self.report(session, delta, wrong_term);
+    }
+
+    fn report(&self, session: &SessionState, delta: &Delta, wrong_term: Option<(&Term, bool)>) {
+        let (mut is_shared, control) = match self.control {
+            Control::Absent => (false, None),
+            Control::Unusable => (true, None),
+            Control::Deltas(deltas) => {
+                let find_at = |length| {
+                    find_delta(deltas, &delta.position[..length]).map(|index| &deltas[index])
+                };
+                let mut enclosing = (0..=delta.position.len()).filter_map(find_at);
+                let is_structural = enclosing.any(|enclosing| enclosing.as_texts().is_none());
+                let control = match find_at(delta.position.len()) {
+                    Some(control) => control.actual.as_deref(),
+                    None if is_structural => None,
+                    None => delta.reference.as_deref(),
+                };
+                (is_structural || wrong_term.is_some_and(|(_, is_shared)| is_shared), control)
+            }
+        };
+        if is_shared
+            && matches!(self.control, Control::Deltas(_))
+            && self.findings.use_rule(RuleAction::UseControl, &delta.field).is_some()
+        {
+            let texts = control.and_then(|value| value.as_text()).zip(delta.as_texts());
+            if control == delta.actual.as_deref()
+                || texts.is_some_and(|(control, (_, candidate))| {
+                    session.is_shadow_pair(control, candidate)
+                })
+            {
+                return;
+            }
+            is_shared = delta.kind == DifferenceKind::Changed && control.is_none();
+        }
+        let disposition = if is_shared {
+            Disposition::Unattributed(Suspect::State)
+        } else {
+            Disposition::Regression
+        };
+        // Production's term may be masked, so the control's is the better record of what is right.
+        let terms = wrong_term.map(|(term, _)| {
+            let control_text = control.and_then(|value| value.as_text()).unwrap_or(term.reference);
+            let differing = align_terms(
+                control_text,
+                delta.as_texts().map_or("", |texts| texts.1),
+                &mut |_| false,
+            );
+            let counterpart = differing
+                .into_iter()
+                .flatten()
+                .find(|other| other.actual_start == term.actual_start);
+            (counterpart.map_or(term.reference, |other| other.reference), term.actual)
+        });
+        let production = delta.reference.as_deref();
+        self.findings
+            .add(self.channel, Judgement { delta, disposition, production, control, terms });
+    }
+}
+
+/// Returns the field's name for a whole value, and the previous word for a term inside one.
+pub(crate) fn get_name<'n>(delta: &'n Delta, term: &Term<'n>, is_whole: bool) -> FieldName<'n> {
+    if is_whole || term.previous_word.is_empty() {
+        FieldName::from_field(&delta.field)
+    } else {
+        FieldName::from_word(term.previous_word)
+    }
+}
+
+/// Whether `candidate` has the type prefix, such as `ord_`, that production and the control have.
+fn keeps_prefix(term: &Term, candidate: &str) -> bool {
+    let get_length = |text: &str| {
+        let length = text.bytes().take_while(u8::is_ascii_lowercase).count();
+        (length >= 3 && text.as_bytes().get(length) == Some(&b'_')).then_some(length + 1)
+    };
+    let shared_length =
+        get_length(term.actual).filter(|&length| get_length(term.reference) == Some(length));
+    shared_length.is_none_or(|length| candidate.starts_with(&term.actual[..length]))
+}

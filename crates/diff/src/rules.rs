@@ -1,0 +1,68 @@
+//! The configured rules.
+
+use std::sync::Arc;
+
+use shadowtee_config::{CompareRule, RuleAction};
+
+/// Whether all of `text` matches `pattern`, in which `*` matches any text.
+pub fn matches_pattern(pattern: &str, text: &str) -> bool {
+    let Some((prefix, rest)) = pattern.split_once('*') else {
+        return pattern == text;
+    };
+    let (middle, suffix) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let inner = text.strip_prefix(prefix).and_then(|text| text.strip_suffix(suffix));
+    inner
+        .and_then(|inner| {
+            middle.split('*').try_fold(inner, |rest, part| Some(rest.split_once(part)?.1))
+        })
+        .is_some()
+}
+
+/// Whether `rule` covers `field` on `route`: its pattern matches the field or an ancestor. The
+/// action `unordered` covers only the array that it names.
+pub fn rule_applies(rule: &CompareRule, route: &str, field: &str) -> bool {
+    if !rule.route.as_ref().is_none_or(|pattern| matches_pattern(pattern, route)) {
+        return false;
+    }
+    if rule.action == RuleAction::Unordered {
+        return matches_pattern(&rule.field, field);
+    }
+    let ancestors = field.match_indices(['.', '[', ' ']).map(|(index, _)| &field[..index]);
+    ancestors.chain([field]).any(|field| matches_pattern(&rule.field, field))
+}
+
+pub(crate) struct Rule {
+    pub(crate) name: Arc<str>,
+    pub(crate) config: CompareRule,
+}
+
+pub(crate) struct Rules(Vec<Rule>);
+
+impl Rules {
+    pub(crate) fn new(rules: &[CompareRule]) -> Self {
+        let to_rule =
+            |rule: &CompareRule| Rule { name: rule.to_string().into(), config: rule.clone() };
+        Self(rules.iter().map(to_rule).collect())
+    }
+
+    /// Returns the first rule with `action` that covers `field` on `route`.
+    pub(crate) fn find(&self, action: RuleAction, route: &str, field: &str) -> Option<&Rule> {
+        let mut rules = self.0.iter();
+        rules.find(|rule| rule.config.action == action && rule_applies(&rule.config, route, field))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_star_matches_any_text_but_parts_do_not_overlap() {
+        assert!(matches_pattern("*", ""));
+        assert!(matches_pattern("body.*.id", "body.a.b.id"));
+        assert!(matches_pattern("a*b*c", "abc"));
+        assert!(!matches_pattern("ab*ba", "aba"));
+        assert!(!matches_pattern("a*b*c", "ac"));
+        assert!(!matches_pattern("body.id", "body.id2"));
+    }
+}

@@ -1,0 +1,182 @@
+//! Recognizes times in text: ISO 8601, HTTP dates and times of day.
+
+const SECONDS_PER_DAY: i64 = 86_400;
+const MONTHS: [&[u8; 3]; 12] = [
+    b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec",
+];
+
+/// The notation of a time. The number of fractional digits is not part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Notation {
+    Date,
+    DateTime { separator: u8, has_offset: bool },
+    HttpDate,
+    TimeOfDay,
+}
+
+/// A time at the start of some text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Time {
+    /// The number of bytes that it occupies.
+    pub(crate) length: usize,
+    notation: Notation,
+    /// Since the Unix epoch, or since midnight for a time of day.
+    seconds: i64,
+}
+
+impl Time {
+    /// Parses the time at the start of `text`.
+    pub(crate) fn parse_prefix(text: &str) -> Option<Self> {
+        let bytes = text.as_bytes();
+        let mut cursor = Cursor(bytes);
+        let (notation, seconds) = match bytes.get(2..5)? {
+            [b':', ..] => (Notation::TimeOfDay, cursor.take_time_of_day()?),
+            [_, b',', b' '] => (Notation::HttpDate, cursor.take_http_date()?),
+            [_, _, b'-'] => cursor.take_iso_date()?,
+            _ => return None,
+        };
+        let is_complete = !cursor.0.first().is_some_and(u8::is_ascii_alphanumeric);
+        is_complete.then_some(Self { length: bytes.len() - cursor.0.len(), notation, seconds })
+    }
+
+    /// Parses `text` if all of it is a time.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        Self::parse_prefix(text).filter(|time| time.length == text.len())
+    }
+
+    /// Whether `other` has the same notation and is at most `tolerance_seconds` away.
+    pub(crate) fn is_near(self, other: Self, tolerance_seconds: u64) -> bool {
+        let mut distance = self.seconds.abs_diff(other.seconds);
+        if self.notation == Notation::TimeOfDay {
+            distance = distance.min(distance.abs_diff(SECONDS_PER_DAY as u64));
+        }
+        self.notation == other.notation && distance <= tolerance_seconds
+    }
+
+    /// Whether a replay, which happens after production, could have generated this time where
+    /// production generated `earlier`.
+    pub(crate) fn may_follow(self, earlier: Self, tolerance_seconds: u64) -> bool {
+        let is_later = self.seconds > earlier.seconds || self.notation == Notation::TimeOfDay;
+        (is_later && self.notation == earlier.notation) || self.is_near(earlier, tolerance_seconds)
+    }
+}
+
+struct Cursor<'a>(&'a [u8]);
+
+impl Cursor<'_> {
+    fn take_byte(&mut self, choices: &[u8]) -> Option<u8> {
+        let (&byte, rest) = self.0.split_first().filter(|(byte, _)| choices.contains(byte))?;
+        self.0 = rest;
+        Some(byte)
+    }
+
+    fn take_number(&mut self, digit_count: usize, maximum: i64) -> Option<i64> {
+        let (digits, rest) = self.0.split_at_checked(digit_count)?;
+        let number = digits.iter().try_fold(0, |sum, digit| {
+            digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'))
+        })?;
+        self.0 = rest;
+        (number <= maximum).then_some(number)
+    }
+
+    /// Calls `take`, and consumes nothing if it fails.
+    fn take_optional<T>(&mut self, take: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let start = self.0;
+        take(self).or_else(|| {
+            self.0 = start;
+            None
+        })
+    }
+
+    fn take_time_of_day(&mut self) -> Option<i64> {
+        let hour = self.take_number(2, 23)?;
+        self.take_byte(b":")?;
+        let minute = self.take_number(2, 59)?;
+        let second = self.take_optional(|cursor| {
+            cursor.take_byte(b":")?;
+            cursor.take_number(2, 60)
+        });
+        if let [b'.', b'0'..=b'9', rest @ ..] = self.0 {
+            self.0 = &rest[rest.iter().take_while(|byte| byte.is_ascii_digit()).count()..];
+        }
+        Some(hour * 3600 + minute * 60 + second.unwrap_or(0))
+    }
+
+    /// Returns the offset from UTC in seconds.
+    fn take_offset(&mut self) -> Option<i64> {
+        self.take_optional(|cursor| {
+            let sign = match cursor.take_byte(b"Z+-")? {
+                b'Z' => return Some(0),
+                b'+' => 1,
+                _ => -1,
+            };
+            let hour = cursor.take_number(2, 23)?;
+            let minute = cursor.take_optional(|cursor| {
+                cursor.take_byte(b":");
+                cursor.take_number(2, 59)
+            });
+            Some(sign * (hour * 3600 + minute.unwrap_or(0) * 60))
+        })
+    }
+
+    fn take_iso_date(&mut self) -> Option<(Notation, i64)> {
+        let year = self.take_number(4, 9999)?;
+        self.take_byte(b"-")?;
+        let month = self.take_number(2, 12)?;
+        self.take_byte(b"-")?;
+        let midnight = get_midnight(year, month, self.take_number(2, 31)?);
+        let time = self
+            .take_optional(|cursor| Some((cursor.take_byte(b"T ")?, cursor.take_time_of_day()?)));
+        let Some((separator, time_of_day)) = time else {
+            return Some((Notation::Date, midnight));
+        };
+        let offset = self.take_offset();
+        let notation = Notation::DateTime { separator, has_offset: offset.is_some() };
+        Some((notation, midnight + time_of_day - offset.unwrap_or(0)))
+    }
+
+    fn take_http_date(&mut self) -> Option<i64> {
+        self.0 = self.0.get("Thu, ".len()..)?;
+        let day = self.take_number(2, 31)?;
+        self.take_byte(b" -")?;
+        let (name, rest) = self.0.split_first_chunk()?;
+        let month = MONTHS.iter().position(|&month| month == name)? as i64 + 1;
+        self.0 = rest;
+        self.take_byte(b" -")?;
+        let year = self.take_number(4, 9999)?;
+        self.take_byte(b" ")?;
+        Some(get_midnight(year, month, day) + self.take_time_of_day()?)
+    }
+}
+
+/// Returns the Unix time at which a day of the Gregorian calendar starts.
+fn get_midnight(year: i64, month: i64, day: i64) -> i64 {
+    // With March as the first month, the leap day is the last day of a year.
+    let (year, month) = if month > 2 { (year, month - 3) } else { (year - 1, month + 9) };
+    let days = year * 365 + year / 4 - year / 100 + year / 400 + (month * 153 + 2) / 5 + day;
+    (days - 719_469) * SECONDS_PER_DAY
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_notation_yields_unix_time() {
+        for text in [
+            "2024-02-29T12:00:00Z",
+            "2024-02-29 13:30:00.123456+01:30",
+            "2024-02-29 07:00:00-05",
+            "Thu, 29 Feb 2024 12:00:00",
+        ] {
+            assert_eq!(Time::parse(text).map(|time| time.seconds), Some(1_709_208_000), "{text}");
+        }
+    }
+
+    #[test]
+    fn rejects_text_that_only_resembles_a_time() {
+        for text in ["2024-13-01", "2024-01-011", "25:00", "1234-5678", "abc, def"] {
+            assert_eq!(Time::parse_prefix(text), None, "{text}");
+        }
+    }
+}

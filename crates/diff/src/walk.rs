@@ -1,0 +1,231 @@
+//! The two-way structural comparison.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::mem::discriminant;
+use std::ops::Deref;
+
+use shadowtee_config::RuleAction;
+use shadowtee_verdict::DifferenceKind;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::findings::Findings;
+use crate::identifier::is_identifier_key;
+use crate::pairing::{pair_elements, pair_in_order};
+use crate::value::{Member, Value, are_numbers_equal};
+
+/// The field name of a key that is data.
+pub(crate) const KEY_FIELD: &str = "{key}";
+
+/// A node of a tree, or a description that stands in for one. Unlike `Cow`, it is covariant.
+#[derive(Clone, Debug)]
+pub(crate) enum Operand<'v> {
+    Borrowed(&'v Value<'v>),
+    Owned(Value<'v>),
+}
+
+impl<'v> Deref for Operand<'v> {
+    type Target = Value<'v>;
+
+    fn deref(&self) -> &Value<'v> {
+        match self {
+            Self::Borrowed(value) => value,
+            Self::Owned(value) => value,
+        }
+    }
+}
+
+/// A node at which one side differs from its reference.
+#[derive(Clone, Debug)]
+pub(crate) struct Delta<'v> {
+    /// The path in the reference, which is the same for the candidate and the control.
+    pub(crate) position: Vec<u64>,
+    /// The path as reports show it.
+    pub(crate) field: String,
+    pub(crate) kind: DifferenceKind,
+    pub(crate) reference: Option<Operand<'v>>,
+    pub(crate) actual: Option<Operand<'v>>,
+}
+
+impl Delta<'_> {
+    /// The reference and actual text of a changed number or string.
+    pub(crate) fn as_texts(&self) -> Option<(&str, &str)> {
+        let texts = (self.reference.as_ref()?.as_text()?, self.actual.as_ref()?.as_text()?);
+        (self.kind == DifferenceKind::Changed).then_some(texts)
+    }
+}
+
+/// Returns the spellings that a key of the actual side may have in the reference.
+pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
+
+pub(crate) struct Walker<'a, 'v> {
+    findings: &'a Findings<'a>,
+    translate_key: KeyTranslator<'a>,
+    position: Vec<u64>,
+    field: String,
+    deltas: Vec<Delta<'v>>,
+}
+
+impl<'a, 'v> Walker<'a, 'v> {
+    pub(crate) fn new(findings: &'a Findings<'a>, translate_key: KeyTranslator<'a>) -> Self {
+        let (position, field, deltas) = Default::default();
+        Self { findings, translate_key, position, field, deltas }
+    }
+
+    /// Returns the deltas, sorted by position.
+    pub(crate) fn finish(mut self) -> Vec<Delta<'v>> {
+        self.deltas.sort_by(|left, right| left.position.cmp(&right.position));
+        self.deltas
+    }
+
+    /// Calls `visit` one level down, at `step` and with `suffixes` appended to the field.
+    pub(crate) fn descend(&mut self, step: u64, suffixes: &[&str], visit: impl FnOnce(&mut Self)) {
+        let field_length = self.field.len();
+        self.position.push(step);
+        self.field.extend(suffixes.iter().copied());
+        visit(self);
+        self.field.truncate(field_length);
+        self.position.pop();
+    }
+
+    /// Records a delta at the current position.
+    pub(crate) fn add(
+        &mut self,
+        kind: DifferenceKind,
+        reference: Option<Operand<'v>>,
+        actual: Option<Operand<'v>>,
+    ) {
+        let (position, field) = (self.position.clone(), self.field.clone());
+        self.deltas.push(Delta { position, field, kind, reference, actual });
+    }
+
+    pub(crate) fn compare(&mut self, reference: &'v Value<'v>, actual: &'v Value<'v>) {
+        let kind = match (reference, actual) {
+            (Value::Object(left), Value::Object(right)) => {
+                return self.compare_objects(left, right);
+            }
+            (Value::Array(left), Value::Array(right)) => return self.compare_arrays(left, right),
+            (Value::Number(left), Value::Number(right)) if are_numbers_equal(left, right) => return,
+            _ if reference == actual => return,
+            _ if discriminant(reference) == discriminant(actual) => DifferenceKind::Changed,
+            _ => DifferenceKind::TypeChanged,
+        };
+        self.add(kind, Some(Operand::Borrowed(reference)), Some(Operand::Borrowed(actual)));
+    }
+
+    fn compare_arrays(&mut self, reference: &'v [Value<'v>], actual: &'v [Value<'v>]) {
+        let field_length = self.field.len();
+        let is_unordered = self.findings.use_rule(RuleAction::Unordered, &self.field).is_some();
+        self.field.push_str("[]");
+        if is_unordered || reference.len() != actual.len() {
+            let pairing = if is_unordered {
+                pair_elements(reference, actual, Value::compute_hash, Value::estimate_distance)
+            } else {
+                pair_in_order(reference, actual, Value::estimate_distance)
+            };
+            // One delta at the array's own position stands for the whole change in length.
+            if let Some(&index) = pairing.missing.first() {
+                self.add(DifferenceKind::Missing, Some(Operand::Borrowed(&reference[index])), None);
+            }
+            if let Some(&index) = pairing.extra.first() {
+                self.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(&actual[index])));
+            }
+            for (left, right) in pairing.pairs {
+                self.compare_element(left, &reference[left], &actual[right]);
+            }
+        } else {
+            for (index, (left, right)) in reference.iter().zip(actual).enumerate() {
+                self.compare_element(index, left, right);
+            }
+        }
+        self.field.truncate(field_length);
+    }
+
+    fn compare_element(&mut self, index: usize, reference: &'v Value<'v>, actual: &'v Value<'v>) {
+        if reference != actual {
+            self.descend(index as u64, &[], |walker| walker.compare(reference, actual));
+        }
+    }
+
+    fn descend_to_member(&mut self, step: u64, key: &str, visit: impl FnOnce(&mut Self)) {
+        let is_root = self.field.is_empty() || self.field.ends_with(' ');
+        let name = if is_identifier_key(key) { "{}" } else { key };
+        self.descend(step, &[if is_root { "" } else { "." }, name], visit);
+    }
+
+    fn compare_member(&mut self, index: usize, reference: &'v Member<'v>, actual: &'v Member<'v>) {
+        if reference.1 != actual.1 {
+            let visit = |walker: &mut Self| walker.compare(&reference.1, &actual.1);
+            self.descend_to_member(index as u64, &reference.0, visit);
+        }
+    }
+
+    fn compare_objects(&mut self, reference: &'v [Member<'v>], actual: &'v [Member<'v>]) {
+        let pairs = reference.iter().zip(actual);
+        let common_length = pairs.clone().take_while(|(left, right)| left.0 == right.0).count();
+        for (index, (left, right)) in pairs.take(common_length).enumerate() {
+            self.compare_member(index, left, right);
+        }
+        if common_length == reference.len().max(actual.len()) {
+            return;
+        }
+
+        // Members with the same key are paired in order.
+        let mut unpaired = HashMap::<&str, Vec<usize>>::new();
+        for (index, member) in reference.iter().enumerate().skip(common_length).rev() {
+            unpaired.entry(&member.0).or_default().push(index);
+        }
+        let mut extra: Vec<_> = actual[common_length..].iter().collect();
+        for is_translated in [false, true] {
+            extra.retain(|member| {
+                let mut take_index = |key: &str| unpaired.get_mut(key)?.pop();
+                let index = if is_translated {
+                    (self.translate_key)(&member.0).iter().find_map(|key| take_index(key))
+                } else {
+                    take_index(&member.0)
+                };
+                index
+                    .inspect(|&index| self.compare_member(index, &reference[index], member))
+                    .is_none()
+            });
+        }
+        let mut missing: Vec<_> = unpaired.into_values().flatten().collect();
+        missing.sort_unstable();
+        self.compare_remaining_members(reference, &missing, &extra);
+    }
+
+    /// Pairs the members whose keys are identifiers, which may be generated, and reports the rest.
+    fn compare_remaining_members(
+        &mut self,
+        reference: &'v [Member<'v>],
+        missing: &[usize],
+        extra: &[&'v Member<'v>],
+    ) {
+        let (identified, mut extra): (Vec<_>, Vec<_>) =
+            extra.iter().copied().partition(|member| is_identifier_key(&member.0));
+        let mut identified = identified.into_iter();
+        for &index in missing {
+            let member = &reference[index];
+            if is_identifier_key(&member.0)
+                && let Some(counterpart) = identified.next()
+            {
+                let [left, right] = [member, counterpart]
+                    .map(|member| Some(Operand::Owned(Value::String(Cow::Borrowed(&*member.0)))));
+                let visit = |walker: &mut Self| walker.add(DifferenceKind::Changed, left, right);
+                self.descend_to_member(!(index as u64), KEY_FIELD, visit);
+                self.compare_member(index, member, counterpart);
+            } else {
+                self.descend_to_member(index as u64, &member.0, |walker| {
+                    walker.add(DifferenceKind::Missing, Some(Operand::Borrowed(&member.1)), None);
+                });
+            }
+        }
+        extra.extend(identified);
+        for (key, value) in extra {
+            let step = xxh3_64(if is_identifier_key(key) { b"" } else { key.as_bytes() });
+            self.descend_to_member(step, key, |walker| {
+                walker.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(value)));
+            });
+        }
+    }
+}
