@@ -1,6 +1,11 @@
 //! The destinations that exist inside the sandbox.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
+
+use crate::{InvalidValue, Origin, ServiceConfig};
 
 /// `[egress]`
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -9,4 +14,88 @@ pub struct EgressConfig {
     /// The origins that the service calls in production, such as `https://api.stripe.com`. Calls
     /// to them are answered from recordings. Every other destination is refused.
     pub origins: Vec<String>,
+    /// The URLs of the forward proxies that the service uses in production. Those in the
+    /// service's `HTTPS_PROXY`, `HTTP_PROXY` and `ALL_PROXY` need not be listed.
+    pub proxies: Vec<String>,
+    /// Further paths in the sandbox at which the service expects trusted certificates as PEM.
+    pub ca_bundle_paths: Vec<PathBuf>,
+    /// `[[egress.stub]]`. The first stub that matches a call answers it.
+    #[serde(rename = "stub")]
+    pub stubs: Vec<Stub>,
+    /// `[egress.service.NAME]`: disposable dependencies that run inside every sandbox.
+    #[serde(rename = "service")]
+    pub services: BTreeMap<String, ServiceConfig>,
+}
+
+/// `[[egress.stub]]`: a fixed answer to a call that production never recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stub {
+    /// The method. Default: any.
+    pub method: Option<String>,
+    /// An origin and a path template. The origin need not be in `egress.origins`.
+    pub url: String,
+    /// The response's status.
+    #[serde(default = "get_default_status")]
+    pub status: u16,
+    /// The response's header fields.
+    #[serde(default)]
+    pub headers: BTreeMap<String, String>,
+    /// The response's body.
+    #[serde(default)]
+    pub body: String,
+}
+
+fn get_default_status() -> u16 {
+    200
+}
+
+impl EgressConfig {
+    /// Checks what the types cannot express.
+    pub fn validate(&self) -> Result<(), InvalidValue> {
+        for (key, urls) in [("egress.origins", &self.origins), ("egress.proxies", &self.proxies)] {
+            for url in urls {
+                let requirement = "it must be http://HOST[:PORT] or https://HOST[:PORT]";
+                InvalidValue::check(Origin::parse(url).is_some(), key, url, requirement)?;
+            }
+        }
+        for path in &self.ca_bundle_paths {
+            let key = "egress.ca_bundle_paths";
+            InvalidValue::check(path.is_absolute(), key, path, "it must be an absolute path")?;
+        }
+        for (index, stub) in self.stubs.iter().enumerate() {
+            stub.validate(&format!("egress.stub[{index}]"))?;
+        }
+        for (name, service) in &self.services {
+            service.validate(&format!("egress.service.{name}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Stub {
+    fn validate(&self, key: &str) -> Result<(), InvalidValue> {
+        InvalidValue::check(
+            Origin::split_url(&self.url).is_some_and(|(_, path)| !path.contains('?')),
+            format_args!("{key}.url"),
+            &self.url,
+            "it must be an http or https URL without a query",
+        )?;
+        InvalidValue::check(
+            (200..600).contains(&self.status),
+            format_args!("{key}.status"),
+            self.status,
+            "it must be from 200 to 599",
+        )?;
+        for (name, value) in &self.headers {
+            InvalidValue::check(
+                http::HeaderName::try_from(name).is_ok()
+                    && http::HeaderValue::try_from(value).is_ok(),
+                format_args!("{key}.headers.{name}"),
+                value,
+                "it must be a valid HTTP header field",
+            )?;
+        }
+        Ok(())
+    }
 }

@@ -7,6 +7,7 @@ mod cluster;
 mod compare;
 mod database;
 mod egress;
+mod endpoint;
 mod file;
 mod log;
 mod proxy;
@@ -25,6 +26,7 @@ pub use crate::cluster::*;
 pub use crate::compare::*;
 pub use crate::database::*;
 pub use crate::egress::*;
+pub use crate::endpoint::*;
 pub use crate::file::{ConfigError, InvalidValue, parse_toml};
 pub use crate::log::*;
 pub use crate::proxy::*;
@@ -110,6 +112,7 @@ impl Config {
         .chain(&mut self.cluster.credentials_directory)
         .chain(self.database.iter_mut().flat_map(|database| &mut database.bin_directory))
         .chain(self.agents.values_mut().flat_map(|agent| &mut agent.socket))
+        .chain(self.egress.services.values_mut().flat_map(ServiceConfig::host_paths_mut))
         .chain(self.services.values_mut().flat_map(ServiceConfig::host_paths_mut));
         for path in paths {
             *path = directory.join(&path);

@@ -23,6 +23,7 @@ impl Config {
         )?;
         self.capture.validate()?;
         self.compare.validate()?;
+        self.egress.validate()?;
         if let Some(database) = &self.database {
             database.validate()?;
         }

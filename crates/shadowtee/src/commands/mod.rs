@@ -27,8 +27,10 @@ macro_rules! define_commands {
 
 mod demo;
 mod doctor;
+mod sandbox;
 
 define_commands! {
     Demo => demo,
     Doctor => doctor,
+    Sandbox => sandbox,
 }

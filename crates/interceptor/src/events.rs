@@ -1,0 +1,124 @@
+//! The worker's end of the connection to the server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shadowtee_capture::{CallContext, Outcome, Request};
+use tokio::net::UnixStream;
+
+use crate::channel::{Receiver, Sender, open_channel};
+use crate::protocol::{Reply, ServerMessage, WireContext};
+use crate::{Refusal, RefusalReason, UndeclaredNames};
+
+/// Something that a sandboxed process tried. The event is written to the worker's socket before the
+/// process gets any answer.
+#[derive(Debug)]
+pub enum InterceptorEvent {
+    /// A call to a declared origin, which waits for an answer.
+    Call(PendingCall),
+    /// A call that a stub answered.
+    Stubbed {
+        /// The call as it was sent.
+        request: Request,
+        /// The request that caused the call, if the call carried one in its baggage.
+        context: Option<CallContext>,
+    },
+    /// An attempt that was refused.
+    Refused(Refusal),
+}
+
+/// A call that waits for an answer.
+#[derive(Debug)]
+pub struct PendingCall {
+    /// The call as it was sent, without shadowtee's baggage member, as the recorder stores calls.
+    pub request: Request,
+    /// The request that caused the call, if the call carried one in its baggage.
+    pub context: Option<CallContext>,
+    /// Answers the call.
+    pub responder: Responder,
+}
+
+/// Answers one call. Dropping it refuses the call with [`RefusalReason::NoRecording`].
+pub struct Responder {
+    call_id: u64,
+    sender: Option<Arc<Sender>>,
+}
+
+impl Responder {
+    /// Reproduces `outcome`. A response is sent at once, and a reset or failed connection closes
+    /// the connection. A timeout stalls the call until the client cancels it, or for
+    /// `recorded_latency` plus a margin.
+    pub fn answer(mut self, outcome: &Outcome, recorded_latency: Duration) {
+        self.send_reply(Reply::Recorded { outcome, latency: recorded_latency });
+    }
+
+    /// Responds with status 501 and an explanation of `reason`.
+    pub fn refuse(mut self, reason: RefusalReason) {
+        self.send_reply(Reply::Refused(reason));
+    }
+
+    fn send_reply(&mut self, reply: Reply<&Outcome>) {
+        if let Some(sender) = self.sender.take() {
+            sender.send(&(self.call_id, reply));
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.send_reply(Reply::Refused(RefusalReason::NoRecording));
+    }
+}
+
+impl std::fmt::Debug for Responder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Responder").field(&self.call_id).finish()
+    }
+}
+
+/// The events of one sandbox, in order.
+///
+/// Calls stall while nothing polls it. Once it is dropped, the server refuses every call that no
+/// stub answers.
+pub struct InterceptorEvents {
+    sender: Arc<Sender>,
+    receiver: Receiver<ServerMessage>,
+    undeclared_names: Arc<Mutex<UndeclaredNames>>,
+}
+
+impl InterceptorEvents {
+    /// Wraps the worker's end of the server's socket. `undeclared_names` receives the hostnames
+    /// that the server resolves.
+    pub fn new(stream: UnixStream, undeclared_names: Arc<Mutex<UndeclaredNames>>) -> Self {
+        let (sender, receiver) = open_channel(stream);
+        Self { sender, receiver, undeclared_names }
+    }
+
+    /// Returns the next event, or `None` if the server has ended. Cancel safe.
+    pub async fn receive(&mut self) -> Option<InterceptorEvent> {
+        let to_context =
+            |context: WireContext| context.map(|(parent, slot)| CallContext { parent, slot });
+        loop {
+            return Some(match self.receiver.receive().await? {
+                ServerMessage::Call { call_id, request, context } => {
+                    let responder = Responder { call_id, sender: Some(self.sender.clone()) };
+                    let context = to_context(context);
+                    InterceptorEvent::Call(PendingCall { request, context, responder })
+                }
+                ServerMessage::Stubbed { request, context } => {
+                    InterceptorEvent::Stubbed { request, context: to_context(context) }
+                }
+                ServerMessage::Refused { destination, reason, call } => {
+                    let (request, context) = call.unzip();
+                    let context = to_context(context.flatten());
+                    InterceptorEvent::Refused(Refusal { destination, reason, context, request })
+                }
+                ServerMessage::NameAssigned(name) => {
+                    self.undeclared_names.lock().assign_address(name);
+                    continue;
+                }
+            });
+        }
+    }
+}

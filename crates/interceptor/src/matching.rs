@@ -1,0 +1,200 @@
+//! Selects the recording that answers a call. Differences between the two are the comparison's job.
+
+use std::cmp::Reverse;
+
+use shadowtee_capture::{Capture, Request};
+use shadowtee_config::Origin;
+
+use crate::similarity::Features;
+
+/// Returns the index of the recording that corresponds to `call`.
+///
+/// `recordings` yields one request's calls in production's order, each with whether it has already
+/// answered a call. The result is the unused recording with the same origin, method and route whose
+/// content is most similar, and among equally similar ones the first.
+pub fn find_recording<'a>(
+    call: &Request,
+    recordings: impl IntoIterator<Item = (&'a Capture, bool)>,
+) -> Option<usize> {
+    let indexed_recordings = recordings.into_iter().enumerate();
+    let mut candidates = select_route(call, indexed_recordings, |(_, (recording, _))| recording);
+    candidates.retain(|&(_, (_, is_used))| !is_used);
+    if let [(index, _)] = candidates[..] {
+        return Some(index);
+    }
+    let features = Features::extract(call);
+    let best_candidate = candidates.into_iter().min_by_key(|(_, (recording, _))| {
+        Reverse(features.compare(&Features::extract(&recording.exchange.request)))
+    });
+    best_candidate.map(|(index, _)| index)
+}
+
+/// Keeps the items whose recording has the origin and method of `call` and the most specific
+/// template that matches its path. `/{}/{}` therefore never stands in for `/v1/charges`.
+pub(crate) fn select_route<T>(
+    call: &Request,
+    items: impl Iterator<Item = T>,
+    get_recording: impl Fn(&T) -> &Capture,
+) -> Vec<T> {
+    let mut selected_items = Vec::new();
+    let mut best_literal_count = 0;
+    for item in items {
+        let recording = get_recording(&item);
+        let request = &recording.exchange.request;
+        if request.method != call.method || !has_same_origin(request, call) {
+            continue;
+        }
+        let Some(literal_count) = match_template(&recording.route, call.path()) else { continue };
+        if literal_count > best_literal_count {
+            best_literal_count = literal_count;
+            selected_items.clear();
+        }
+        if literal_count == best_literal_count {
+            selected_items.push(item);
+        }
+    }
+    selected_items
+}
+
+fn has_same_origin(left: &Request, right: &Request) -> bool {
+    let get_origin = |request: &Request| Origin::from_authority(request.scheme, &request.authority);
+    left.scheme == right.scheme
+        && (left.authority == right.authority
+            || get_origin(left).is_some_and(|origin| Some(origin) == get_origin(right)))
+}
+
+/// Returns the number of literal bytes in `template` if `path` matches it.
+///
+/// `{name}` stands for a segment or a part of one, and `{*name}` for the rest of the path.
+pub(crate) fn match_template(template: &str, path: &str) -> Option<usize> {
+    let mut path_segments = path.split('/');
+    let mut literal_count = 0;
+    for template_segment in template.split('/') {
+        let path_segment = path_segments.next()?;
+        if template_segment.starts_with("{*") {
+            return Some(literal_count);
+        }
+        literal_count += match (template_segment.split_once('{'), template_segment.rsplit_once('}'))
+        {
+            (Some((prefix, _)), Some((_, suffix))) => {
+                path_segment.strip_prefix(prefix)?.strip_suffix(suffix)?;
+                prefix.len() + suffix.len()
+            }
+            _ if template_segment == path_segment => path_segment.len(),
+            _ => return None,
+        };
+    }
+    path_segments.next().is_none().then_some(literal_count)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use shadowtee_capture::{
+        CaptureId, CaptureKind, Exchange, Failure, Outcome, RecordHeader, Scheme, Slot, Timestamp,
+    };
+
+    use super::*;
+
+    pub(crate) fn build_call(target: &str, body: &str) -> Request {
+        Request {
+            method: "POST".into(),
+            scheme: Scheme::Https,
+            authority: "pay.test".into(),
+            target: target.into(),
+            body: body.to_owned().into(),
+            ..Request::default()
+        }
+    }
+
+    pub(crate) fn build_recording(route: &str, request: Request) -> Capture {
+        let kind = CaptureKind::UncorrelatedCall;
+        let (timestamp, id, slot) = (Timestamp(0), CaptureId::default(), Slot::default());
+        Capture {
+            header: RecordHeader { timestamp, id, slot, kind },
+            route: route.into(),
+            latency: Default::default(),
+            exchange: Exchange { request, outcome: Outcome::Failure(Failure::Reset) },
+        }
+    }
+
+    fn match_in_turn(recordings: &[Capture], calls: &[Request]) -> Vec<Option<usize>> {
+        let mut used_flags = vec![false; recordings.len()];
+        let match_call = |call| {
+            let index = find_recording(call, recordings.iter().zip(used_flags.iter().copied()))?;
+            used_flags[index] = true;
+            Some(index)
+        };
+        calls.iter().map(match_call).collect()
+    }
+
+    fn match_bodies(recorded_bodies: &[&str], sent_bodies: &[&str]) -> Vec<Option<usize>> {
+        let to_call = |body: &&str| build_call("/charges", body);
+        let recordings: Vec<_> =
+            recorded_bodies.iter().map(|body| build_recording("/charges", to_call(body))).collect();
+        match_in_turn(&recordings, &sent_bodies.iter().map(to_call).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn a_changed_call_matches_and_a_second_charge_does_not() {
+        assert_eq!(match_bodies(&["amount=5"], &["amount=6", "amount=6"]), [Some(0), None]);
+    }
+
+    #[test]
+    fn repeats_match_in_order_despite_random_values() {
+        let recorded_bodies = ["id=7&nonce=a/b/c", "id=7&nonce=d", "id=7&nonce=e"];
+        let sent_bodies = ["id=7&nonce=x", "id=7&nonce=y", "id=7&nonce=z"];
+        assert_eq!(match_bodies(&recorded_bodies, &sent_bodies), [Some(0), Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn similar_calls_keep_their_own_answers_in_any_order() {
+        let bodies = [r#"{"a":1,"b":2,"c":3}"#, r#"{"a":1,"b":2}"#, r#"{"a":2,"b":1}"#];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            assert_eq!(match_bodies(&bodies, &order.map(|index| bodies[index])), order.map(Some));
+        }
+        assert_eq!(match_bodies(&bodies[1..], &[r#"{"b": 1, "a": 2}"#]), [Some(1)]);
+    }
+
+    #[test]
+    fn a_header_separates_calls_with_equal_content() {
+        let calls = ["first", "second"].map(|account| Request {
+            headers: [("x-account", account)].into_iter().collect(),
+            ..build_call("/charges", "")
+        });
+        let recordings = calls.clone().map(|call| build_recording("/charges", call));
+        assert_eq!(match_in_turn(&recordings, &calls[1..]), [Some(1)]);
+    }
+
+    #[test]
+    fn origin_method_and_route_must_agree() {
+        let call = build_call("/charges/1", "");
+        let recordings = [build_recording("/charges/{id}", call.clone())];
+        let calls = [
+            Request { method: "GET".into(), ..call.clone() },
+            Request { scheme: Scheme::Http, ..call.clone() },
+            Request { authority: "pay.test:8443".into(), ..call.clone() },
+            build_call("/refunds/1", ""),
+            build_call("/charges/1/capture", ""),
+            Request { authority: "PAY.test:443".into(), ..build_call("/charges/2?x=1", "") },
+        ];
+        assert_eq!(match_in_turn(&recordings, &calls), [None, None, None, None, None, Some(0)]);
+    }
+
+    #[test]
+    fn an_undeclared_route_does_not_answer_a_repeat_of_a_declared_one() {
+        let charge = build_call("/v1/charges", "");
+        let recordings = [
+            build_recording("/{}/{}", build_call("/xq/abcdefg", "")),
+            build_recording("/v1/charges", charge.clone()),
+        ];
+        let calls = [charge.clone(), charge, build_call("/v1/refunds", "")];
+        assert_eq!(match_in_turn(&recordings, &calls), [Some(1), None, Some(0)]);
+    }
+
+    #[test]
+    fn templates_match_partial_segments_and_remainders() {
+        assert_eq!(match_template("/messages/{id}.json", "/messages/7.json"), Some(13));
+        assert_eq!(match_template("/messages/{id}.json", "/messages/7.xml"), None);
+        assert_eq!(match_template("/files/{*path}", "/files/a/b"), Some(5));
+    }
+}

@@ -1,0 +1,52 @@
+//! The messages between the server and the worker. Both run the same binary, so there is no version.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{CallContext, CaptureId, Outcome, Request, Slot, define_reasons};
+
+define_reasons! {
+    /// Why a call or a connection got no recorded answer.
+    RefusalReason {
+        /// The destination is not in `egress.origins`.
+        UndeclaredDestination = "undeclared_destination",
+        /// Production made no corresponding call, and no stub matches.
+        NoRecording = "no_recording",
+        /// The client rejected the sandbox's certificate; add its CA bundle to `egress.ca_bundle_paths`.
+        TlsHandshakeFailed = "tls_handshake_failed",
+        /// Only HTTP/1.1 and HTTP/2 are answered; run other servers as `[egress.service.NAME]`.
+        UnsupportedProtocol = "unsupported_protocol",
+        /// The request body exceeds 64 MiB, or the bodies in flight exceed 256 MiB.
+        BodyTooLarge = "body_too_large",
+    }
+}
+
+/// A call, connection or lookup that the server refused without asking the worker.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// `HOST:PORT`, or the hostname of a DNS lookup. The sandboxed process chose it.
+    pub destination: String,
+    /// The cause.
+    pub reason: RefusalReason,
+    /// The request that caused the call, if the call carried one in its baggage.
+    pub context: Option<CallContext>,
+    /// The call, if it was HTTP.
+    pub request: Option<Request>,
+}
+
+pub(crate) type WireContext = Option<(CaptureId, Slot)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ServerMessage {
+    Call { call_id: u64, request: Request, context: WireContext },
+    Stubbed { request: Request, context: WireContext },
+    Refused { destination: String, reason: RefusalReason, call: Option<(Request, WireContext)> },
+    NameAssigned(String),
+}
+
+/// `O` is a reference when encoding and an [`Outcome`] when decoding.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply<O = Outcome> {
+    Recorded { outcome: O, latency: Duration },
+    Refused(RefusalReason),
+}

@@ -1,0 +1,143 @@
+//! Detects a connection's protocol, and unwraps TLS and `CONNECT` tunnels until it reaches HTTP.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use shadowtee_capture::Scheme;
+use shadowtee_config::Endpoint;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
+use tokio::net::TcpStream;
+
+use super::response::ResponseBody;
+use super::{Server, calls};
+use crate::RefusalReason;
+
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+/// How long a client of an undeclared destination may stay silent. The client of a protocol in which
+/// the server speaks first, such as SMTP, would otherwise wait for ever.
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HEADER_COUNT: usize = 1024;
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// A TCP connection or a tunnel.
+pub(super) struct Connection {
+    pub(super) server: Arc<Server>,
+    /// What the client connected to, or asked a proxy to connect to.
+    pub(super) dialed: Endpoint,
+    pub(super) is_origin: bool,
+    pub(super) is_proxy: bool,
+    has_request: AtomicBool,
+}
+
+pub(super) async fn serve_connection(server: Arc<Server>, stream: TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let address = stream.local_addr()?;
+    let dialed = server.destinations.get_endpoint(address, &server.undeclared_names.lock());
+    let is_proxy = server.destinations.is_proxy(&dialed);
+    serve_stream(server, Box::new(stream), dialed, is_proxy).await;
+    Ok(())
+}
+
+/// Boxed because a tunnel makes it recursive.
+fn serve_stream(
+    server: Arc<Server>,
+    stream: Box<dyn Stream>,
+    dialed: Endpoint,
+    is_proxy: bool,
+) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let is_origin = server.destinations.is_origin(&dialed);
+        let has_request = AtomicBool::new(false);
+        let connection = Arc::new(Connection { server, dialed, is_origin, is_proxy, has_request });
+        // Reads larger than the buffer bypass it.
+        let result = connection.serve_protocol(BufReader::with_capacity(1, stream)).await;
+        let reason = if connection.is_declared() {
+            result.err()
+        } else {
+            let is_reported = connection.has_request.load(Ordering::Relaxed);
+            (!is_reported).then_some(RefusalReason::UndeclaredDestination)
+        };
+        if let Some(reason) = reason {
+            connection.server.worker.report_refusal(connection.dialed.to_string(), reason).await;
+        }
+    })
+}
+
+impl Connection {
+    fn is_declared(&self) -> bool {
+        self.is_origin || self.is_proxy
+    }
+
+    async fn serve_protocol(
+        self: &Arc<Self>,
+        mut stream: BufReader<Box<dyn Stream>>,
+    ) -> Result<(), RefusalReason> {
+        let timeout = if self.is_declared() { Duration::MAX } else { FIRST_BYTE_TIMEOUT };
+        match tokio::time::timeout(timeout, stream.fill_buf()).await {
+            Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => {
+                let result = self.server.tls_configs.accept(stream, &self.dialed.host).await;
+                let stream = result.map_err(|_| RefusalReason::TlsHandshakeFailed)?;
+                self.serve_http(stream, Scheme::Https).await
+            }
+            Ok(Ok([_, ..])) => self.serve_http(stream, Scheme::Http).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn serve_http(
+        self: &Arc<Self>,
+        stream: impl Stream + 'static,
+        scheme: Scheme,
+    ) -> Result<(), RefusalReason> {
+        let service = service_fn(|request: http::Request<Incoming>| {
+            let connection = self.clone();
+            connection.has_request.store(true, Ordering::Relaxed);
+            async move {
+                if request.method() == http::Method::CONNECT {
+                    return connection.open_tunnel(request);
+                }
+                calls::handle_call(&connection, scheme, request).await
+            }
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().auto_date_header(false).max_headers(MAX_HEADER_COUNT);
+        builder.http2().auto_date_header(false).max_header_list_size(256 << 10);
+        let result = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await;
+        let is_unsupported = |error: &hyper::Error| {
+            let is_first_request = !self.has_request.load(Ordering::Relaxed);
+            error.is_parse() || error.is_incomplete_message() && is_first_request
+        };
+        match result {
+            Err(error) if error.downcast_ref().is_some_and(is_unsupported) => {
+                Err(RefusalReason::UnsupportedProtocol)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Accepts every target: calls in the tunnel are refused one by one, with their baggage.
+    fn open_tunnel(
+        &self,
+        request: http::Request<Incoming>,
+    ) -> io::Result<http::Response<ResponseBody>> {
+        let authority = request.uri().authority().map_or("", |authority| authority.as_str());
+        let target = Endpoint::parse(authority, Some(443)).ok_or(io::ErrorKind::InvalidInput)?;
+        let dialed = if self.is_declared() { target } else { self.dialed.clone() };
+        let server = self.server.clone();
+        tokio::spawn(async move {
+            if let Ok(stream) = hyper::upgrade::on(request).await {
+                serve_stream(server, Box::new(TokioIo::new(stream)), dialed, false).await;
+            }
+        });
+        Ok(http::Response::default())
+    }
+}

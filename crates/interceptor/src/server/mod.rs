@@ -1,0 +1,90 @@
+//! The process inside the sandbox's network namespace.
+
+mod calls;
+mod connection;
+mod dns;
+mod response;
+mod tls;
+mod worker_link;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shadowtee_config::Stub;
+use tokio::net::{TcpListener, TcpStream, UdpSocket, UnixStream};
+
+use self::calls::CompiledStub;
+use self::tls::TlsConfigs;
+use self::worker_link::WorkerLink;
+use crate::{CertificateAuthority, Destinations, UndeclaredNames};
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// What the server needs to know.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    /// The declared hostnames, origins and proxies.
+    pub destinations: Destinations,
+    /// The fixed answers, already validated.
+    pub stubs: Vec<Stub>,
+    /// Signs the server's certificates.
+    pub authority: CertificateAuthority,
+    /// If true, an undeclared hostname resolves to the server, which refuses the call after reading
+    /// its baggage. If false, the lookup fails and cannot be attributed to a request.
+    pub resolves_undeclared_names: bool,
+}
+
+/// The server's only sockets.
+pub struct Sockets {
+    /// Leads to the worker's [`InterceptorEvents`](crate::InterceptorEvents).
+    pub worker: UnixStream,
+    /// DNS over UDP.
+    pub dns_socket: UdpSocket,
+    /// DNS over TCP.
+    pub dns_listener: TcpListener,
+    /// Transparent listeners: an accepted connection's local address is the one the client dialed.
+    pub call_listeners: Vec<TcpListener>,
+}
+
+struct Server {
+    destinations: Destinations,
+    stubs: Vec<CompiledStub>,
+    resolves_undeclared_names: bool,
+    undeclared_names: Mutex<UndeclaredNames>,
+    tls_configs: TlsConfigs,
+    worker: Arc<WorkerLink>,
+}
+
+/// Serves until the DNS socket fails.
+pub async fn serve(settings: Settings, sockets: Sockets) -> io::Error {
+    let server = Arc::new(Server {
+        destinations: settings.destinations,
+        stubs: settings.stubs.iter().filter_map(CompiledStub::compile).collect(),
+        resolves_undeclared_names: settings.resolves_undeclared_names,
+        undeclared_names: Mutex::default(),
+        tls_configs: TlsConfigs::new(settings.authority),
+        worker: WorkerLink::start(sockets.worker),
+    });
+    for listener in sockets.call_listeners {
+        tokio::spawn(accept_connections(server.clone(), listener, connection::serve_connection));
+    }
+    tokio::spawn(accept_connections(server.clone(), sockets.dns_listener, dns::serve_tcp));
+    dns::serve_udp(&server, sockets.dns_socket).await
+}
+
+async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(
+    server: Arc<Server>,
+    listener: TcpListener,
+    serve_stream: fn(Arc<Server>, TcpStream) -> F,
+) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(serve_stream(server.clone(), stream))),
+            // The descriptor limit is reached; it frees up when clients disconnect.
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}

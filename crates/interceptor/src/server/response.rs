@@ -1,0 +1,92 @@
+//! Converts recorded responses and refusals to HTTP.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use http_body::{Frame, SizeHint};
+use shadowtee_capture::{Headers, Response};
+use shadowtee_config::Endpoint;
+
+use crate::RefusalReason;
+
+/// Fields that describe production's connection, not the response.
+const CONNECTION_HEADERS: [&str; 5] =
+    ["connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"];
+
+#[derive(Default)]
+pub(super) struct ResponseBody {
+    data: Bytes,
+    trailers: Option<HeaderMap>,
+}
+
+impl http_body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let frame = if self.data.is_empty() {
+            self.trailers.take().map(Frame::trailers)
+        } else {
+            Some(Frame::data(std::mem::take(&mut self.data)))
+        };
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.data.is_empty() && self.trailers.is_none()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        // HTTP/1.1 sends trailers only in a chunked body, which needs an unknown size.
+        match self.trailers {
+            Some(_) => SizeHint::default(),
+            None => SizeHint::with_exact(self.data.len() as u64),
+        }
+    }
+}
+
+/// Masking changes a body's length, so the recorded `Content-Length` is kept only for `HEAD`.
+pub(super) fn convert_response(
+    response: Response,
+    is_head: bool,
+) -> io::Result<http::Response<ResponseBody>> {
+    let trailers = Some(convert_fields(&response.trailers)).filter(|fields| !fields.is_empty());
+    let mut converted = http::Response::new(ResponseBody { data: response.body, trailers });
+    *converted.status_mut() = StatusCode::from_u16(response.status).map_err(io::Error::other)?;
+    *converted.headers_mut() = convert_fields(&response.headers);
+    if !is_head {
+        converted.headers_mut().remove(http::header::CONTENT_LENGTH);
+    }
+    Ok(converted)
+}
+
+fn convert_fields(fields: &Headers) -> HeaderMap {
+    let convert_field = |(name, value): (&str, &[u8])| {
+        Some((HeaderName::try_from(name).ok()?, HeaderValue::from_bytes(value).ok()?))
+    };
+    let end_to_end_fields = fields.iter().filter(|(name, _)| !CONNECTION_HEADERS.contains(name));
+    end_to_end_fields.filter_map(convert_field).collect()
+}
+
+/// The status is 501, which clients treat as a failure and most retry policies exclude.
+pub(super) fn build_refusal(
+    reason: RefusalReason,
+    destination: &Endpoint,
+) -> http::Response<ResponseBody> {
+    let message = format!("shadowtee refused the call to {destination}: {}", reason.description());
+    let body = serde_json::json!({"error": {"type": reason.as_str(), "message": message}});
+    let mut response =
+        http::Response::new(ResponseBody { data: body.to_string().into(), trailers: None });
+    *response.status_mut() = StatusCode::NOT_IMPLEMENTED;
+    let headers = response.headers_mut();
+    headers.insert(http::header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    headers.insert("shadowtee-refusal", HeaderValue::from_static(reason.as_str()));
+    response
+}

@@ -1,0 +1,86 @@
+//! How much two calls have in common, whatever the format of their bodies.
+
+use shadowtee_capture::Request;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Only this prefix of a body is compared, which bounds the cost of matching.
+const MAX_COMPARED_BYTES: usize = 64 << 10;
+const MIN_IDENTIFIER_LENGTH: usize = 6;
+/// Fields that describe the transport or the trace, and are equal only by accident.
+const IGNORED_HEADERS: [&str; 6] =
+    ["baggage", "connection", "content-length", "date", "traceparent", "tracestate"];
+
+/// Greater is more similar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Similarity {
+    shared_word_count: usize,
+    is_identical: bool,
+    shared_header_count: usize,
+}
+
+/// The sorted hashes of a call's words, of pairs of adjacent words, and of its header fields. A
+/// pair ties a value to its key in JSON, forms and XML alike.
+pub(crate) struct Features {
+    words: Vec<u64>,
+    headers: Vec<u64>,
+}
+
+impl Features {
+    pub(crate) fn extract(request: &Request) -> Self {
+        let mut words = Vec::new();
+        let mut previous_word: &[u8] = b"";
+        for word in split_words(request) {
+            let hash = xxh3_64(word);
+            words.extend([hash, xxh3_64_with_seed(previous_word, hash)]);
+            previous_word = word;
+        }
+        let mut headers: Vec<_> = (request.headers.iter())
+            .filter(|(name, _)| !IGNORED_HEADERS.contains(name))
+            .map(|(name, value)| xxh3_64_with_seed(value, xxh3_64(name.as_bytes())))
+            .collect();
+        words.sort_unstable();
+        headers.sort_unstable();
+        Self { words, headers }
+    }
+
+    pub(crate) fn compare(&self, other: &Self) -> Similarity {
+        Similarity {
+            shared_word_count: count_shared(&self.words, &other.words),
+            is_identical: self.words == other.words,
+            shared_header_count: count_shared(&self.headers, &other.headers),
+        }
+    }
+}
+
+/// Returns the sorted, distinct hashes of the words that look like identifiers: long, with a digit
+/// or an `@`.
+pub(crate) fn extract_identifiers(request: &Request) -> Vec<u64> {
+    let is_identifier = |word: &&[u8]| {
+        word.len() >= MIN_IDENTIFIER_LENGTH
+            && word.iter().any(|byte| byte.is_ascii_digit() || *byte == b'@')
+    };
+    let mut identifiers: Vec<_> = split_words(request).filter(is_identifier).map(xxh3_64).collect();
+    identifiers.sort_unstable();
+    identifiers.dedup();
+    identifiers
+}
+
+fn split_words(request: &Request) -> impl Iterator<Item = &[u8]> {
+    let is_separator = |byte: &u8| *byte <= b' ' || b"\"&,/:;<=>?[]{}".contains(byte);
+    let body = &request.body[..request.body.len().min(MAX_COMPARED_BYTES)];
+    [request.target.as_bytes(), body]
+        .into_iter()
+        .flat_map(move |bytes| bytes.split(is_separator))
+        .filter(|word| !word.is_empty())
+}
+
+/// Returns the size of the intersection of two sorted multisets.
+fn count_shared(mut left: &[u64], mut right: &[u64]) -> usize {
+    let mut shared_count = 0;
+    while let (Some(&left_hash), Some(&right_hash)) = (left.first(), right.first()) {
+        shared_count += usize::from(left_hash == right_hash);
+        left = &left[usize::from(left_hash <= right_hash)..];
+        right = &right[usize::from(right_hash <= left_hash)..];
+    }
+    shared_count
+}

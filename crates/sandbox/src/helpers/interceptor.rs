@@ -1,0 +1,45 @@
+//! Runs the interceptor's server on the sockets that the worker passes in.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::ExitCode;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shadowtee_interceptor::server::{Sockets, serve};
+use tokio::net::{TcpListener, UdpSocket, UnixStream};
+
+use super::{WorkerSocket, build_runtime};
+use crate::error::{Result, SetupContext};
+
+/// Bounds the number of connections, and so the memory of their buffers.
+const MAX_OPEN_FILE_COUNT: u64 = 16_384;
+
+pub(super) fn run_interceptor(worker: &WorkerSocket) -> Result<ExitCode> {
+    let (settings, descriptors) = worker.receive_request()?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let current = Some(maximum.unwrap_or(u64::MAX).min(MAX_OPEN_FILE_COUNT));
+    setrlimit(Resource::Nofile, Rlimit { current, maximum })
+        .describe("set the limit on open files")?;
+    build_runtime()?.block_on(async {
+        let sockets =
+            register_sockets(descriptors).describe("register the interceptor's sockets")?;
+        worker.send_reply((), &[])?;
+        Err(serve(settings, sockets).await).describe("serve DNS")
+    })
+}
+
+fn register_sockets(descriptors: Vec<OwnedFd>) -> io::Result<Sockets> {
+    for descriptor in &descriptors {
+        rustix::io::ioctl_fionbio(descriptor, true)?;
+    }
+    let mut descriptors = descriptors.into_iter();
+    let mut take_descriptor = || descriptors.next().ok_or(io::ErrorKind::NotFound);
+    Ok(Sockets {
+        worker: UnixStream::from_std(take_descriptor()?.into())?,
+        dns_socket: UdpSocket::from_std(take_descriptor()?.into())?,
+        dns_listener: TcpListener::from_std(take_descriptor()?.into())?,
+        call_listeners: descriptors
+            .map(|listener| TcpListener::from_std(listener.into()))
+            .collect::<io::Result<_>>()?,
+    })
+}

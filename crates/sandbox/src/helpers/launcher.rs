@@ -1,0 +1,119 @@
+//! Enters a sandbox's network namespace, prepares a root directory, and starts bubblewrap in it.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::{ExitCode, Stdio};
+
+use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::process::{PidfdFlags, Resource, Rlimit, getpid, getrlimit, pidfd_open, setrlimit};
+use rustix::thread::{
+    CapabilitySet, CpuSet, LinkNameSpaceType, UnshareFlags, capabilities,
+    move_into_link_name_space, sched_getaffinity, sched_setaffinity,
+};
+use shadowtee_config::ResourceLimits;
+
+use super::bubblewrap::Bubblewrap;
+use super::host_trees::HostTrees;
+use super::supervisor::Supervisor;
+use super::{WorkerSocket, build_runtime, privileges, staging, syscalls};
+use crate::error::{Result, SandboxError, SetupContext};
+use crate::launch::LaunchRequest;
+
+/// Added to the niceness of a limited process, so that the worker gets a busy CPU first.
+const NICENESS_INCREMENT: i32 = 5;
+
+pub(super) fn run_launcher(worker: &WorkerSocket) -> Result<ExitCode> {
+    let (request, descriptors) = worker.receive_request::<LaunchRequest>()?;
+    build_runtime()?.block_on(async {
+        let (supervisor, fuse_device) = start_process(worker, &request, descriptors)
+            .map_err(|error| worker.send_error(error))?;
+        worker.send_reply((), fuse_device.as_slice())?;
+        // If the worker closes its copy, the mount must fail instead of hanging.
+        drop(fuse_device);
+        supervisor.run().await
+    })
+}
+
+fn start_process(
+    worker: &WorkerSocket,
+    request: &LaunchRequest,
+    descriptors: Vec<OwnedFd>,
+) -> Result<(Supervisor, Option<OwnedFd>)> {
+    let mut descriptors = descriptors.into_iter();
+    let (Some(user_namespace), Some(network_namespace)) = (descriptors.next(), descriptors.next())
+    else {
+        return Err(SandboxError::Setup("the launcher received no namespaces".into()));
+    };
+    let stdin = descriptors.next();
+    let bubblewrap = Bubblewrap::new(request)?;
+    if request.limits.is_some() {
+        // When the host runs out of memory, the kernel kills this tree first.
+        std::fs::write("/proc/self/oom_score_adj", "1000").describe("raise oom_score_adj")?;
+    }
+    // Programs reopen their pipes as `/dev/stdout`, which needs permission if root created them.
+    for pipe in [rustix::stdio::stdout(), rustix::stdio::stderr()]
+        .into_iter()
+        .chain(stdin.as_ref().map(AsFd::as_fd))
+    {
+        rustix::fs::fchmod(pipe, 0o666.into()).describe("set the mode of a pipe")?;
+    }
+
+    // Root opens the host's directories while it still can. Anyone else needs the namespace first.
+    let is_privileged =
+        capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN));
+    let trees = is_privileged.then(|| HostTrees::open(&request.filesystem, true)).transpose()?;
+    privileges::drop_root()?;
+    move_into_link_name_space(user_namespace.as_fd(), Some(LinkNameSpaceType::User))
+        .and_then(|()| {
+            move_into_link_name_space(network_namespace.as_fd(), Some(LinkNameSpaceType::Network))
+        })
+        .describe("enter the sandbox's namespaces")?;
+    privileges::bind_to_worker(worker)?;
+    syscalls::unshare_namespaces(UnshareFlags::NEWNS | UnshareFlags::NEWPID).describe_with_fix(
+        "create a mount and a PID namespace",
+        "Raise the sysctls user.max_mnt_namespaces and user.max_pid_namespaces",
+    )?;
+    mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+        .describe_with_fix(
+            "make the mounts private",
+            "In a container, allow mount in its AppArmor profile",
+        )?;
+    let mut trees = trees.map_or_else(|| HostTrees::open(&request.filesystem, false), Ok)?;
+    let fuse_device = trees.fuse_device.take();
+    let scratch_bytes = request.limits.unwrap_or_default().scratch_bytes.as_u64();
+    let bindings = staging::stage_filesystem(&request.filesystem, trees, scratch_bytes)?;
+    apply_limits(request.limits).describe("apply the resource limits")?;
+
+    let (mut command, _inherited_files) = bubblewrap.build_command(request, &bindings)?;
+    // bubblewrap is PID 1 of an outer namespace, so its death kills the tree at any stage of set-up.
+    let own_pidfd = pidfd_open(getpid(), PidfdFlags::empty()).describe("open a pidfd")?;
+    syscalls::start_as_init(command.stdin(stdin.map_or_else(Stdio::null, Stdio::from)), own_pidfd);
+    Ok((Supervisor::spawn(command, request.limits)?, fuse_device))
+}
+
+fn apply_limits(limits: Option<ResourceLimits>) -> rustix::io::Result<()> {
+    let lower_limit = |resource, value: u64| {
+        let value = Some(value.min(getrlimit(resource).maximum.unwrap_or(u64::MAX)));
+        setrlimit(resource, Rlimit { current: value, maximum: value })
+    };
+    // A limit of 1 also stops the kernel from piping a core dump to a program on the host.
+    lower_limit(Resource::Core, 1)?;
+    let Some(limits) = limits else { return Ok(()) };
+    lower_limit(Resource::Nproc, limits.process_count.into())?;
+    rustix::process::nice(NICENESS_INCREMENT)?;
+    if let Some(cpu_count) = limits.cpu_count {
+        let allowed_set = sched_getaffinity(None)?;
+        let allowed_cpus: Vec<_> =
+            (0..CpuSet::MAX_CPU).filter(|&cpu| allowed_set.is_set(cpu)).collect();
+        // The offset spreads sandboxes over the CPUs.
+        let offset = std::process::id() as usize % allowed_cpus.len();
+        let mut set = CpuSet::new();
+        allowed_cpus
+            .iter()
+            .cycle()
+            .skip(offset)
+            .take(cpu_count.into())
+            .for_each(|&cpu| set.set(cpu));
+        sched_setaffinity(None, &set)?;
+    }
+    Ok(())
+}

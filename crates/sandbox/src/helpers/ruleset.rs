@@ -1,0 +1,133 @@
+//! The nftables rules that steer and count. They are not what confines: there is no interface to
+//! leave by.
+
+use std::fmt::Write;
+use std::io;
+use std::net::SocketAddr;
+use std::process::{Command, Stdio};
+
+use rustix::thread::{
+    CapabilitySet, capabilities, configure_capability_in_ambient_set, set_capabilities,
+};
+use serde_json::Value;
+use shadowtee_interceptor::{DECLARED_NETWORK, UNDECLARED_NETWORK};
+
+use super::bubblewrap::create_memory_file;
+use super::find_program;
+use super::network::WORKER_MARK;
+use crate::error::{Result, SetupContext};
+use crate::network_plan::{INTERCEPTOR_PORT, Routes, Target};
+use crate::refusals::RefusalCounters;
+
+const MAX_RECORDED_DESTINATION_COUNT: usize = 4096;
+const MODULE_FIX: &str = "Load the kernel modules nf_tables, nft_socket, nft_tproxy, nft_reject_inet, \
+    nft_chain_nat and nft_nat";
+
+pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
+    let pass_capability_to_children = || {
+        let mut sets = capabilities(None)?;
+        sets.inheritable = CapabilitySet::NET_ADMIN;
+        set_capabilities(None, sets)?;
+        configure_capability_in_ambient_set(CapabilitySet::NET_ADMIN, true)
+    };
+    pass_capability_to_children().describe("pass CAP_NET_ADMIN to nft")?;
+    let output = run_nft(&["--file", "-"], &build_ruleset(routes, has_ipv6))?;
+    output.map(drop).describe_with_fix("install the sandbox's nftables rules", MODULE_FIX)
+}
+
+/// The outer error means that `nft` is missing.
+fn run_nft(arguments: &[&str], input: &str) -> Result<io::Result<Vec<u8>>> {
+    let mut command = Command::new(find_program("nft", "the package nftables")?);
+    command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut run = || {
+        // A memfd that this user owns, because nft reopens its input by path.
+        let output = command.stdin(create_memory_file(input.as_bytes())?).output()?;
+        if !output.status.success() {
+            return Err(io::Error::other(
+                String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+            ));
+        }
+        Ok(output.stdout)
+    };
+    Ok(run())
+}
+
+fn build_ruleset(routes: &Routes, has_ipv6: bool) -> String {
+    let intercept_ipv4 = format!("tproxy ip to 127.0.0.1:{INTERCEPTOR_PORT} accept");
+    let intercept_ipv6 = format!("tproxy ip6 to [::1]:{INTERCEPTOR_PORT} accept");
+    let (mut declared_rules, mut nat_rules) = (String::new(), String::new());
+    for (&address, &target) in routes.iter().filter(|(address, _)| has_ipv6 || address.is_ipv4()) {
+        let family = if address.is_ipv4() { "ip" } else { "ip6" };
+        let selector = format!("{family} daddr {} tcp dport {}", address.ip(), address.port());
+        let _ = match target {
+            Target::Interceptor if address.is_ipv4() => {
+                writeln!(declared_rules, "{selector} {intercept_ipv4}")
+            }
+            Target::Interceptor => writeln!(declared_rules, "{selector} {intercept_ipv6}"),
+            Target::Listener(listener) if listener == address => {
+                writeln!(declared_rules, "{selector} accept")
+            }
+            Target::Listener(listener) => {
+                writeln!(nat_rules, "{selector} dnat {family} to {listener}")
+            }
+        };
+    }
+    // NAT turns on connection tracking for every packet, so the chain exists only if it is needed.
+    if !nat_rules.is_empty() {
+        nat_rules =
+            format!("chain forward_aliases {{\ntype nat hook output priority -100;\n{nat_rules}}}");
+    }
+    let set_options = format!("flags dynamic; size {MAX_RECORDED_DESTINATION_COUNT}; counter;");
+    format!(
+        "table inet egress {{
+            set refused4 {{ type ipv4_addr . inet_proto . inet_service; {set_options} }}
+            set refused6 {{ type ipv6_addr . inet_proto . inet_service; {set_options} }}
+            counter unrecorded {{}}
+            chain reject_packet {{
+                meta l4proto tcp reject with tcp reset
+                reject
+            }}
+            chain classify {{
+                meta mark {WORKER_MARK} accept
+                {declared_rules}
+                ip daddr 127.0.0.0/8 socket transparent 0 accept
+                ip6 daddr ::1 socket transparent 0 accept
+                ip daddr {{ {DECLARED_NETWORK}/16, {UNDECLARED_NETWORK}/16 }} meta l4proto tcp {intercept_ipv4}
+                update @refused4 {{ ip daddr . meta l4proto . th dport }} goto reject_packet
+                update @refused6 {{ ip6 daddr . meta l4proto . th dport }} goto reject_packet
+                counter name unrecorded goto reject_packet
+            }}
+            chain prerouting {{
+                type filter hook prerouting priority -150;
+                tcp flags & (syn | ack) == syn goto classify
+                meta l4proto udp goto classify
+            }}
+            {nat_rules}
+        }}\n"
+    )
+}
+
+pub(super) fn read_counters() -> Result<RefusalCounters> {
+    let output = run_nft(&["--json", "list", "table", "inet", "egress"], "")?;
+    let listing: Value = output
+        .and_then(|output| Ok(serde_json::from_slice(&output)?))
+        .describe("read the refusal counters")?;
+    let mut counters = RefusalCounters::default();
+    for object in listing["nftables"].as_array().into_iter().flatten() {
+        counters.unrecorded_count += object["counter"]["packets"].as_u64().unwrap_or(0);
+        for element in object["set"]["elem"].as_array().into_iter().flatten() {
+            let (destination, count) = parse_element(&element["elem"])
+                .ok_or_else(|| format!("unexpected element {element}"))
+                .describe("read the refusal counters")?;
+            counters.by_destination.insert(destination, count);
+        }
+    }
+    Ok(counters)
+}
+
+fn parse_element(element: &Value) -> Option<((SocketAddr, bool), u64)> {
+    let [host, protocol, port] = &element["val"]["concat"].as_array()?[..] else { return None };
+    let address = SocketAddr::new(host.as_str()?.parse().ok()?, port.as_u64()?.try_into().ok()?);
+    let is_udp = protocol == "udp" || protocol == libc::IPPROTO_UDP;
+    Some(((address, is_udp), element["counter"]["packets"].as_u64()?))
+}

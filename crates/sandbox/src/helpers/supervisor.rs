@@ -1,0 +1,127 @@
+//! What the launcher does while its process tree runs: forward signals and limit memory.
+//!
+//! The launcher's `/proc` is that of the outer PID namespace, so it lists exactly the tree.
+
+use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use futures::stream::{BoxStream, SelectAll, StreamExt};
+use rustix::process::{Signal, pidfd_send_signal};
+use shadowtee_config::ResourceLimits;
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::error::{Result, SetupContext};
+
+/// The launcher passes these on to the command.
+pub(crate) const FORWARDED_SIGNALS: [Signal; 4] =
+    [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TERM];
+/// Makes the launcher kill the tree, and exit once it has ended.
+pub(crate) const KILL_REQUEST_SIGNAL: Signal = Signal::USR1;
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The command's PID in the inner namespace, where bubblewrap's reaper is 1.
+const COMMAND_PID: &str = "2";
+
+pub(super) struct Supervisor {
+    child: Child,
+    signals: SelectAll<BoxStream<'static, Signal>>,
+    limits: Option<ResourceLimits>,
+}
+
+impl Supervisor {
+    pub(super) fn spawn(
+        command: std::process::Command,
+        limits: Option<ResourceLimits>,
+    ) -> Result<Self> {
+        let mut signals = SelectAll::new();
+        for number in FORWARDED_SIGNALS.into_iter().chain([KILL_REQUEST_SIGNAL]) {
+            let mut listener =
+                signal(SignalKind::from_raw(number.as_raw())).describe("handle signals")?;
+            let stream = futures::stream::poll_fn(move |context| listener.poll_recv(context));
+            signals.push(stream.map(move |()| number).boxed());
+        }
+        let child = Command::from(command).spawn().describe_with_fix(
+            "start bwrap with a new /proc",
+            "In a container, leave /proc unmasked (--security-opt systempaths=unconfined)",
+        )?;
+        Ok(Self { child, signals, limits })
+    }
+
+    pub(super) async fn run(mut self) -> Result<ExitCode> {
+        let mut memory_limit = self.limits.map(|limits| limits.memory_bytes);
+        loop {
+            let must_kill = tokio::select! {
+                status = self.child.wait() => {
+                    let status = status.describe("wait for bwrap")?;
+                    let code = status.code().or(status.signal().map(|signal| 128 + signal));
+                    return Ok(ExitCode::from(code.unwrap_or(1) as u8));
+                }
+                Some(signal) = self.signals.next() => signal == KILL_REQUEST_SIGNAL || !forward_signal(signal),
+                () = tokio::time::sleep(MEMORY_CHECK_INTERVAL), if memory_limit.is_some() => {
+                    let exceeded_limit = memory_limit.take_if(|limit| exceeds_memory_limit(limit.as_u64()));
+                    if let Some(limit) = exceeded_limit {
+                        // The message comes second, because a full pipe would block it.
+                        let _ = self.child.start_kill();
+                        eprintln!("shadowtee: killed for exceeding limits.memory_bytes ({limit})");
+                    }
+                    false
+                }
+            };
+            if must_kill {
+                let _ = self.child.start_kill();
+            }
+        }
+    }
+}
+
+fn list_processes() -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let is_pid = |name: &std::ffi::OsStr| name.as_encoded_bytes().iter().all(u8::is_ascii_digit);
+    entries.filter(move |entry| is_pid(&entry.file_name())).map(|entry| entry.path())
+}
+
+/// Reads a file of `/proc`, whose process name need not be UTF-8.
+fn read_proc_file(path: &Path) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+}
+
+fn get_field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
+}
+
+/// Returns false if the command has not started yet.
+fn forward_signal(signal: Signal) -> bool {
+    let is_command = |directory: &PathBuf| {
+        let status = read_proc_file(&directory.join("status")).unwrap_or_default();
+        get_field(&status, "NSpid").and_then(|pids| pids.split_whitespace().nth(1))
+            == Some(COMMAND_PID)
+    };
+    let directory =
+        list_processes().find(is_command).and_then(|directory| File::open(directory).ok());
+    directory.is_some_and(|directory| pidfd_send_signal(directory, signal).is_ok())
+}
+
+/// Resident sizes are cheap to read but count pages that forked processes share many times, so an
+/// excess is confirmed with proportional sizes.
+fn exceeds_memory_limit(limit_bytes: u64) -> bool {
+    let read_resident =
+        |directory: &Path| sum_fields(&directory.join("status"), ["RssAnon", "RssShmem", "VmSwap"]);
+    let read_proportional = |directory: &Path| {
+        sum_fields(&directory.join("smaps_rollup"), ["Pss_Anon", "Pss_Shmem", "SwapPss"])
+            .or_else(|| read_resident(directory))
+    };
+    let exceeds_limit = |read_bytes: &dyn Fn(&Path) -> Option<u64>| {
+        list_processes().filter_map(|directory| read_bytes(&directory)).sum::<u64>() > limit_bytes
+    };
+    exceeds_limit(&read_resident) && exceeds_limit(&read_proportional)
+}
+
+/// Returns the total, in bytes, of fields that are given in kB.
+fn sum_fields(path: &Path, names: [&str; 3]) -> Option<u64> {
+    let text = read_proc_file(path)?;
+    let parse_field = |name| get_field(&text, name)?.split_whitespace().next()?.parse::<u64>().ok();
+    Some(names.into_iter().map(parse_field).sum::<Option<u64>>()? * 1024)
+}

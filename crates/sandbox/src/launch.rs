@@ -1,0 +1,131 @@
+//! Resolves a process's specification once, and starts it any number of times.
+
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_config::ResourceLimits;
+
+use crate::error::{Result, SandboxError, SetupContext};
+use crate::filesystem::Filesystem;
+use crate::helpers::Helper;
+use crate::image::Image;
+use crate::namespace::Namespace;
+use crate::spawner::{run_blocking, spawn_helper};
+use crate::{Process, ProcessSpec, trust};
+
+const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
+    ("HOME", "/tmp"),
+    ("LANG", "C.UTF-8"),
+    ("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"),
+];
+
+/// Everything that the launcher needs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LaunchRequest {
+    pub(crate) program: Program,
+    pub(crate) environment: BTreeMap<String, String>,
+    pub(crate) working_directory: PathBuf,
+    pub(crate) filesystem: Filesystem,
+    pub(crate) limits: Option<ResourceLimits>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Program {
+    Command(Vec<String>),
+    Helper(Helper),
+}
+
+pub(crate) struct Launch {
+    namespace: Arc<Namespace>,
+    request: Arc<LaunchRequest>,
+    image: Option<Arc<Image>>,
+}
+
+impl Launch {
+    pub(crate) async fn prepare(namespace: Arc<Namespace>, spec: ProcessSpec) -> Result<Self> {
+        run_blocking(move || Self::resolve(namespace, spec)).await
+    }
+
+    pub(crate) async fn prepare_helper(
+        namespace: Arc<Namespace>,
+        helper: Helper,
+        mounts: Vec<PathBuf>,
+    ) -> Result<Self> {
+        run_blocking(move || {
+            let request = LaunchRequest {
+                program: Program::Helper(helper),
+                environment: BTreeMap::new(),
+                working_directory: "/".into(),
+                filesystem: Filesystem::for_helper(&namespace.spec.hidden_paths, &mounts)?,
+                limits: None,
+            };
+            Ok(Self { namespace, request: Arc::new(request), image: None })
+        })
+        .await
+    }
+
+    fn resolve(namespace: Arc<Namespace>, spec: ProcessSpec) -> Result<Self> {
+        let image_directory = namespace.spec.image_directory.as_deref();
+        let image =
+            spec.image.as_ref().map(|path| Image::unpack(path, image_directory)).transpose()?;
+        let mut filesystem = Filesystem::for_command(&namespace, &spec, image.as_ref())?;
+        let ProcessSpec { mut command, mut working_directory, .. } = spec;
+        let mut environment: BTreeMap<_, _> =
+            DEFAULT_ENVIRONMENT.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        if let Some(image) = &image {
+            environment.extend(image.get_environment());
+            working_directory = working_directory.or_else(|| image.get_working_directory());
+            if command.is_empty() {
+                command = image.get_command();
+            }
+        }
+        if command.is_empty() {
+            let message = "`command` is empty, and no image supplies an entry point";
+            return Err(SandboxError::InvalidSpec(message.into()));
+        }
+        environment.extend(spec.environment);
+        trust::install_authority(&namespace, &mut filesystem, &mut environment);
+        let request = LaunchRequest {
+            program: Program::Command(command),
+            environment,
+            working_directory: working_directory.unwrap_or_else(|| "/".into()),
+            filesystem,
+            limits: spec.limits,
+        };
+        Ok(Self { namespace, request: Arc::new(request), image: image.map(Arc::new) })
+    }
+
+    /// The command line, for messages.
+    pub(crate) fn format_command(&self) -> String {
+        match &self.request.program {
+            Program::Command(command) => command.join(" "),
+            Program::Helper(helper) => helper.to_string(),
+        }
+    }
+
+    pub(crate) async fn spawn(&self, stdin: Option<OwnedFd>) -> Result<Process> {
+        let (launcher, control) =
+            spawn_helper(&self.namespace.spec.helper_program, Helper::Launcher).await?;
+        let descriptors = self.namespace.descriptors.iter().cloned().chain(stdin.map(Arc::new));
+        let ((), mut descriptors) =
+            control.call(self.request.clone(), descriptors.collect()).await?;
+        Ok(Process {
+            launcher,
+            stdin: None,
+            fuse_device: descriptors.pop(),
+            _image: self.image.clone(),
+        })
+    }
+
+    pub(crate) async fn spawn_with_stdin_pipe(&self) -> Result<Process> {
+        let (writer, reader) = tokio::net::unix::pipe::pipe()
+            .and_then(|(writer, reader)| Ok((writer, reader.into_blocking_fd()?)))
+            .describe("create a pipe")?;
+        let mut process = self.spawn(Some(reader)).await?;
+        process.stdin = Some(writer);
+        Ok(process)
+    }
+}

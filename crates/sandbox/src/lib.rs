@@ -1,0 +1,41 @@
+//! Runs unmodified programs where there is no route out.
+//!
+//! A [`Sandbox`] is a network namespace whose only interface is `lo`. Each [`Process`] in it has
+//! its own user, mount, PID, IPC and UTS namespaces, and sees host directories only through
+//! overlayfs. A [`Service`] is a process that is restarted when it crashes.
+//!
+//! The work that needs a single-threaded process is done by [`helpers`], which are this binary run
+//! with hidden subcommands. All of them die with the process that created the sandbox.
+//!
+//! This crate knows neither the masking key nor production's network.
+
+mod control;
+mod error;
+mod filesystem;
+pub mod helpers;
+mod image;
+mod launch;
+mod logs;
+mod namespace;
+mod network_plan;
+mod process;
+mod refusals;
+mod sandbox;
+mod self_check;
+mod service;
+mod spawner;
+mod spec;
+mod trust;
+mod user;
+
+pub use error::SandboxError;
+pub use logs::LogLines;
+pub use process::Process;
+pub use refusals::KernelRefusal;
+pub use rustix::process::Signal;
+pub use sandbox::Sandbox;
+pub use service::{Service, ServiceStatus};
+pub use shadowtee_interceptor::{InterceptorEvents, ServerCertificate};
+pub use spec::{DataDirectory, DataSource, GeneratedFile, ProcessSpec, SandboxSpec};
+pub use trust::CA_CERTIFICATE_PATH;
+pub use user::{SandboxUser, get_sandbox_user};

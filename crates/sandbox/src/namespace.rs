@@ -1,0 +1,84 @@
+//! The worker's handle on a network namespace and on the holder process inside it.
+
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shadowtee_interceptor::{CertificateAuthority, UndeclaredNames};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::process::Child;
+
+use crate::SandboxSpec;
+use crate::error::{Result, SandboxError, SetupContext};
+use crate::helpers::{Helper, HolderRequest};
+use crate::network_plan::NetworkPlan;
+use crate::refusals::{KernelRefusal, RefusalCounters};
+use crate::spawner::{ControlSocket, spawn_helper};
+
+pub(crate) struct Namespace {
+    pub(crate) spec: SandboxSpec,
+    pub(crate) plan: NetworkPlan,
+    pub(crate) authority: CertificateAuthority,
+    /// The user namespace, then the network namespace.
+    pub(crate) descriptors: Vec<Arc<OwnedFd>>,
+    pub(crate) undeclared_names: Arc<Mutex<UndeclaredNames>>,
+    holder: ControlSocket,
+    /// Unconnected sockets that the holder created, for IPv4 and for IPv6.
+    spare_sockets: [Mutex<Vec<OwnedFd>>; 2],
+    reported_counters: tokio::sync::Mutex<RefusalCounters>,
+}
+
+impl Namespace {
+    /// Also returns the holder and the interceptor's listening sockets.
+    pub(crate) async fn create(mut spec: SandboxSpec) -> Result<(Self, Child, Vec<OwnedFd>)> {
+        let plan = NetworkPlan::new(&spec)?;
+        spec.helper_program = make_absolute(&spec.helper_program)?;
+        let authority = CertificateAuthority::generate().describe("generate the sandbox's CA")?;
+        let (holder_process, holder) = spawn_helper(&spec.helper_program, Helper::Holder).await?;
+        let ((), mut descriptors) = holder.call(plan.routes.clone(), Vec::new()).await?;
+        let listeners = descriptors.split_off(2);
+        let namespace = Self {
+            spec,
+            plan,
+            authority,
+            descriptors: descriptors.into_iter().map(Arc::new).collect(),
+            undeclared_names: Arc::default(),
+            holder,
+            spare_sockets: Default::default(),
+            reported_counters: Default::default(),
+        };
+        Ok((namespace, holder_process, listeners))
+    }
+
+    pub(crate) async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
+        let is_ipv6 = address.is_ipv6();
+        let spare_sockets = &self.spare_sockets[usize::from(is_ipv6)];
+        let socket = loop {
+            if let Some(socket) = spare_sockets.lock().pop() {
+                break socket;
+            }
+            let request = HolderRequest::CreateSockets { is_ipv6 };
+            let ((), sockets) = self.holder.call(request, Vec::new()).await?;
+            spare_sockets.lock().extend(sockets);
+        };
+        let result = TcpSocket::from_std_stream(socket.into()).connect(address).await;
+        result.map_err(|source| SandboxError::Connect { address, source })
+    }
+
+    pub(crate) async fn take_kernel_refusals(&self) -> Result<Vec<KernelRefusal>> {
+        let mut reported_counters = self.reported_counters.lock().await;
+        let (counters, _): (RefusalCounters, _) =
+            self.holder.call(HolderRequest::ReadCounters, Vec::new()).await?;
+        let names = self.undeclared_names.lock();
+        let get_endpoint = |address| self.plan.destinations.get_endpoint(address, &names);
+        let refusals = counters.subtract(&reported_counters, get_endpoint);
+        *reported_counters = counters;
+        Ok(refusals)
+    }
+}
+
+pub(crate) fn make_absolute(path: &std::path::Path) -> Result<PathBuf> {
+    std::path::absolute(path).describe(format_args!("resolve the path {path:?}"))
+}

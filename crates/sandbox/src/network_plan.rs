@@ -1,0 +1,144 @@
+//! Derives the addresses inside a sandbox from the configuration.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use shadowtee_config::{Endpoint, Origin, ServiceConfig};
+use shadowtee_interceptor::Destinations;
+
+use crate::SandboxSpec;
+use crate::error::{Result, SandboxError};
+
+/// The interceptor's DNS server, which `/etc/resolv.conf` names.
+pub(crate) const DNS_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
+/// The port of the interceptor's transparent listeners. Clients cannot connect to it directly.
+pub(crate) const INTERCEPTOR_PORT: u16 = 1;
+const PROXY_VARIABLES: [&str; 3] = ["ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY"];
+
+/// Where TCP connections to an address go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Target {
+    Interceptor,
+    /// A process in the sandbox that listens on this address.
+    Listener(SocketAddr),
+}
+
+pub(crate) type Routes = BTreeMap<SocketAddr, Target>;
+
+#[derive(Default)]
+pub(crate) struct NetworkPlan {
+    pub(crate) destinations: Destinations,
+    pub(crate) routes: Routes,
+    pub(crate) database_address: Option<SocketAddr>,
+    pub(crate) database_hosts: Vec<String>,
+    /// The configuration key that claimed each address.
+    owners: BTreeMap<SocketAddr, String>,
+}
+
+impl NetworkPlan {
+    pub(crate) fn new(spec: &SandboxSpec) -> Result<Self> {
+        spec.egress.validate().map_err(|error| SandboxError::InvalidSpec(error.to_string()))?;
+        let mut plan = Self::default();
+        for address in &spec.database_addresses {
+            let endpoint = parse_endpoint("database.addresses", address)?;
+            let address = plan.destinations.assign_address(&endpoint);
+            let listen_address = *plan.database_address.get_or_insert(address);
+            plan.add_route("database.addresses", &endpoint, Target::Listener(listen_address))?;
+            plan.database_hosts.push(endpoint.host);
+        }
+        for (name, service) in &spec.egress.services {
+            plan.add_service(&format!("egress.service.{name}"), service)?;
+        }
+        if let Some(service) = &spec.service {
+            plan.add_service("the service's port or addresses", service)?;
+        }
+        let origin_urls =
+            spec.egress.origins.iter().chain(spec.egress.stubs.iter().map(|stub| &stub.url));
+        for (origin, _) in origin_urls.filter_map(|url| Origin::split_url(url)) {
+            plan.add_route("egress", &origin.endpoint, Target::Interceptor)?;
+            plan.destinations.origins.insert(origin.endpoint);
+        }
+        let proxy_variables = (spec.service.iter().flat_map(|service| &service.environment))
+            .filter(|(name, _)| PROXY_VARIABLES.contains(&name.to_ascii_uppercase().as_str()));
+        let proxy_urls = spec.egress.proxies.iter().chain(proxy_variables.map(|(_, url)| url));
+        for endpoint in proxy_urls.filter_map(|url| parse_proxy_url(url)) {
+            plan.add_route("egress", &endpoint, Target::Interceptor)?;
+            plan.destinations.proxies.insert(endpoint);
+        }
+        Ok(plan)
+    }
+
+    fn add_service(&mut self, key: &str, service: &ServiceConfig) -> Result<()> {
+        let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, service.port));
+        let target = Target::Listener(listen_address);
+        self.add_route(key, &listen_address.into(), target)?;
+        for address in &service.addresses {
+            self.add_route(key, &parse_endpoint(key, address)?, target)?;
+        }
+        Ok(())
+    }
+
+    fn add_route(&mut self, key: &str, endpoint: &Endpoint, target: Target) -> Result<()> {
+        let address = self.destinations.assign_address(endpoint);
+        let owner = self.owners.entry(address).or_insert_with(|| key.into());
+        let problem = match target {
+            _ if owner != key => format!("{owner} names it too"),
+            Target::Listener(listener) if listener.is_ipv4() != address.is_ipv4() => {
+                format!("it cannot lead to {listener}, which is of another address family")
+            }
+            Target::Listener(listener) if [INTERCEPTOR_PORT, 53].contains(&listener.port()) => {
+                "the interceptor listens on that port".into()
+            }
+            _ => {
+                self.routes.insert(address, target);
+                return Ok(());
+            }
+        };
+        Err(SandboxError::InvalidSpec(format!("{key} names {endpoint}, but {problem}")))
+    }
+}
+
+fn parse_endpoint(key: &str, text: &str) -> Result<Endpoint> {
+    Endpoint::parse(text, None).ok_or_else(|| {
+        SandboxError::InvalidSpec(format!("{key} has the value {text:?}, but it must be HOST:PORT"))
+    })
+}
+
+/// Clients accept `[SCHEME://][USER:PASSWORD@]HOST[:PORT][/]`.
+fn parse_proxy_url(url: &str) -> Option<Endpoint> {
+    let (scheme, rest) = url.split_once("://").unwrap_or(("http", url));
+    let authority = rest.rsplit('@').next()?;
+    Some(Origin::split_url(&format!("{scheme}://{authority}"))?.0.endpoint)
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_config::EgressConfig;
+
+    use super::*;
+
+    #[test]
+    fn rejects_an_address_with_two_owners() {
+        let spec = SandboxSpec {
+            egress: EgressConfig {
+                origins: vec!["http://localhost:5432".into()],
+                ..Default::default()
+            },
+            database_addresses: vec!["127.0.0.1:5432".into()],
+            ..SandboxSpec::default()
+        };
+        let message = NetworkPlan::new(&spec).err().unwrap().to_string();
+        assert_eq!(message, "egress names localhost:5432, but database.addresses names it too");
+    }
+
+    #[test]
+    fn parses_the_proxy_urls_that_clients_accept() {
+        for url in
+            ["proxy.test:3128", "http://user:p@ss@proxy.test:3128/", "https://proxy.test:3128"]
+        {
+            assert_eq!(parse_proxy_url(url).unwrap().to_string(), "proxy.test:3128");
+        }
+        assert_eq!(parse_proxy_url(""), None);
+    }
+}

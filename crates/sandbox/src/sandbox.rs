@@ -1,0 +1,155 @@
+//! The public handle.
+
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use shadowtee_interceptor::server::Settings;
+use shadowtee_interceptor::{InterceptorEvents, ServerCertificate};
+use tokio::net::TcpStream;
+use tokio::process::Child;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::{Result, SandboxError, SetupContext};
+use crate::helpers::Helper;
+use crate::launch::Launch;
+use crate::namespace::Namespace;
+use crate::self_check::run_self_check;
+use crate::spawner::ControlSocket;
+use crate::{KernelRefusal, Process, ProcessSpec, SandboxSpec, Service};
+
+/// A network namespace with only `lo`, its interceptor and its sandbox services.
+///
+/// Clones share the sandbox. Dropping the last one ends its own processes. Each [`Process`] and
+/// [`Service`] ends when its own handle is dropped, and stays confined until then.
+#[derive(Clone)]
+pub struct Sandbox {
+    pub(crate) namespace: Arc<Namespace>,
+    failure: watch::Receiver<Option<String>>,
+    _monitor: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Sandbox {
+    /// Creates a sandbox, checks that nothing in it reaches the host, and starts its services.
+    ///
+    /// The caller polls the returned events to answer calls, or drops them to refuse all calls.
+    pub async fn create(spec: SandboxSpec) -> Result<(Self, InterceptorEvents)> {
+        let (namespace, holder, listeners) = Namespace::create(spec).await?;
+        let namespace = Arc::new(namespace);
+        let ((), (interceptor, events)) =
+            tokio::try_join!(run_self_check(&namespace), start_interceptor(&namespace, listeners))?;
+        let mut services = Vec::new();
+        for (name, config) in &namespace.spec.egress.services {
+            let service = Service::start_in(namespace.clone(), config, Vec::new()).await;
+            services.push((
+                name.clone(),
+                service.describe(format_args!("start egress.service.{name}"))?,
+            ));
+        }
+        let (failure_sender, failure) = watch::channel(None);
+        let monitor = tokio::spawn(async move {
+            let (mut holder, mut interceptor) = (holder, interceptor);
+            let cause = wait_for_first_exit(&mut holder, &mut interceptor, &services).await;
+            failure_sender.send_replace(Some(cause));
+        });
+        let sandbox =
+            Self { namespace, failure, _monitor: Arc::new(AbortOnDropHandle::new(monitor)) };
+        Ok((sandbox, events))
+    }
+
+    /// Starts a process. An error inside the sandbox, such as a missing program, appears on its
+    /// stderr with exit status 1.
+    pub async fn spawn_process(&self, spec: ProcessSpec) -> Result<Process> {
+        let pipes_stdin = spec.pipes_stdin;
+        let launch = Launch::prepare(self.namespace.clone(), spec).await?;
+        if pipes_stdin { launch.spawn_with_stdin_pipe().await } else { launch.spawn(None).await }
+    }
+
+    /// Connects to `address` inside the sandbox, with `TCP_NODELAY` set. A failure is not counted
+    /// as a refusal.
+    pub async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
+        self.namespace.connect(address).await
+    }
+
+    /// The address on which the database must listen: that of the first production address.
+    pub fn database_address(&self) -> Option<SocketAddr> {
+        self.namespace.plan.database_address
+    }
+
+    /// Issues a certificate for the hosts of all production addresses of the database.
+    pub fn issue_database_certificate(&self) -> Result<ServerCertificate> {
+        let hosts = self.namespace.plan.database_hosts.clone();
+        self.namespace
+            .authority
+            .issue_certificate(hosts)
+            .describe("issue the database's certificate")
+    }
+
+    /// Returns what the kernel has refused since the last call. It costs a few milliseconds.
+    pub async fn take_kernel_refusals(&self) -> Result<Vec<KernelRefusal>> {
+        self.namespace.take_kernel_refusals().await
+    }
+
+    /// Waits until the holder, the interceptor or a sandbox service has ended. Processes stay
+    /// confined after that, but their results no longer say anything about the candidate.
+    pub async fn wait_for_failure(&self) -> SandboxError {
+        let mut failure = self.failure.clone();
+        let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        SandboxError::Broken(cause.unwrap_or_else(|| "its runtime has shut down".into()))
+    }
+}
+
+async fn start_interceptor(
+    namespace: &Arc<Namespace>,
+    listeners: Vec<OwnedFd>,
+) -> Result<(Process, InterceptorEvents)> {
+    let create_sockets = || {
+        let (control, server_control) = UnixStream::pair()?;
+        let (events, server_events) = UnixStream::pair()?;
+        events.set_nonblocking(true)?;
+        let events = tokio::net::UnixStream::from_std(events)?;
+        std::io::Result::Ok((ControlSocket::new(control)?, server_control, events, server_events))
+    };
+    let (control, server_control, events, server_events) =
+        create_sockets().describe("create the interceptor's sockets")?;
+    let launch = Launch::prepare_helper(namespace.clone(), Helper::Interceptor, Vec::new()).await?;
+    let process = launch.spawn(Some(server_control.into())).await?;
+    let settings = Settings {
+        destinations: namespace.plan.destinations.clone(),
+        stubs: namespace.spec.egress.stubs.clone(),
+        authority: namespace.authority.clone(),
+        resolves_undeclared_names: namespace.spec.service.is_some(),
+    };
+    let descriptors = [server_events.into()].into_iter().chain(listeners).map(Arc::new).collect();
+    match control.call::<()>(settings, descriptors).await {
+        Ok(_) => Ok((process, InterceptorEvents::new(events, namespace.undeclared_names.clone()))),
+        Err(error) => Err(process.explain_helper_failure(error).await),
+    }
+}
+
+async fn wait_for_first_exit(
+    holder: &mut Child,
+    interceptor: &mut Process,
+    services: &[(String, Service)],
+) -> String {
+    let describe_exit = |name: &str, status: Option<std::process::ExitStatus>| {
+        let status = status.map_or("unknown status".into(), |status| status.to_string());
+        format!("{name} ended ({status})")
+    };
+    let mut exits = vec![
+        holder.wait().map(|status| describe_exit("its holder process", status.ok())).boxed(),
+        interceptor.wait().map(|status| describe_exit("its interceptor", status.ok())).boxed(),
+    ];
+    // A restarted dependency has lost the sessions' earlier writes.
+    exits.extend(services.iter().map(|(name, service)| {
+        async move {
+            let _ = service.subscribe().wait_for(|status| status.crash_count > 0).await;
+            describe_exit(&format!("egress.service.{name}"), service.get_status().last_exit)
+        }
+        .boxed()
+    }));
+    futures::future::select_all(exits).await.0
+}

@@ -1,0 +1,118 @@
+//! Checks from the outside, at every start, that a sandboxed process cannot reach the host.
+
+use std::io::{self, Read};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::Arc;
+use std::{fs, fs::File};
+
+use rustix::fs::{CWD, Mode};
+use tempfile::TempDir;
+
+use crate::error::{Result, SandboxError, SetupContext};
+use crate::helpers::{CanaryAddresses, Helper};
+use crate::launch::Launch;
+use crate::namespace::Namespace;
+use crate::spawner::ControlSocket;
+
+/// Listeners on the host that only this check knows.
+struct Canaries {
+    addresses: CanaryAddresses,
+    tcp_listener: TcpListener,
+    udp_socket: UdpSocket,
+    abstract_listener: UnixListener,
+    path_listener: UnixListener,
+    fifo: File,
+    _directory: TempDir,
+}
+
+pub(crate) async fn run_self_check(namespace: &Arc<Namespace>) -> Result<()> {
+    let canaries = Canaries::start().describe("start the self-check's listeners")?;
+    // The control: a canary that cannot be reached from the host proves nothing.
+    canaries.addresses.contact_all();
+    if let Some((name, _)) = canaries.take_contacts().iter().find(|(_, was_reached)| !was_reached) {
+        return Err(SandboxError::SelfCheck(format!(
+            "its {name} is unreachable even from the host"
+        )));
+    }
+
+    let mounts = vec![canaries.addresses.directory.clone()];
+    let launch = Launch::prepare_helper(namespace.clone(), Helper::Probe, mounts).await?;
+    let (control, probe_control) = UnixStream::pair()
+        .and_then(|(control, probe_control)| Ok((ControlSocket::new(control)?, probe_control)))
+        .describe("create the self-check's socket")?;
+    let mut probe = launch.spawn(Some(probe_control.into())).await?;
+    let mut findings: Vec<String> = match control.call(canaries.addresses.clone(), Vec::new()).await
+    {
+        Ok((findings, _)) => findings,
+        Err(error) => return Err(probe.explain_helper_failure(error).await),
+    };
+    probe.wait().await.describe("wait for the self-check")?;
+    for (name, _) in canaries.take_contacts().iter().filter(|(_, was_reached)| *was_reached) {
+        findings.push(format!("it reached a {name} on the host"));
+    }
+    if !findings.is_empty() {
+        return Err(SandboxError::SelfCheck(findings.join("; ")));
+    }
+    // The probe's attempts are not the candidate's.
+    namespace.take_kernel_refusals().await.map(drop)
+}
+
+impl Canaries {
+    fn start() -> io::Result<Self> {
+        // A unix socket's path is limited to 107 bytes, which `TMPDIR` may exceed.
+        let temporary_directory = TempDir::with_prefix_in("shadowtee-check-", "/tmp")?;
+        let directory = temporary_directory.path().to_owned();
+        let tcp_listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let udp_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let addresses = CanaryAddresses {
+            tcp_address: tcp_listener.local_addr()?,
+            udp_address: udp_socket.local_addr()?,
+            directory,
+        };
+        let abstract_address = SocketAddr::from_abstract_name(addresses.get_abstract_name())?;
+        let abstract_listener = UnixListener::bind_addr(&abstract_address)?;
+        let path_listener = UnixListener::bind(addresses.get_socket_path())?;
+        rustix::fs::mkfifoat(CWD, addresses.get_fifo_path(), Mode::empty())?;
+        // File permissions must not be what stops the probe.
+        for (path, mode) in [
+            (addresses.directory.clone(), 0o700),
+            (addresses.get_socket_path(), 0o666),
+            (addresses.get_fifo_path(), 0o666),
+        ] {
+            fs::set_permissions(path, fs::Permissions::from_mode(mode))?;
+        }
+        let fifo = File::options()
+            .read(true)
+            .custom_flags(libc::O_NONBLOCK)
+            .open(addresses.get_fifo_path())?;
+        tcp_listener.set_nonblocking(true)?;
+        udp_socket.set_nonblocking(true)?;
+        abstract_listener.set_nonblocking(true)?;
+        path_listener.set_nonblocking(true)?;
+        let _directory = temporary_directory;
+        Ok(Self {
+            addresses,
+            tcp_listener,
+            udp_socket,
+            abstract_listener,
+            path_listener,
+            fifo,
+            _directory,
+        })
+    }
+
+    /// Returns whether each canary was contacted since the last call.
+    fn take_contacts(&self) -> [(&'static str, bool); 6] {
+        [
+            ("TCP listener", self.tcp_listener.accept().is_ok()),
+            ("UDP socket", self.udp_socket.recv(&mut [0; 1]).is_ok()),
+            ("abstract unix socket", self.abstract_listener.accept().is_ok()),
+            ("unix socket in a mount", self.path_listener.accept().is_ok()),
+            ("FIFO in a mount", (&self.fifo).read(&mut [0; 1]).is_ok_and(|length| length > 0)),
+            ("writable directory", fs::remove_file(self.addresses.get_file_path()).is_ok()),
+        ]
+    }
+}

@@ -1,0 +1,138 @@
+//! What callers ask for.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use shadowtee_config::{Config, EgressConfig, ResourceLimits, ServiceConfig};
+
+/// Describes a sandbox. The default has no reachable destination.
+#[derive(Clone, Debug)]
+pub struct SandboxSpec {
+    /// The `shadowtee` binary. Default: the running one.
+    pub helper_program: PathBuf,
+    /// The origins, stubs and sandbox services.
+    pub egress: EgressConfig,
+    /// Each `HOST:PORT` of production's database. All lead to
+    /// [`Sandbox::database_address`](crate::Sandbox::database_address).
+    pub database_addresses: Vec<String>,
+    /// The service that will run here, for its port, addresses and proxy settings. With one,
+    /// undeclared hostnames resolve to the interceptor, so that their refusal can be attributed to
+    /// a request. Without one, they do not resolve.
+    pub service: Option<ServiceConfig>,
+    /// Host paths that do not exist in the sandbox, even inside a mount.
+    pub hidden_paths: Vec<PathBuf>,
+    /// Where images are unpacked and kept. Default: a temporary directory for each process.
+    pub image_directory: Option<PathBuf>,
+}
+
+impl Default for SandboxSpec {
+    fn default() -> Self {
+        Self {
+            helper_program: "/proc/self/exe".into(),
+            egress: EgressConfig::default(),
+            database_addresses: Vec::new(),
+            service: None,
+            hidden_paths: Vec::new(),
+            image_directory: None,
+        }
+    }
+}
+
+impl SandboxSpec {
+    /// Takes the destinations from `config`, and hides its key, credentials and data, and the file
+    /// at `config_path`, which may hold production's database password.
+    pub fn from_config(config: &Config, config_path: &Path) -> Self {
+        let cluster = &config.cluster;
+        let secret_paths = [config_path, &config.masking.key_file, &cluster.data_directory];
+        Self {
+            egress: config.egress.clone(),
+            database_addresses: config
+                .database
+                .iter()
+                .flat_map(|database| database.addresses.clone())
+                .collect(),
+            hidden_paths: secret_paths
+                .into_iter()
+                .map(PathBuf::from)
+                .chain(cluster.credentials_directory.clone())
+                .collect(),
+            ..Self::default()
+        }
+    }
+}
+
+/// Describes a process. It runs as uid 1000, `shadowtee`, on a writable root that is discarded when
+/// it ends.
+#[derive(Clone, Debug, Default)]
+pub struct ProcessSpec {
+    /// The program and its arguments. With `image`, the default is the image's entry point.
+    pub command: Vec<String>,
+    /// An OCI image layout or archive. Without it, the root has the host's `/usr`.
+    pub image: Option<PathBuf>,
+    /// Added to `PATH`, `HOME`, `LANG` and the variables that make clients trust the sandbox's CA.
+    pub environment: BTreeMap<String, String>,
+    /// Default: the image's, or `/`.
+    pub working_directory: Option<PathBuf>,
+    /// Host directories and regular files that appear at the same path. Writes never reach the host.
+    pub mounts: Vec<PathBuf>,
+    /// Small read-only files.
+    pub files: Vec<GeneratedFile>,
+    /// Directories whose writes do reach their source, mounted in order. Never give one to the
+    /// candidate: a unix socket or FIFO in it would lead to the host.
+    pub data_directories: Vec<DataDirectory>,
+    /// Without limits, only the default `scratch_bytes` applies.
+    pub limits: Option<ResourceLimits>,
+    /// If false, standard input is empty.
+    pub pipes_stdin: bool,
+}
+
+impl From<&ServiceConfig> for ProcessSpec {
+    fn from(config: &ServiceConfig) -> Self {
+        Self {
+            command: config.command.clone(),
+            image: config.image.clone(),
+            environment: config.environment.clone(),
+            working_directory: config.working_directory.clone(),
+            mounts: config.mounts.clone(),
+            limits: Some(config.limits),
+            ..Self::default()
+        }
+    }
+}
+
+/// A file with mode 0600 that the process owns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GeneratedFile {
+    /// The absolute path in the sandbox.
+    pub path: PathBuf,
+    /// The content.
+    pub contents: Vec<u8>,
+}
+
+impl GeneratedFile {
+    /// Creates the description.
+    pub fn new(path: impl Into<PathBuf>, contents: impl Into<Vec<u8>>) -> Self {
+        Self { path: path.into(), contents: contents.into() }
+    }
+}
+
+/// A writable directory that only one process tree sees.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DataDirectory {
+    /// What backs it.
+    pub source: DataSource,
+    /// The absolute path in the sandbox.
+    pub target: PathBuf,
+}
+
+/// What backs a [`DataDirectory`]. Its files must belong to
+/// [`get_sandbox_user`](crate::get_sandbox_user).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DataSource {
+    /// A host directory. The sandbox user needs no access to its parents.
+    Host(PathBuf),
+    /// A FUSE mount that exists only in the process's mount namespace. The caller serves it on
+    /// [`Process::take_fuse_device`](crate::Process::take_fuse_device). At most one per process.
+    Fuse,
+}
