@@ -1,0 +1,255 @@
+//! Masks database values, in PostgreSQL's text format.
+
+use std::net::IpAddr;
+
+use crate::error::Result;
+use crate::fields::is_secret_name;
+use crate::policy::{ANY_TABLE, Cursor, Segment};
+use crate::walker::{Walker, get_constant};
+use crate::{Action, MaskError, Masker, Policy, REDACTED_TEXT};
+
+/// The class of a PostgreSQL type. A domain has the class of its base type. The caller splits
+/// arrays, ranges and composites into their elements.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ColumnType {
+    /// `text`, `varchar(n)`, `char(n)`, `citext`, `name`.
+    Text {
+        /// The `n` of `varchar(n)` or `char(n)`.
+        max_length: Option<usize>,
+    },
+    /// `int2`, `int4`, `int8`, `oid`.
+    Integer,
+    /// `numeric`, `float4`, `float8`, `money` (with `lc_monetary=C`).
+    Numeric,
+    /// `uuid`.
+    Uuid,
+    /// `date`, `time`, `timetz`, `timestamp`, `timestamptz`, with `DateStyle=ISO`.
+    DateTime,
+    /// `bool`.
+    Boolean,
+    /// `json`, `jsonb`.
+    Json,
+    /// `xml`.
+    Xml,
+    /// `bytea`, in hex format.
+    Bytea,
+    /// `inet`, `cidr`.
+    Inet,
+    /// An enum with these labels.
+    Enum(Vec<String>),
+    /// Any other type, by its `pg_type.typname`, such as `interval`, `hstore` or `tsvector`.
+    Other(String),
+}
+
+/// Masks the values of one column, in PostgreSQL's text format without `COPY` escapes.
+#[derive(Clone)]
+pub struct ColumnMasker {
+    pub(crate) masker: Masker,
+    /// The key of the table's section in the policy.
+    table: String,
+    column: String,
+    column_type: ColumnType,
+    action: Action,
+    is_classified: bool,
+}
+
+/// Returns the name of a table in the policy: `schema.table`, or `table` in the schema `public`.
+pub fn format_table_name(schema: &str, table: &str) -> String {
+    if schema == "public" { table.into() } else { format!("{schema}.{table}") }
+}
+
+fn create_table_cursor<'a>(policy: &'a Policy, table: &str) -> Cursor<'a> {
+    let get_automaton = |name| policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton);
+    Cursor::new(get_automaton(ANY_TABLE), get_automaton(table))
+}
+
+impl ColumnMasker {
+    pub(crate) fn new(masker: Masker, schema: &str, table: &str, column: &str, column_type: ColumnType) -> Self {
+        let table = format_table_name(schema, table);
+        let policy = masker.policy();
+        let decision = create_table_cursor(policy, &table).step(column).get_decision();
+        let action = match decision {
+            Some(decision) => decision.action,
+            None if is_secret_name(column) && column_type != ColumnType::Boolean => Action::Redact,
+            None => Action::Tokenize,
+        };
+        let rules = [ANY_TABLE, &table].into_iter().filter_map(|name| policy.0.tables.get(name)).flat_map(|set| &set.rules);
+        let is_classified = decision.is_some()
+            || rules.flat_map(|rule| &rule.patterns).any(|pattern| matches!(&pattern[0], Segment::Key(key) if key == column));
+        Self { masker, table, column: column.into(), column_type, action, is_classified }
+    }
+
+    /// The action on the column itself.
+    pub fn action(&self) -> Action {
+        self.action
+    }
+
+    /// Whether a rule selects the column or a field in it.
+    pub fn is_classified(&self) -> bool {
+        self.is_classified
+    }
+
+    /// Whether every value passes unchanged, so that the caller may skip `mask_value`.
+    pub fn is_identity(&self) -> bool {
+        use ColumnType::*;
+        matches!(
+            (self.action, &self.column_type),
+            (Action::Keep, Uuid | DateTime | Boolean | Inet | Enum(_)) | (Action::Tokenize, Boolean)
+        )
+    }
+
+    /// Appends the masked form of the non-null `value` to `output`.
+    pub fn mask_value(&mut self, value: &str, output: &mut String) -> std::result::Result<(), MaskError> {
+        let policy = &self.masker.policy;
+        let log = self.masker.log.samples.is_some().then_some(&mut self.masker.log);
+        let mut walker = Walker::new(&self.masker.tokenizer, policy, log);
+        let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);
+        let column = Column { column_type: &self.column_type, action: self.action, cursor };
+        column.write_value(&mut walker, value, output).map_err(|error| {
+            MaskError { detail: format!("column {}.{}: {}", self.table, self.column, error.detail), ..*error }
+        })
+    }
+}
+
+struct Column<'a> {
+    column_type: &'a ColumnType,
+    action: Action,
+    cursor: Cursor<'a>,
+}
+
+impl<'a> Column<'a> {
+    fn write_value(&self, walker: &mut Walker<'a>, value: &str, output: &mut String) -> Result<()> {
+        use ColumnType::*;
+        let (cursor, start) = (self.cursor, output.len());
+        match (self.column_type, self.action) {
+            (Text { max_length }, _) => {
+                walker.write_value(cursor, value, output)?;
+                // Only a constant, an address or a JWT can be longer than its value.
+                if let Some(limit) = max_length.filter(|&limit| output.len() - start > limit)
+                    && let Some((index, _)) = output[start..].char_indices().nth(limit)
+                {
+                    output.truncate(start + index);
+                }
+            }
+            (_, Action::Redact) if get_constant(cursor).is_some() => output.extend(get_constant(cursor)),
+            (Json, _) => walker.write_json(cursor, value, output)?,
+            (Xml, _) => walker.write_xml(cursor, value, output)?,
+            (Numeric, Action::Tokenize) if value.contains('$') => {
+                walker.tokenizer.write_number(&value.replace(',', ""), output);
+            }
+            (Integer | Numeric, _) => {
+                if !walker.mask_number(cursor, value, output) {
+                    output.push_str(value);
+                }
+            }
+            (_, Action::Redact) => output.push_str(self.get_redacted_value(value)),
+            (Bytea, _) => self.write_bytes(walker, value, output)?,
+            (Boolean, _) | (Uuid | DateTime | Inet | Enum(_), Action::Keep) => output.push_str(value),
+            (Other(_), Action::Keep) => walker.write_text(value, true, output)?,
+            (Uuid, _) => walker.write_text(value, false, output)?,
+            // The suffix of ` BC` and the word `infinity` are syntax.
+            (DateTime, _) => match crate::token::split_spans(value).next() {
+                Some((range, kind @ crate::token::SpanKind::DateTime)) if !value.ends_with("BC") => {
+                    walker.tokenizer.write_span(&value[range.clone()], kind, output);
+                    output.push_str(&value[range.end..]);
+                }
+                _ => output.push_str(value),
+            },
+            (Inet, _) => write_network(walker, value, output)?,
+            (Enum(labels), _) => {
+                let index = labels.iter().position(|label| label == value);
+                let index = index.ok_or_else(|| MaskError::undecodable("a value is not a label of the enum"))?;
+                output.push_str(&labels[walker.tokenizer.permute_index(index, labels.len())]);
+            }
+            (Other(type_name), _) => self.write_other(walker, type_name, value, output)?,
+        }
+        Ok(())
+    }
+
+    fn get_redacted_value(&self, value: &str) -> &'a str {
+        match self.column_type {
+            ColumnType::Uuid => "00000000-0000-0000-0000-000000000000",
+            ColumnType::DateTime if value.get(2..3) == Some(":") => "00:00:00",
+            ColumnType::DateTime => "1970-01-01 00:00:00+00",
+            ColumnType::Boolean => "f",
+            ColumnType::Bytea => "\\x",
+            ColumnType::Inet => "0.0.0.0",
+            ColumnType::Enum(labels) => labels.first().map_or("", String::as_str),
+            ColumnType::Other(type_name) => match type_name.as_str() {
+                "tsvector" | "hstore" | "ltree" | "varbit" => "",
+                "interval" => "0",
+                "point" => "(0,0)",
+                "macaddr" | "macaddr8" => "00:00:00:00:00:00",
+                "geometry" | "geography" => "POINT(0 0)",
+                _ => REDACTED_TEXT,
+            },
+            _ => REDACTED_TEXT,
+        }
+    }
+
+    /// Masks bytes that are UTF-8 text as that text. Other bytes become a hash, unless kept.
+    fn write_bytes(&self, walker: &mut Walker<'a>, value: &str, output: &mut String) -> Result<()> {
+        let bytes = value.strip_prefix("\\x").and_then(|digits| hex::decode(digits).ok());
+        let mut bytes = bytes.ok_or_else(|| MaskError::undecodable("bytea is not in hex format"))?;
+        let is_text = |text: &&str| !text.contains(|symbol: char| symbol.is_control() && !symbol.is_whitespace());
+        if let Some(text) = str::from_utf8(&bytes).ok().filter(is_text) {
+            let mut masked = String::new();
+            walker.write_value(self.cursor, text, &mut masked)?;
+            bytes = masked.into();
+        } else if self.action != Action::Keep {
+            walker.tokenizer.hash_in_place(&mut bytes);
+        }
+        output.extend(["\\x", &hex::encode(bytes)]);
+        Ok(())
+    }
+
+    fn write_other(&self, walker: &mut Walker<'a>, type_name: &str, value: &str, output: &mut String) -> Result<()> {
+        match type_name {
+            // A duration identifies nobody, and its units are syntax.
+            "interval" => output.push_str(value),
+            "hstore" | "ltree" | "macaddr" | "macaddr8" => walker.tokenizer.write_words(value, output),
+            // Quoted lexemes alternate with their positions.
+            "tsvector" => {
+                for (index, piece) in value.split_inclusive('\'').enumerate() {
+                    walker.write_text(piece, index % 2 == 0, output)?;
+                }
+            }
+            "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "vector" | "cube" => {
+                for literal in value.split_inclusive([',', ')']) {
+                    walker.tokenizer.write_number(literal, output);
+                }
+            }
+            "bit" | "varbit" => {
+                let mut bytes = value.as_bytes().to_vec();
+                walker.tokenizer.hash_in_place(&mut bytes);
+                output.extend(bytes.iter().map(|byte| char::from(b'0' + byte % 2)));
+            }
+            _ => {
+                return Err(MaskError::undecodable(format!(
+                    "the type {type_name} has no tokens; list the column under `keep` or `redact_as`"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tokenizes an address. A network keeps its prefix length, and no host bits.
+fn write_network(walker: &mut Walker, value: &str, output: &mut String) -> Result<()> {
+    let (address, suffix) = value.split_at(value.find('/').unwrap_or(value.len()));
+    let mut token = String::new();
+    walker.write_text(address, false, &mut token)?;
+    let prefix_length: u32 = suffix.trim_start_matches('/').parse().unwrap_or(128);
+    let to_network = |address: IpAddr| match address {
+        IpAddr::V4(address) => IpAddr::V4((address.to_bits() & !u32::MAX.unbounded_shr(prefix_length)).into()),
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & !u128::MAX.unbounded_shr(prefix_length)).into()),
+    };
+    if let (Ok(original), Ok(masked)) = (address.parse(), token.parse())
+        && to_network(original) == original
+        && prefix_length < 128
+    {
+        token = to_network(masked).to_string();
+    }
+    output.extend([&token, suffix]);
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! Chooses a body's decoder by its media type, and converts its charset.
+
+use bytes::Bytes;
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
+
+use super::coding::decode_content;
+use super::parameters::{find_parameter, get_main_value};
+use super::percent::Dialect;
+use crate::error::Result;
+use crate::policy::Cursor;
+use crate::walker::{Walker, get_constant};
+use crate::{MaskError, REDACTED_TEXT};
+
+/// A masked body, without content coding.
+#[derive(Default)]
+pub struct MaskedBody {
+    pub bytes: Bytes,
+    /// Whether the declared charset lacks a character of a token, so that the body is now UTF-8.
+    pub is_transcoded: bool,
+}
+
+impl From<Vec<u8>> for MaskedBody {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { bytes: bytes.into(), is_transcoded: false }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Format {
+    Json,
+    JsonLines,
+    Form,
+    Xml,
+    Multipart,
+    Text,
+}
+
+fn find_format(content_type: &str) -> Option<Format> {
+    let media_type = get_main_value(content_type).to_ascii_lowercase();
+    let (main_type, subtype) = media_type.split_once('/').unwrap_or((&media_type, ""));
+    let syntax = subtype.rsplit('+').next().unwrap_or(subtype);
+    Some(match (main_type, syntax.trim_start_matches("x-")) {
+        (_, "json") => Format::Json,
+        (_, "ndjson" | "jsonl" | "jsonlines" | "json-lines" | "json-seq") => Format::JsonLines,
+        (_, "xml") => Format::Xml,
+        ("application", "www-form-urlencoded") => Format::Form,
+        ("application", json) if json.starts_with("amz-json") => Format::Json,
+        ("multipart", _) => Format::Multipart,
+        ("text" | "", _) | ("application", "graphql" | "javascript" | "jwt" | "yaml") => Format::Text,
+        _ => return None,
+    })
+}
+
+impl<'a> Walker<'a> {
+    /// Masks a message's body. `codings` is the value of `Content-Encoding`.
+    pub(crate) fn mask_body(&mut self, cursor: Cursor<'a>, body: &[u8], content_type: &str, codings: &str) -> Result<MaskedBody> {
+        let content = if body.is_empty() { body.into() } else { decode_content(body, codings)? };
+        if content.is_empty() {
+            return Ok(MaskedBody::default());
+        }
+        let result = self.descend(|walker| walker.mask_content(cursor, &content, content_type));
+        if result.is_err() && self.is_redacted(cursor) {
+            self.choose_action(cursor, "");
+            return Ok(Vec::from(get_constant(cursor).unwrap_or(REDACTED_TEXT)).into());
+        }
+        result
+    }
+
+    fn mask_content(&mut self, cursor: Cursor<'a>, content: &[u8], content_type: &str) -> Result<MaskedBody> {
+        let format = find_format(content_type).ok_or_else(|| {
+            MaskError::undecodable("the media type is not JSON, JSON Lines, form, multipart, XML or text; a `redact` rule on the body or part replaces it")
+        })?;
+        if format == Format::Multipart {
+            return self.mask_multipart(cursor, content, content_type).map(Into::into);
+        }
+        let (encoding, mark_length) = find_encoding(content, content_type, format)?;
+        let text = encoding
+            .decode_without_bom_handling_and_without_replacement(&content[mark_length..])
+            .ok_or_else(|| MaskError::undecodable(format!("the body is not valid {}", encoding.name())))?;
+        let mut output = String::with_capacity(text.len() + 32);
+        if mark_length > 0 {
+            output.push('\u{feff}');
+        }
+        // `curl --data` labels JSON and XML as a form.
+        match format {
+            Format::Json => self.write_json(cursor, &text, &mut output)?,
+            Format::JsonLines => self.write_json_lines(cursor, &text, &mut output)?,
+            Format::Xml => self.write_xml(cursor, &text, &mut output)?,
+            _ if text.bytes().any(|byte| matches!(byte, 0..=8 | 0x0e..=0x1a)) => {
+                return Err(MaskError::undecodable("the body is binary, not text"));
+            }
+            Format::Form if !text.trim_ascii_start().starts_with(['{', '[', '<']) => {
+                self.write_form(cursor, &text, Dialect { is_plus_space: true, encoding: encoding.output_encoding() }, &mut output)?;
+            }
+            _ => self.write_value(cursor, &text, &mut output)?,
+        }
+        Ok(encode_text(output, encoding, format))
+    }
+}
+
+/// Returns the encoding of `content`, and the length of its byte order mark.
+fn find_encoding(content: &[u8], content_type: &str, format: Format) -> Result<(&'static Encoding, usize)> {
+    if let Some(marked) = Encoding::for_bom(content) {
+        return Ok(marked);
+    }
+    let declared_label = find_parameter(content_type, "charset").map(str::as_bytes).or_else(|| {
+        let declaration = content.strip_prefix(b"<?xml").filter(|_| format == Format::Xml)?;
+        let declaration = declaration.split(|&byte| byte == b'>').next()?;
+        let attribute = &declaration[memchr::memmem::find(declaration, b"encoding")?..];
+        attribute.split(|byte| b"\"'".contains(byte)).nth(1)
+    });
+    let encoding = declared_label.map_or(Some(UTF_8), Encoding::for_label_no_replacement);
+    Ok((encoding.ok_or_else(|| MaskError::undecodable("the charset is unknown"))?, 0))
+}
+
+fn encode_text(text: String, encoding: &'static Encoding, format: Format) -> MaskedBody {
+    if encoding == UTF_8 {
+        return text.into_bytes().into();
+    }
+    if encoding == UTF_16LE || encoding == UTF_16BE {
+        let to_bytes = if encoding == UTF_16LE { u16::to_le_bytes } else { u16::to_be_bytes };
+        return text.encode_utf16().flat_map(to_bytes).collect::<Vec<_>>().into();
+    }
+    // The encoder writes a missing character as a character reference, which only XML reads.
+    match encoding.encode(&text) {
+        (_, _, true) if format != Format::Xml => MaskedBody { bytes: text.into(), is_transcoded: true },
+        (bytes, ..) => bytes.into_owned().into(),
+    }
+}

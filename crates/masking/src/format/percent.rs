@@ -1,0 +1,128 @@
+//! Percent-encoding. A token is escaped at the same positions as its value.
+
+use std::fmt::Write;
+
+use encoding_rs::{Encoding, UTF_8_INIT, WINDOWS_1252};
+
+use crate::error::Result;
+
+/// How a component is encoded.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    pub is_plus_space: bool,
+    pub encoding: &'static Encoding,
+}
+
+impl Dialect {
+    pub const PATH: Self = Self { is_plus_space: false, encoding: &UTF_8_INIT };
+    pub const QUERY: Self = Self { is_plus_space: true, encoding: &UTF_8_INIT };
+}
+
+/// Whether `text` has percent escapes, and they decode to UTF-8.
+#[inline]
+pub fn has_utf8_escapes(text: &str) -> bool {
+    text.as_bytes().contains(&b'%')
+        && percent_encoding::percent_decode_str(text).decode_utf8().is_ok_and(|decoded| decoded.len() < text.len())
+}
+
+/// Iterates over the decoded bytes of `raw`, each with the text that encodes it.
+fn split_units(raw: &[u8], dialect: Dialect) -> impl Iterator<Item = (u8, &[u8])> {
+    let parse_digit = |digit: &u8| char::from(*digit).to_digit(16);
+    let mut rest = raw;
+    std::iter::from_fn(move || {
+        let (byte, length) = match rest {
+            [] => return None,
+            [b'%', high, low, ..] => match parse_digit(high).zip(parse_digit(low)) {
+                Some((high, low)) => ((high * 16 + low) as u8, 3),
+                None => (b'%', 1),
+            },
+            [b'+', ..] if dialect.is_plus_space => (b' ', 1),
+            [byte, ..] => (*byte, 1),
+        };
+        rest.split_off(..length).map(|unit| (byte, unit))
+    })
+}
+
+/// Decodes `raw`, passes it to `mask`, and appends the encoded result if `mask` returns true.
+/// Bytes that are invalid in the dialect's encoding are read as Windows-1252.
+pub fn mask_encoded(
+    raw: &str,
+    dialect: Dialect,
+    output: &mut String,
+    mask: impl FnOnce(&str, &mut String) -> Result<bool>,
+) -> Result<bool> {
+    if !raw.contains(['%', '+']) {
+        let start = output.len();
+        let is_replaced = mask(raw, output)?;
+        if is_replaced && !output[start..].chars().all(allow_literals_of(raw)) {
+            let masked = output.split_off(start);
+            write_escaped(&masked, raw, dialect, output);
+        }
+        return Ok(is_replaced);
+    }
+    let (raw_bytes, ..) = dialect.encoding.encode(raw);
+    let bytes: Vec<_> = split_units(&raw_bytes, dialect).map(|(byte, _)| byte).collect();
+    let (decoded, encoding) = match dialect.encoding.decode_without_bom_handling_and_without_replacement(&bytes) {
+        Some(decoded) => (decoded, dialect.encoding),
+        None => (WINDOWS_1252.decode_without_bom_handling(&bytes).0, WINDOWS_1252),
+    };
+    let mut masked = String::with_capacity(decoded.len());
+    if !mask(&decoded, &mut masked)? {
+        return Ok(false);
+    }
+    let (masked_bytes, ..) = encoding.encode(&masked);
+    if masked_bytes.len() != bytes.len() || !raw.is_ascii() {
+        write_escaped(&masked, raw, Dialect { encoding, ..dialect }, output);
+        return Ok(true);
+    }
+    for (&byte, (original, unit)) in masked_bytes.iter().zip(split_units(raw.as_bytes(), dialect)) {
+        match unit {
+            _ if byte == original => output.extend(unit.iter().copied().map(char::from)),
+            [_] if byte.is_ascii_alphanumeric() => output.push(byte.into()),
+            _ => write_escape(byte, output),
+        }
+    }
+    Ok(true)
+}
+
+/// Like [`mask_encoded`], but appends `raw` itself if `mask` returns false.
+pub fn write_encoded(
+    raw: &str,
+    dialect: Dialect,
+    output: &mut String,
+    mask: impl FnOnce(&str, &mut String) -> Result<bool>,
+) -> Result<()> {
+    if !mask_encoded(raw, dialect, output, mask)? {
+        output.push_str(raw);
+    }
+    Ok(())
+}
+
+/// Returns a test of whether a character may appear unescaped in place of the component `raw`.
+fn allow_literals_of(raw: &str) -> impl Fn(char) -> bool + use<> {
+    let ascii_set = raw.bytes().filter(u8::is_ascii).fold(0_u128, |set, byte| set | 1 << byte);
+    let has_non_ascii = !raw.is_ascii();
+    move |symbol| match symbol {
+        _ if !symbol.is_ascii() => has_non_ascii,
+        '%' => false,
+        '-' | '.' | '_' | '~' => true,
+        _ => symbol.is_ascii_alphanumeric() || ascii_set >> u32::from(symbol) & 1 == 1,
+    }
+}
+
+fn write_escaped(text: &str, raw: &str, dialect: Dialect, output: &mut String) {
+    let is_literal_allowed = allow_literals_of(raw);
+    for symbol in text.chars() {
+        if is_literal_allowed(symbol) && !(symbol == '+' && dialect.is_plus_space) {
+            output.push(symbol);
+        } else {
+            let mut buffer = [0; 4];
+            let (bytes, ..) = dialect.encoding.encode(symbol.encode_utf8(&mut buffer));
+            bytes.iter().for_each(|&byte| write_escape(byte, output));
+        }
+    }
+}
+
+fn write_escape(byte: u8, output: &mut String) {
+    write!(output, "%{byte:02X}").expect("writing to a String cannot fail");
+}

@@ -1,0 +1,75 @@
+//! Request targets, and the URLs in `Location`.
+
+use shadowtee_capture::Request;
+
+use super::percent::{Dialect, write_encoded};
+use crate::Direction;
+use crate::error::Result;
+use crate::policy::{PathSegment, Route};
+use crate::walker::Walker;
+
+impl<'a> Walker<'a> {
+    /// Appends the masked form of a path and query that `route` matches.
+    pub(crate) fn write_target(&mut self, route: Option<&'a Route>, target: &str, output: &mut String) -> Result<()> {
+        let root = self.policy.create_cursor(route);
+        let (path, query) = target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
+        let parameters = self.enter_root(root, "path");
+        let mut templates = route.into_iter().flat_map(|route| &route.pattern.segments);
+        let mut template = None;
+        for (index, segment) in path.split('/').enumerate() {
+            if index > 0 {
+                output.push('/');
+                template = templates.next().or(template);
+            }
+            let (prefix, name, suffix) = match template {
+                None => {
+                    write_encoded(segment, Dialect::PATH, output, |text, output| self.mask_text(text, false, output))?;
+                    continue;
+                }
+                Some(PathSegment::Literal(_)) => {
+                    output.push_str(segment);
+                    continue;
+                }
+                Some(PathSegment::Parameter { prefix, name, suffix }) => (prefix.as_str(), name, suffix.as_str()),
+                Some(PathSegment::Rest(name)) => ("", name, ""),
+            };
+            output.push_str(prefix);
+            self.descend(|walker| {
+                let field = walker.enter_field(parameters, name);
+                let value = &segment[prefix.len()..segment.len() - suffix.len()];
+                write_encoded(value, Dialect::PATH, output, |text, output| walker.mask_value(field, text, output))
+            })?;
+            output.push_str(suffix);
+        }
+        if let Some(query) = query {
+            output.push('?');
+            let cursor = self.enter_root(root, "query");
+            self.write_form(cursor, query, Dialect::QUERY, output)?;
+        }
+        Ok(())
+    }
+
+    /// Appends `url` masked as the target of the `GET` request that follows it, so that the two
+    /// stay equal. `authority` is that of the request whose response has the URL.
+    pub(crate) fn write_url(&mut self, direction: Direction, authority: &str, url: &str, output: &mut String) -> Result<()> {
+        let (reference, fragment) = url.split_at(url.find('#').unwrap_or(url.len()));
+        let mut request = Request { method: "GET".into(), authority: authority.into(), target: reference.into(), ..Request::default() };
+        let scheme = ["https://", "http://"].into_iter().find(|scheme| reference.starts_with(scheme));
+        if let Some(scheme) = scheme {
+            let rest = &reference[scheme.len()..];
+            let (host, target) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+            (request.authority, request.target) = (host.into(), target.into());
+            output.push_str(scheme);
+            self.write_authority(host, output)?;
+        }
+        self.write_target(self.policy.find_route(direction, &request), &request.target, output)?;
+        self.write_text(fragment, false, output)
+    }
+
+    /// Keeps the host and port, and tokenizes any user information.
+    pub(crate) fn write_authority(&mut self, authority: &str, output: &mut String) -> Result<()> {
+        let (user, host) = authority.split_at(authority.rfind('@').map_or(0, |index| index + 1));
+        self.write_text(user, false, output)?;
+        self.write_text(host, true, output)
+    }
+}

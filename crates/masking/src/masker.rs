@@ -1,0 +1,231 @@
+//! Masks whole captures, and builds the only records that the log accepts.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shadowtee_capture::{
+    Capture, CaptureKind, DropReason, Exchange, Fingerprint, Headers, Outcome, PayloadEncoder,
+    RawCapture, RawOrigin, Record, RecordHeader, Request, Response, SessionHash, SessionId, Slot,
+    Timestamp,
+};
+
+use crate::error::Result;
+use crate::fields::FieldLog;
+use crate::format::header::Message;
+use crate::policy::{Route, get_template};
+use crate::token::Tokenizer;
+use crate::walker::Walker;
+use crate::{ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField};
+
+/// Increment this whenever a key, policy and value give another result than before.
+const ALGORITHM_VERSION: u32 = 1;
+const STANDARD_METHODS: &[&str] = &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
+
+/// A record that has passed the masker. Only this crate can construct one.
+#[derive(Clone, Debug)]
+pub struct MaskedCapture {
+    record: Record,
+    fingerprint: Fingerprint,
+    is_route_declared: bool,
+}
+
+impl MaskedCapture {
+    /// The encoded record.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// Unwraps the encoded record.
+    pub fn into_record(self) -> Record {
+        self.record
+    }
+
+    /// The fingerprint of the masker that built the record.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    /// Whether the policy declares the route. False only for an outbound call.
+    pub fn is_route_declared(&self) -> bool {
+        self.is_route_declared
+    }
+}
+
+/// Masks with one key and policy. Use one per thread; cloning is cheap.
+pub struct Masker {
+    pub(crate) tokenizer: Tokenizer,
+    pub(crate) policy: Policy,
+    fingerprint: Fingerprint,
+    pub(crate) log: FieldLog,
+    /// Created by the first call of [`Masker::mask_capture`].
+    encoder: Option<PayloadEncoder>,
+}
+
+impl Clone for Masker {
+    /// The clone starts with no unclassified fields.
+    fn clone(&self) -> Self {
+        let (tokenizer, policy) = (self.tokenizer.clone(), self.policy.clone());
+        Self { tokenizer, policy, fingerprint: self.fingerprint, log: FieldLog::default(), encoder: None }
+    }
+}
+
+impl Masker {
+    /// Derives the ciphers from `key`.
+    pub fn new(key: &Key, policy: &Policy) -> Self {
+        let tokenizer = Tokenizer::new(key);
+        // The alphabets of non-ASCII tokens come from the standard library's Unicode tables.
+        let (major, minor, _) = char::UNICODE_VERSION;
+        let rules = policy.describe_rules().join("\n");
+        let description = format!("fingerprint {ALGORITHM_VERSION} {major}.{minor}\n{rules}");
+        let fingerprint = Fingerprint(tokenizer.compute_hash(description.as_bytes()));
+        Self { tokenizer, policy: policy.clone(), fingerprint, log: FieldLog::default(), encoder: None }
+    }
+
+    /// The policy.
+    pub fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    /// A digest of the key, the policy's rules and the algorithm's version.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    /// Derives the stored identifier of a session.
+    pub fn derive_session_id(&self, session: SessionHash) -> SessionId {
+        let mut input = *b"session 0123456789abcdef";
+        input[8..].copy_from_slice(&session.0.to_le_bytes());
+        SessionId(self.tokenizer.compute_hash(&input))
+    }
+
+    /// Masks and encodes `capture`. `timestamp` is its `responded_at` in cluster time. An inbound
+    /// request on an undeclared route is an error.
+    pub fn mask_capture(&mut self, capture: &RawCapture, timestamp: Timestamp) -> std::result::Result<MaskedCapture, MaskError> {
+        let (slot, kind) = match capture.origin {
+            RawOrigin::Inbound { session, call_slot } => {
+                (session.slot(), CaptureKind::Inbound { session: self.derive_session_id(session), call_slot })
+            }
+            RawOrigin::Call(context) => (context.slot, CaptureKind::Call { parent: context.parent }),
+            RawOrigin::ContextFreeCall => (Slot::default(), CaptureKind::ContextFreeCall),
+            RawOrigin::UncorrelatedCall => (Slot::default(), CaptureKind::UncorrelatedCall),
+        };
+        let is_inbound = matches!(kind, CaptureKind::Inbound { .. });
+        let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
+        let route = self.policy.find_route(direction, &capture.exchange.request);
+        let template = get_template(route, &capture.exchange.request);
+        self.log.route = format_route_name(&capture.exchange.request, &template);
+        if is_inbound && route.is_none() {
+            let detail = "the policy has no [inbound] section that matches the request".into();
+            return Err(MaskError { reason: DropReason::UndeclaredRoute, route: self.log.route.clone(), detail });
+        }
+        let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log)).mask_exchange(direction, route, &capture.exchange);
+        let is_route_declared = route.is_some();
+        let record = exchange.and_then(|exchange| {
+            let header = RecordHeader { timestamp, id: capture.id, slot, kind };
+            let latency = Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));
+            self.encode_capture(&Capture { header, route: template, latency, exchange })
+        });
+        let record = record.map_err(|error| MaskError { route: self.log.route.clone(), ..*error })?;
+        Ok(MaskedCapture { record, fingerprint: self.fingerprint, is_route_declared })
+    }
+
+    fn encode_capture(&mut self, capture: &Capture) -> Result<Record> {
+        let to_error = |error| MaskError::over_limit(format!("{error}"));
+        let encoder = match &mut self.encoder {
+            Some(encoder) => encoder,
+            empty => empty.insert(PayloadEncoder::new().map_err(to_error)?),
+        };
+        encoder.encode(capture).map_err(to_error)
+    }
+
+    /// Masks `exchange` as [`Masker::mask_capture`] would, on a declared route or not.
+    pub fn mask_exchange(&mut self, direction: Direction, exchange: &Exchange) -> std::result::Result<Exchange, MaskError> {
+        let route = self.policy.find_route(direction, &exchange.request);
+        self.log.route = format_route_name(&exchange.request, &get_template(route, &exchange.request));
+        Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
+            .mask_exchange(direction, route, exchange)
+            .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
+    }
+
+    /// The unclassified fields seen so far, at most 1,024. Counts are cumulative.
+    pub fn get_unclassified_fields(&self) -> Vec<UnclassifiedField> {
+        self.log.list_unclassified()
+    }
+
+    /// Returns the token of one word or of a whole value, as the action `tokenize` does for a
+    /// field. Text past the nesting limit becomes [`REDACTED_TEXT`].
+    pub fn tokenize_text(&self, text: &str) -> String {
+        let empty = &self.policy.0.empty;
+        self.write_string(|walker, output| walker.write_value(crate::policy::Cursor::new(empty, empty), text, output))
+    }
+
+    /// Tokenizes only what the detectors find, as the action `keep` does. Use it on the
+    /// candidate's output and logs.
+    pub fn scrub_text(&self, text: &str) -> String {
+        self.write_string(|walker, output| walker.write_text(text, true, output))
+    }
+
+    fn write_string<'a>(&'a self, write: impl FnOnce(&mut Walker<'a>, &mut String) -> Result<()>) -> String {
+        let mut output = String::new();
+        let result = write(&mut Walker::new(&self.tokenizer, &self.policy, None), &mut output);
+        result.map_or_else(|_| REDACTED_TEXT.into(), |()| output)
+    }
+
+    /// Returns the masker of one column. For a partition, pass the name of its root table.
+    pub fn create_column_masker(&self, schema: &str, table: &str, column: &str, column_type: ColumnType) -> ColumnMasker {
+        ColumnMasker::new(self.clone(), schema, table, column, column_type)
+    }
+}
+
+fn format_route_name(request: &Request, template: &str) -> String {
+    let method = STANDARD_METHODS.iter().find(|method| **method == request.method);
+    [method.unwrap_or(&"*"), " ", template].concat()
+}
+
+impl<'a> Walker<'a> {
+    fn mask_exchange(&mut self, direction: Direction, route: Option<&'a Route>, exchange: &Exchange) -> Result<Exchange> {
+        let request = &exchange.request;
+        self.path.reserve(128);
+        let message = Message { root: self.policy.create_cursor(route), direction, authority: &request.authority, body: None };
+        let (mut method, mut authority) = (String::new(), String::new());
+        let mut target = String::with_capacity(request.target.len());
+        self.write_text(&request.method, true, &mut method)?;
+        self.write_authority(&request.authority, &mut authority)?;
+        self.write_target(route, &request.target, &mut target)?;
+        let (headers, body) = self.mask_message(message, "request", &request.headers, &request.body)?;
+        let request = Request { method, scheme: request.scheme, authority, target, headers, body };
+        let outcome = match &exchange.outcome {
+            Outcome::Failure(failure) => Outcome::Failure(*failure),
+            Outcome::Response(response) => {
+                let (headers, body) = self.mask_message(message, "response", &response.headers, &response.body)?;
+                let trailers = match response.trailers.as_bytes() {
+                    [] => Headers::default(),
+                    _ => self.mask_headers(message, &response.trailers)?,
+                };
+                Outcome::Response(Response { status: response.status, headers, body, trailers })
+            }
+        };
+        Ok(Exchange { request, outcome })
+    }
+
+    fn mask_message(&mut self, message: Message<'a, '_>, root_name: &str, headers: &Headers, body: &[u8]) -> Result<(Headers, Bytes)> {
+        if body.is_empty() {
+            return Ok((self.mask_headers(message, headers)?, Bytes::new()));
+        }
+        let (mut content_type, mut codings) = (Cow::Borrowed(""), String::new());
+        for (name, value) in headers.iter() {
+            match name {
+                "content-type" if content_type.is_empty() => content_type = String::from_utf8_lossy(value),
+                "content-encoding" => codings.extend([",", &String::from_utf8_lossy(value)]),
+                _ => {}
+            }
+        }
+        let cursor = self.enter_root(message.root, root_name);
+        let body = self.mask_body(cursor, body, &content_type, &codings).map_err(|mut error| {
+            error.detail = format!("{root_name} body: {}", error.detail);
+            error
+        })?;
+        Ok((self.mask_headers(Message { body: Some(&body), ..message }, headers)?, body.bytes))
+    }
+}

@@ -1,0 +1,101 @@
+//! FF1 (NIST SP 800-38G) with AES-256, on numeral strings whose halves fit in 64 bits.
+//!
+//! The `fpe` crate computes the same function, at 4 times the cost or more: see
+//! `journal/masking-tokens.md`. The tests compare the two.
+
+use aes::Aes256Enc;
+use aes::cipher::{BlockEncrypt, KeyInit};
+
+const ROUND_COUNT: u8 = 10;
+const BLOCK_LENGTH: usize = 16;
+/// With this many tweak bytes, the tweak shares one AES block with the round's input.
+const TWEAK_LENGTH: usize = 7;
+/// The largest domain of [`Ff1::permute`].
+pub const MAX_DOMAIN_SIZE: u128 = 1 << 120;
+
+/// A keyed family of permutations.
+#[derive(Clone)]
+pub struct Ff1(Aes256Enc);
+
+impl Ff1 {
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(Aes256Enc::new(key.into()))
+    }
+
+    /// Applies the permutation of `0..domain_size` that the low 56 bits of `tweak` select.
+    pub fn permute(&self, value: u128, domain_size: u128, tweak: u64) -> u128 {
+        debug_assert!(value < domain_size && domain_size <= MAX_DOMAIN_SIZE);
+        if domain_size < 2 {
+            return value;
+        }
+        // The smallest `radix ^ length` that covers the domain, for a length of 2, 4 or 8.
+        let (mut radix, mut length) = (compute_ceiling_root(domain_size), 2);
+        while radix > 1 << 16 {
+            (radix, length) = (compute_ceiling_root(radix.into()), length * 2);
+        }
+        let modulus = u128::from(radix.pow(length / 2));
+        let tweak = &tweak.to_le_bytes()[..TWEAK_LENGTH];
+        let mut halves = [(value / modulus) as u64, (value % modulus) as u64];
+        loop {
+            halves = self.encrypt(radix as u32, length, tweak, halves);
+            let result = u128::from(halves[0]) * modulus + u128::from(halves[1]);
+            if result < domain_size {
+                return result;
+            }
+        }
+    }
+
+    /// Algorithm 7 of the standard. `halves` are `NUM(A)` and `NUM(B)`, each below 2^63.
+    #[inline(always)]
+    fn encrypt(&self, radix: u32, length: u32, tweak: &[u8], halves: [u64; 2]) -> [u64; 2] {
+        let left_length = length / 2;
+        let moduli = [left_length, length - left_length].map(|count| u64::from(radix).pow(count));
+        let half_byte_count = ((moduli[1] - 1).ilog2() as usize + 1).div_ceil(8);
+        let parameters = 0x01_02_01 << 104
+            | u128::from(radix) << 80
+            | u128::from(ROUND_COUNT) << 72
+            | u128::from(left_length as u8) << 64
+            | u128::from(length) << 32
+            | tweak.len() as u128;
+
+        // The CBC-MAC state up to the last block is the same in every round.
+        let mut state = self.encrypt_block(parameters);
+        for chunk in tweak.chunks(BLOCK_LENGTH) {
+            let mut block = [0; BLOCK_LENGTH];
+            block[..chunk.len()].copy_from_slice(chunk);
+            state ^= u128::from_be_bytes(block);
+            if chunk.len() + 1 + half_byte_count > BLOCK_LENGTH {
+                state = self.encrypt_block(state);
+            }
+        }
+
+        let [mut left, mut right] = halves;
+        for round in 0..ROUND_COUNT {
+            let modulus = moduli[usize::from(round % 2)];
+            let input = u128::from(round) << (8 * half_byte_count) | u128::from(right);
+            let output = self.encrypt_block(state ^ input);
+            let offset = match half_byte_count {
+                ..=4 => (output >> 64) as u64 % modulus,
+                _ => ((output >> 32) % u128::from(modulus)) as u64,
+            };
+            let sum = left + offset;
+            (left, right) = (right, sum.min(sum.wrapping_sub(modulus)));
+        }
+        [left, right]
+    }
+
+    #[inline(always)]
+    fn encrypt_block(&self, input: u128) -> u128 {
+        let mut block = input.to_be_bytes().into();
+        self.0.encrypt_block(&mut block);
+        u128::from_be_bytes(block.into())
+    }
+}
+
+/// Returns the smallest integer whose square is at least `value`.
+fn compute_ceiling_root(value: u128) -> u64 {
+    match u64::try_from(value - 1) {
+        Ok(predecessor) => predecessor.isqrt() + 1,
+        Err(_) => (value - 1).isqrt() as u64 + 1,
+    }
+}

@@ -1,0 +1,287 @@
+//! Splits text into the units that are tokenized independently. This needs no key.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
+use super::card::find_brand_prefix_length;
+use super::datetime::DateTime;
+use super::number::is_complete_mobile_number;
+use super::word::{compute_iban_remainder, is_hex_word};
+use crate::jwt;
+
+/// Digit groups that are one number. `-` stands for the first separator that the text uses.
+const CARD_SHAPES: &[&str] = &["0000-0000-0000-0000", "0000-000000-00000", "0000-000000-0000", "0000-0000-0000-000"];
+const LONG_CARD_SHAPE: &str = "0000-0000-0000-0000-000";
+/// North American phone numbers and social security numbers.
+const NATIONAL_SHAPES: &[&str] = &["000-000-0000", "000.000.0000", "000 000 0000", "000) 000-0000", "000)000-0000", "000) 000 0000", "000-00-0000"];
+const UUID_SHAPE: &str = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
+/// Prefixes of well-known API credentials.
+const SECRET_PREFIXES: &[&str] = &[
+    "sk_live_", "sk_test_", "rk_live_", "rk_test_", "whsec_", "ghp_", "gho_", "ghs_", "github_pat_",
+    "glpat-", "xoxb-", "xoxp-", "AKIA", "ASIA", "AIza",
+];
+const MIN_SECRET_LENGTH: usize = 16;
+const MAX_LOCAL_PART_LENGTH: usize = 128;
+const MAX_PHONE_DIGIT_COUNT: usize = 15;
+
+/// What a span is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpanKind {
+    Word,
+    Integer,
+    Decimal,
+    Uuid,
+    DateTime,
+    Ipv4,
+    /// The shape of a card number, with a wrong prefix or check digit.
+    GroupedDigits,
+    /// A word that contains a card number.
+    WordWithCard,
+    Card,
+    Phone,
+    Email,
+    Iban,
+    Jwt,
+    Secret,
+}
+
+impl SpanKind {
+    /// Whether a span of this kind is tokenized even in a kept value.
+    pub fn is_sensitive(self) -> bool {
+        use SpanKind::*;
+        matches!(self, WordWithCard | Card | Phone | Email | Iban | Jwt | Secret)
+    }
+}
+
+/// Returns the byte ranges of the units that are tokenized independently: words, and whole cards,
+/// phones, emails, UUIDs, dates and decimals. The text between them is never changed.
+pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
+    split_spans(text).map(|(range, _)| range)
+}
+
+pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
+    let has_at_sign = memchr::memchr(b'@', text.as_bytes()).is_some();
+    let mut position = 0;
+    std::iter::from_fn(move || {
+        let start = position + text[position..].find(char::is_alphanumeric)?;
+        let rest = &text[start..];
+        let preceding = &text.as_bytes()[position..start];
+        let email_length = has_at_sign.then(|| match_email(rest)).flatten();
+        if email_length.is_none()
+            && matches!(preceding, [.., b'+'] | [.., b'+', b'(' | b' '])
+            && let Some(length) = match_phone_digits(rest, true)
+        {
+            position = start + length;
+            let plus_index = text[..start].rfind('+')?;
+            return Some((plus_index..position, SpanKind::Phone));
+        }
+        let is_after_dot = preceding == b"." && position > 0;
+        let (length, kind) = match email_length {
+            Some(length) => (length, SpanKind::Email),
+            None => match_span(rest, is_after_dot),
+        };
+        position = start + length;
+        Some((start..position, kind))
+    })
+}
+
+/// A quick test that is true for every text with a sensitive span.
+pub fn may_be_sensitive(text: &str) -> bool {
+    if text.len() < "a@b.cd".len() {
+        return false;
+    }
+    let weigh_byte = |byte: u8| usize::from(byte.is_ascii_digit()) + 8 * usize::from(matches!(byte, b'@' | b'%'));
+    text.bytes().map(weigh_byte).sum::<usize>() >= 8
+        || (text.len() >= MIN_SECRET_LENGTH
+            && text.as_bytes().windows(3).any(|window| {
+                matches!(window, b"eyJ" | b"k_l" | b"k_t" | b"whs" | b"ghp" | b"gho" | b"ghs" | b"b_p" | b"glp" | b"xox" | b"AKI" | b"ASI" | b"AIz")
+            }))
+}
+
+/// Whether `text` starts with `shape`, in which `0` is a digit and `x` is a hexadecimal digit.
+pub fn has_shape(text: &str, shape: &str) -> bool {
+    has_separated_shape(text, shape, b'-')
+}
+
+fn has_separated_shape(text: &str, shape: &str, separator: u8) -> bool {
+    text.len() >= shape.len()
+        && text.bytes().zip(shape.bytes()).all(|(byte, expected)| match expected {
+            b'0' => byte.is_ascii_digit(),
+            b'x' => byte.is_ascii_hexdigit(),
+            b'-' => byte == separator,
+            _ => byte == expected,
+        })
+}
+
+fn is_word_end(text: &str, index: usize) -> bool {
+    !text[index..].starts_with(char::is_alphanumeric)
+}
+
+fn count_digits(text: &str) -> usize {
+    text.bytes().take_while(u8::is_ascii_digit).count()
+}
+
+fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
+    &text[..text.find(|character| !is_member(character)).unwrap_or(text.len())]
+}
+
+/// Matches the span that starts `text`, whose first character is alphanumeric.
+fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
+    let word = get_prefix(text, char::is_alphanumeric);
+    if word.len() == 8 && has_shape(text, UUID_SHAPE) && is_word_end(text, UUID_SHAPE.len()) {
+        return (UUID_SHAPE.len(), SpanKind::Uuid);
+    }
+    if count_digits(word) == word.len() {
+        return match_number(text, word, is_after_dot);
+    }
+    if let Some(length) = jwt::match_jwt(text) {
+        return (length, SpanKind::Jwt);
+    }
+    if let Some(length) = match_secret(text) {
+        return (length, SpanKind::Secret);
+    }
+    if let Some(length) = match_iban(text, word) {
+        return (length, SpanKind::Iban);
+    }
+    let has_card = word.len() > 14
+        && !is_hex_word(word)
+        && word
+            .split(|character: char| !character.is_ascii_digit())
+            .any(|digits| find_brand_prefix_length(digits, false).is_some());
+    (word.len(), if has_card { SpanKind::WordWithCard } else { SpanKind::Word })
+}
+
+/// Matches the span that starts `text`, whose first word is `digits`.
+fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKind) {
+    if find_brand_prefix_length(digits, false).is_some() {
+        return (digits.len(), SpanKind::Card);
+    }
+    let is_whole = |length| is_word_end(text, length);
+    if text.len() > digits.len() {
+        if let Some(date_time) = DateTime::parse(text).filter(|parsed| is_whole(parsed.length)) {
+            return (date_time.length, SpanKind::DateTime);
+        }
+        if let Some(span) = match_grouped_card(text) {
+            return span;
+        }
+        if let Some(shape) = NATIONAL_SHAPES.iter().find(|shape| has_shape(text, shape) && is_whole(shape.len())) {
+            return (shape.len(), SpanKind::Phone);
+        }
+    }
+    if digits.len() > 1 && let Some(length) = text.starts_with('0').then(|| match_phone_digits(text, false)).flatten() {
+        return (length, SpanKind::Phone);
+    }
+    if !is_after_dot && has_shape(&text[digits.len()..], ".0") {
+        let dotted = get_prefix(text, |character| matches!(character, '0'..='9' | '.'));
+        let dotted = dotted.trim_end_matches('.');
+        if is_whole(dotted.len()) && dotted.parse::<Ipv4Addr>().is_ok() {
+            return (dotted.len(), SpanKind::Ipv4);
+        }
+        if is_whole(dotted.len()) && !dotted[digits.len() + 1..].contains('.') {
+            return (dotted.len(), SpanKind::Decimal);
+        }
+    }
+    (digits.len(), SpanKind::Integer)
+}
+
+fn match_grouped_card(text: &str) -> Option<(usize, SpanKind)> {
+    let separator = *text.as_bytes().get(4).filter(|byte| b" -.".contains(byte))?;
+    let is_match = |shape: &&&str| has_separated_shape(text, shape, separator) && is_word_end(text, shape.len());
+    let is_card = |shape: &str| {
+        let digits: String = text[..shape.len()].chars().filter(char::is_ascii_digit).collect();
+        find_brand_prefix_length(&digits, true).is_some()
+    };
+    match CARD_SHAPES.iter().chain([&LONG_CARD_SHAPE]).filter(is_match).find(|shape| is_card(shape)) {
+        Some(shape) => Some((shape.len(), SpanKind::Card)),
+        // In `2024 4111 1111 1111 1111`, the card starts at the second group.
+        None if has_separated_shape(text, "0000-0000-0000-0000-0000", separator) => None,
+        None => CARD_SHAPES.iter().find(is_match).map(|shape| (shape.len(), SpanKind::GroupedDigits)),
+    }
+}
+
+/// Matches the digit groups of a phone number: after a `+`, or from its leading zero.
+fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
+    let is_international = is_after_plus || text.starts_with("00");
+    let mut digits = String::new();
+    let (mut position, mut group_count, mut matched_length) = (0, 0, None);
+    loop {
+        let group = &text[position..position + count_digits(&text[position..])];
+        if group.is_empty() || digits.len() + group.len() > MAX_PHONE_DIGIT_COUNT {
+            return matched_length;
+        }
+        digits.push_str(group);
+        (position, group_count) = (position + group.len(), group_count + 1);
+        let significant = digits.trim_start_matches('0');
+        let is_complete = match (is_after_plus, digits.len() - significant.len()) {
+            (true, 0) | (false, 2) => is_complete_mobile_number(significant),
+            (false, 1) => significant.len() == 10 || (significant.len() == 9 && group_count > 2),
+            _ => return None,
+        };
+        let is_plausible = is_complete
+            || (is_after_plus && digits.len() >= 8)
+            || (group_count > 1 && (10..=11).contains(&significant.len()));
+        if is_plausible && is_word_end(text, position) {
+            matched_length = Some(position);
+            if is_complete || (is_international && group_count == 1) {
+                return matched_length;
+            }
+        }
+        let separator = get_prefix(&text[position..], |symbol| " -.()\u{a0}".contains(symbol));
+        // `+51.50735` is a decimal, and `01.02.2024 10` is a date.
+        let is_decimal = separator == "." && group_count == 1 && count_digits(&text[position + 1..]) > 3;
+        let is_date = !is_international && group_count == 3 && digits.len() == 8 && group.len() == 4;
+        if !(1..=2).contains(&separator.len()) || is_decimal || is_date {
+            return matched_length;
+        }
+        position += separator.len();
+    }
+}
+
+fn match_email(text: &str) -> Option<usize> {
+    let is_local = |character: char| character.is_alphanumeric() || "._%+-'".contains(character);
+    let mut characters = text.char_indices().take(MAX_LOCAL_PART_LENGTH);
+    let (at_index, '@') = characters.find(|(_, character)| !is_local(*character))? else {
+        return None;
+    };
+    let domain = get_prefix(&text[at_index + 1..], |symbol| symbol.is_alphanumeric() || ".-".contains(symbol));
+    // The address ends at its last alphabetic label, as in `ann@example.test-2`.
+    let mut labels = domain.rmatch_indices('.').filter(|(index, _)| *index > 0);
+    labels.find_map(|(dot_index, _)| {
+        let label = get_prefix(&domain[dot_index + 1..], char::is_alphanumeric);
+        (label.len() >= 2 && label.chars().all(char::is_alphabetic))
+            .then_some(at_index + 1 + dot_index + 1 + label.len())
+    })
+}
+
+fn match_secret(text: &str) -> Option<usize> {
+    let prefix = SECRET_PREFIXES.iter().find(|prefix| text.starts_with(**prefix))?;
+    let secret = get_prefix(text, |symbol| symbol.is_alphanumeric() || "_-".contains(symbol));
+    let is_aws_key = secret.len() == 20 && !secret.contains(['_', '-']);
+    (secret.len() >= MIN_SECRET_LENGTH && (is_aws_key || !prefix.ends_with("IA"))).then_some(secret.len())
+}
+
+/// Matches an IBAN, in one word or in groups of four, that starts with `word`.
+fn match_iban(text: &str, word: &str) -> Option<usize> {
+    const COUNTRIES: &str = "AD AE AT BE BG BR CH CY CZ DE DK EE ES FI FR GB GI GR HR HU IE IL IS IT LI LT LU LV MC MT NL NO PL PT RO RS SA SE SI SK TR UA";
+    let [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..] = word.as_bytes() else {
+        return None;
+    };
+    if !COUNTRIES.contains(&word[..2]) || !(2..=98).contains(&word[2..4].parse::<u8>().ok()?) {
+        return None;
+    }
+    let (mut length, mut symbol_count) = (0, 0);
+    for group in text.split(' ').take(9).map(|group| get_prefix(group, char::is_alphanumeric)) {
+        if group.is_empty() || !group.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9')) {
+            break;
+        }
+        (length, symbol_count) = (length + group.len(), symbol_count + group.len());
+        if (15..=34).contains(&symbol_count) && compute_iban_remainder(&text[..length]) == 1 {
+            return Some(length);
+        }
+        if group.len() != 4 || !text[length..].starts_with(' ') {
+            break;
+        }
+        length += 1;
+    }
+    None
+}

@@ -1,0 +1,172 @@
+//! Applies the policy to the leaves of a document. The `format` modules add the decoders.
+
+use shadowtee_capture::DropReason;
+
+use crate::error::Result;
+use crate::fields::{FieldLog, KEY_SEPARATOR, is_secret_name};
+use crate::format::percent::{self, Dialect};
+use crate::policy::Cursor;
+use crate::token::{SpanKind, Tokenizer, may_be_sensitive, split_spans};
+use crate::{Action, MaskError, Policy, redact_text};
+
+/// The most levels of objects, arrays, elements, parts and embedded documents.
+pub const MAX_DEPTH: usize = 256;
+
+/// The state of one pass over an exchange or a value.
+///
+/// A `mask_` method that returns a `bool` appends to `output` only if it returns true; false means
+/// that the input stays as it is. A `write_` method always appends.
+pub struct Walker<'a> {
+    pub tokenizer: &'a Tokenizer,
+    pub policy: &'a Policy,
+    pub log: Option<&'a mut FieldLog>,
+    /// The keys of the current field, each after a [`KEY_SEPARATOR`].
+    pub path: String,
+    depth: usize,
+}
+
+impl<'a> Walker<'a> {
+    pub fn new(tokenizer: &'a Tokenizer, policy: &'a Policy, log: Option<&'a mut FieldLog>) -> Self {
+        Self { tokenizer, policy, log, path: String::new(), depth: 0 }
+    }
+
+    /// Runs `visit` one level deeper, and then restores the path.
+    #[inline]
+    pub fn descend<T>(&mut self, visit: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(create_depth_error());
+        }
+        let path_length = self.path.len();
+        self.depth += 1;
+        let result = visit(self);
+        self.depth -= 1;
+        self.path.truncate(path_length);
+        result
+    }
+
+    /// Appends `key` to the path, and returns the cursor of that field.
+    #[inline]
+    pub fn enter_field(&mut self, parent: Cursor<'a>, key: &str) -> Cursor<'a> {
+        self.path.push(KEY_SEPARATOR);
+        self.path.push_str(if parent.tokenizes_keys() { "*" } else { key });
+        parent.step(key)
+    }
+
+    /// Makes `root`, such as `query`, the whole path.
+    pub fn enter_root(&mut self, cursor: Cursor<'a>, root: &str) -> Cursor<'a> {
+        self.path.clear();
+        self.enter_field(cursor, root)
+    }
+
+    /// Returns the action on the leaf `value` at `cursor`, and records the leaf.
+    #[inline]
+    pub fn choose_action(&mut self, cursor: Cursor<'a>, value: &str) -> Action {
+        let decision = cursor.get_decision();
+        let action = match decision {
+            Some(decision) => decision.action,
+            None if is_secret_name(&self.path) => Action::Redact,
+            None => Action::Tokenize,
+        };
+        if let Some(log) = &mut self.log {
+            log.record(&self.path, value, action, decision.is_some());
+        }
+        action
+    }
+
+    /// Masks the key of a field of the object at `parent`.
+    #[inline]
+    pub fn mask_key(&mut self, parent: Cursor<'a>, key: &str, output: &mut String) -> Result<bool> {
+        self.mask_text(key, !parent.tokenizes_keys(), output)
+    }
+
+    /// Masks the text leaf at `cursor`, which may hold a JSON document.
+    pub fn mask_value(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<bool> {
+        if text.trim_ascii_start().starts_with(['{', '[']) && !self.is_redacted(cursor) {
+            let start = output.len();
+            match self.write_json(cursor, text, output) {
+                Err(error) if error.reason == DropReason::Undecodable => output.truncate(start),
+                result => return result.map(|()| true),
+            }
+        }
+        match self.choose_action(cursor, text) {
+            Action::Redact => {
+                output.push_str(get_constant(cursor).unwrap_or(redact_text(text)));
+                Ok(true)
+            }
+            action => self.mask_text(text, action == Action::Keep, output),
+        }
+    }
+
+    pub fn write_value(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
+        if !self.mask_value(cursor, text, output)? {
+            output.push_str(text);
+        }
+        Ok(())
+    }
+
+    pub fn is_redacted(&self, cursor: Cursor<'a>) -> bool {
+        cursor.get_decision().map_or_else(|| is_secret_name(&self.path), |rule| rule.action == Action::Redact)
+    }
+
+    /// Masks the number `literal` at `cursor`. The result is a number literal too.
+    pub fn mask_number(&mut self, cursor: Cursor<'a>, literal: &str, output: &mut String) -> bool {
+        let is_card = || matches!(split_spans(literal).next(), Some((_, SpanKind::Card)));
+        match self.choose_action(cursor, literal) {
+            Action::Keep if !may_be_sensitive(literal) || !is_card() => return false,
+            Action::Keep | Action::Tokenize => self.tokenizer.write_number(literal, output),
+            Action::Redact => {
+                let constant = get_constant(cursor).unwrap_or(redact_text(literal));
+                output.push_str(if constant.parse::<serde_json::Number>().is_ok() { constant } else { "0" });
+            }
+        }
+        true
+    }
+
+    /// Tokenizes every span of `text`, or only the sensitive ones if `is_kept`.
+    #[inline]
+    pub fn mask_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<bool> {
+        if is_kept && !may_be_sensitive(text) {
+            return Ok(false);
+        }
+        if percent::has_utf8_escapes(text) {
+            return self.descend(|walker| {
+                percent::mask_encoded(text, Dialect::PATH, output, |decoded, output| {
+                    walker.mask_text(decoded, is_kept, output)
+                })
+            });
+        }
+        self.mask_spans(text, is_kept, output)
+    }
+
+    pub fn write_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<()> {
+        if !self.mask_text(text, is_kept, output)? {
+            output.push_str(text);
+        }
+        Ok(())
+    }
+
+    fn mask_spans(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<bool> {
+        let mut copied_length = 0;
+        for (range, kind) in split_spans(text).filter(|(_, kind)| !is_kept || kind.is_sensitive()) {
+            output.push_str(&text[copied_length..range.start]);
+            copied_length = range.end;
+            if kind != SpanKind::Jwt || !self.mask_jwt(&text[range.clone()], output)? {
+                self.tokenizer.write_span(&text[range], kind, output);
+            }
+        }
+        if copied_length > 0 {
+            output.push_str(&text[copied_length..]);
+        }
+        Ok(copied_length > 0)
+    }
+}
+
+/// Returns the replacement that `redact_as` gives to the field at `cursor`.
+pub fn get_constant(cursor: Cursor<'_>) -> Option<&str> {
+    cursor.get_decision()?.constant.as_deref()
+}
+
+#[cold]
+pub fn create_depth_error() -> Box<MaskError> {
+    MaskError::over_limit(format!("nesting exceeds {MAX_DEPTH} levels"))
+}
