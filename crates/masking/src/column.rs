@@ -73,7 +73,7 @@ impl ColumnMasker {
             None if is_secret_name(column) && column_type != ColumnType::Boolean => Action::Redact,
             None => Action::Tokenize,
         };
-        let rules = [ANY_TABLE, &table].into_iter().filter_map(|name| policy.0.tables.get(name)).flat_map(|set| &set.rules);
+        let rules = [ANY_TABLE, &table].map(|name| policy.0.tables.get(name)).into_iter().flatten().flat_map(|set| &set.rules);
         let is_classified = decision.is_some()
             || rules.flat_map(|rule| &rule.patterns).any(|pattern| matches!(&pattern[0], Segment::Key(key) if key == column));
         Self { masker, table, column: column.into(), column_type, action, is_classified }

@@ -17,7 +17,7 @@ mod walker;
 pub use column::{ColumnMasker, ColumnType, format_table_name};
 pub use error::MaskError;
 pub use fields::UnclassifiedField;
-pub use format::coding::MAX_BODY_BYTES;
+pub use format::coding::{MAX_BODY_BYTES, decode_content};
 pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
 pub use policy::{Action, Direction, Policy};

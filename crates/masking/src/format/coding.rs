@@ -18,7 +18,7 @@ const MAX_ZSTD_WINDOW_LOG: u32 = 27;
 /// The first byte of a Brotli stream with a window of up to 1 GiB, which HTTP does not allow.
 const BROTLI_LARGE_WINDOW_MARKER: u8 = 0x11;
 
-/// Undoes `codings`, the comma-separated value of `Content-Encoding`.
+/// Undoes `codings`, the comma-separated value of `Content-Encoding`, within the size limits.
 pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>> {
     let limit = body.len().saturating_mul(MAX_RATIO).clamp(RATIO_EXEMPT_BYTES, MAX_BODY_BYTES);
     let check_size = |size: usize| match size > limit {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub(crate) use automaton::{Automaton, Cursor};
 use file::{PRESETS, PolicyFile, Scope, check_result};
 pub(crate) use route::{PathSegment, RoutePattern};
-pub(crate) use selector::{Segment, format_selector, is_match};
+pub(crate) use selector::{Segment, format_selector};
 use shadowtee_capture::Request;
 use shadowtee_config::{ConfigError, InvalidValue, parse_toml};
 
