@@ -59,12 +59,19 @@ pub fn format_table_name(schema: &str, table: &str) -> String {
 }
 
 fn create_table_cursor<'a>(policy: &'a Policy, table: &str) -> Cursor<'a> {
-    let get_automaton = |name| policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton);
+    let get_automaton =
+        |name| policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton);
     Cursor::new(get_automaton(ANY_TABLE), get_automaton(table))
 }
 
 impl ColumnMasker {
-    pub(crate) fn new(masker: Masker, schema: &str, table: &str, column: &str, column_type: ColumnType) -> Self {
+    pub(crate) fn new(
+        masker: Masker,
+        schema: &str,
+        table: &str,
+        column: &str,
+        column_type: ColumnType,
+    ) -> Self {
         let table = format_table_name(schema, table);
         let policy = masker.policy();
         let decision = create_table_cursor(policy, &table).step(column).get_decision();
@@ -73,9 +80,12 @@ impl ColumnMasker {
             None if is_secret_name(column) && column_type != ColumnType::Boolean => Action::Redact,
             None => Action::Tokenize,
         };
-        let rules = [ANY_TABLE, &table].map(|name| policy.0.tables.get(name)).into_iter().flatten().flat_map(|set| &set.rules);
         let is_classified = decision.is_some()
-            || rules.flat_map(|rule| &rule.patterns).any(|pattern| matches!(&pattern[0], Segment::Key(key) if key == column));
+            || [ANY_TABLE, &table]
+                .iter()
+                .filter_map(|name| policy.0.tables.get(*name))
+                .flat_map(|set| &set.rules)
+                .any(|rule| matches!(&rule.patterns[0][0], Segment::Key(key) if key == column));
         Self { masker, table, column: column.into(), column_type, action, is_classified }
     }
 
@@ -94,19 +104,25 @@ impl ColumnMasker {
         use ColumnType::*;
         matches!(
             (self.action, &self.column_type),
-            (Action::Keep, Uuid | DateTime | Boolean | Inet | Enum(_)) | (Action::Tokenize, Boolean)
+            (Action::Keep, Uuid | DateTime | Boolean | Inet | Enum(_))
+                | (Action::Tokenize, Boolean)
         )
     }
 
     /// Appends the masked form of the non-null `value` to `output`.
-    pub fn mask_value(&mut self, value: &str, output: &mut String) -> std::result::Result<(), MaskError> {
+    pub fn mask_value(
+        &mut self,
+        value: &str,
+        output: &mut String,
+    ) -> std::result::Result<(), MaskError> {
         let policy = &self.masker.policy;
         let log = self.masker.log.samples.is_some().then_some(&mut self.masker.log);
         let mut walker = Walker::new(&self.masker.tokenizer, policy, log);
         let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);
         let column = Column { column_type: &self.column_type, action: self.action, cursor };
-        column.write_value(&mut walker, value, output).map_err(|error| {
-            MaskError { detail: format!("column {}.{}: {}", self.table, self.column, error.detail), ..*error }
+        column.write_value(&mut walker, value, output).map_err(|error| MaskError {
+            detail: format!("column {}.{}: {}", self.table, self.column, error.detail),
+            ..*error
         })
     }
 }
@@ -131,7 +147,9 @@ impl<'a> Column<'a> {
                     output.truncate(start + index);
                 }
             }
-            (_, Action::Redact) if get_constant(cursor).is_some() => output.extend(get_constant(cursor)),
+            (_, Action::Redact) if get_constant(cursor).is_some() => {
+                output.extend(get_constant(cursor))
+            }
             (Json, _) => walker.write_json(cursor, value, output)?,
             (Xml, _) => walker.write_xml(cursor, value, output)?,
             (Numeric, Action::Tokenize) if value.contains('$') => {
@@ -144,12 +162,16 @@ impl<'a> Column<'a> {
             }
             (_, Action::Redact) => output.push_str(self.get_redacted_value(value)),
             (Bytea, _) => self.write_bytes(walker, value, output)?,
-            (Boolean, _) | (Uuid | DateTime | Inet | Enum(_), Action::Keep) => output.push_str(value),
+            (Boolean, _) | (Uuid | DateTime | Inet | Enum(_), Action::Keep) => {
+                output.push_str(value)
+            }
             (Other(_), Action::Keep) => walker.write_text(value, true, output)?,
             (Uuid, _) => walker.write_text(value, false, output)?,
             // The suffix of ` BC` and the word `infinity` are syntax.
             (DateTime, _) => match crate::token::split_spans(value).next() {
-                Some((range, kind @ crate::token::SpanKind::DateTime)) if !value.ends_with("BC") => {
+                Some((range, kind @ crate::token::SpanKind::DateTime))
+                    if !value.ends_with("BC") =>
+                {
                     walker.tokenizer.write_span(&value[range.clone()], kind, output);
                     output.push_str(&value[range.end..]);
                 }
@@ -158,7 +180,8 @@ impl<'a> Column<'a> {
             (Inet, _) => write_network(walker, value, output)?,
             (Enum(labels), _) => {
                 let index = labels.iter().position(|label| label == value);
-                let index = index.ok_or_else(|| MaskError::undecodable("a value is not a label of the enum"))?;
+                let index = index
+                    .ok_or_else(|| MaskError::undecodable("a value is not a label of the enum"))?;
                 output.push_str(&labels[walker.tokenizer.permute_index(index, labels.len())]);
             }
             (Other(type_name), _) => self.write_other(walker, type_name, value, output)?,
@@ -190,8 +213,11 @@ impl<'a> Column<'a> {
     /// Masks bytes that are UTF-8 text as that text. Other bytes become a hash, unless kept.
     fn write_bytes(&self, walker: &mut Walker<'a>, value: &str, output: &mut String) -> Result<()> {
         let bytes = value.strip_prefix("\\x").and_then(|digits| hex::decode(digits).ok());
-        let mut bytes = bytes.ok_or_else(|| MaskError::undecodable("bytea is not in hex format"))?;
-        let is_text = |text: &&str| !text.contains(|symbol: char| symbol.is_control() && !symbol.is_whitespace());
+        let mut bytes =
+            bytes.ok_or_else(|| MaskError::undecodable("bytea is not in hex format"))?;
+        let is_text = |text: &&str| {
+            !text.contains(|symbol: char| symbol.is_control() && !symbol.is_whitespace())
+        };
         if let Some(text) = str::from_utf8(&bytes).ok().filter(is_text) {
             let mut masked = String::new();
             walker.write_value(self.cursor, text, &mut masked)?;
@@ -203,18 +229,27 @@ impl<'a> Column<'a> {
         Ok(())
     }
 
-    fn write_other(&self, walker: &mut Walker<'a>, type_name: &str, value: &str, output: &mut String) -> Result<()> {
+    fn write_other(
+        &self,
+        walker: &mut Walker<'a>,
+        type_name: &str,
+        value: &str,
+        output: &mut String,
+    ) -> Result<()> {
         match type_name {
             // A duration identifies nobody, and its units are syntax.
             "interval" => output.push_str(value),
-            "hstore" | "ltree" | "macaddr" | "macaddr8" => walker.tokenizer.write_words(value, output),
+            "hstore" | "ltree" | "macaddr" | "macaddr8" => {
+                walker.tokenizer.write_words(value, output)
+            }
             // Quoted lexemes alternate with their positions.
             "tsvector" => {
                 for (index, piece) in value.split_inclusive('\'').enumerate() {
                     walker.write_text(piece, index % 2 == 0, output)?;
                 }
             }
-            "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "vector" | "cube" => {
+            "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "vector"
+            | "cube" => {
                 for literal in value.split_inclusive([',', ')']) {
                     walker.tokenizer.write_number(literal, output);
                 }
@@ -241,8 +276,12 @@ fn write_network(walker: &mut Walker, value: &str, output: &mut String) -> Resul
     walker.write_text(address, false, &mut token)?;
     let prefix_length: u32 = suffix.trim_start_matches('/').parse().unwrap_or(128);
     let to_network = |address: IpAddr| match address {
-        IpAddr::V4(address) => IpAddr::V4((address.to_bits() & !u32::MAX.unbounded_shr(prefix_length)).into()),
-        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & !u128::MAX.unbounded_shr(prefix_length)).into()),
+        IpAddr::V4(address) => {
+            IpAddr::V4((address.to_bits() & !u32::MAX.unbounded_shr(prefix_length)).into())
+        }
+        IpAddr::V6(address) => {
+            IpAddr::V6((address.to_bits() & !u128::MAX.unbounded_shr(prefix_length)).into())
+        }
     };
     if let (Ok(original), Ok(masked)) = (address.parse(), token.parse())
         && to_network(original) == original

@@ -19,7 +19,11 @@ pub(crate) type Result<T> = std::result::Result<T, Box<MaskError>>;
 
 impl MaskError {
     pub(crate) fn undecodable(detail: impl Into<String>) -> Box<Self> {
-        Box::new(Self { reason: DropReason::Undecodable, route: String::new(), detail: detail.into() })
+        Box::new(Self {
+            reason: DropReason::Undecodable,
+            route: String::new(),
+            detail: detail.into(),
+        })
     }
 
     pub(crate) fn over_limit(detail: String) -> Box<Self> {

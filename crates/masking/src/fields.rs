@@ -14,8 +14,19 @@ const MAX_KEY_LENGTH: usize = 48;
 const MAX_REPORTED_DEPTH: usize = 12;
 /// Endings of names of secrets, in lower case and without punctuation.
 const SECRET_NAME_SUFFIXES: &[&str] = &[
-    "password", "passwd", "passphrase", "passwordhash", "passworddigest", "passwordconfirm",
-    "passwordconfirmation", "privatekey", "cvc", "cvv", "cvc2", "cvv2", "securitycode",
+    "password",
+    "passwd",
+    "passphrase",
+    "passwordhash",
+    "passworddigest",
+    "passwordconfirm",
+    "passwordconfirmation",
+    "privatekey",
+    "cvc",
+    "cvv",
+    "cvc2",
+    "cvv2",
+    "securitycode",
 ];
 
 /// A field that no rule selects.
@@ -65,13 +76,17 @@ impl FieldLog {
             field.value_count += 1;
             return;
         }
-        let keys: Vec<_> = path.split(KEY_SEPARATOR).take(MAX_REPORTED_DEPTH).map(scrub_key).collect();
+        let keys: Vec<_> =
+            path.split(KEY_SEPARATOR).take(MAX_REPORTED_DEPTH).map(scrub_key).collect();
         let hash = hash_path(&keys.join("\0"));
         if let Some(field) = self.unclassified.get_mut(&hash) {
             field.value_count += 1;
         } else if self.unclassified.len() < MAX_UNCLASSIFIED_FIELD_COUNT {
             let selector = format_selector(keys.into_iter().skip(1));
-            self.unclassified.insert(hash, UnclassifiedField { route: self.route.clone(), selector, value_count: 1 });
+            self.unclassified.insert(
+                hash,
+                UnclassifiedField { route: self.route.clone(), selector, value_count: 1 },
+            );
         }
     }
 
@@ -96,7 +111,8 @@ pub fn scrub_key(key: &str) -> &str {
 /// Whether the last key of `path` names a password or a card security code.
 pub fn is_secret_name(path: &str) -> bool {
     let mut ending = [0; 24];
-    let symbols = path.bytes().rev().take_while(|&byte| byte != 0).filter(u8::is_ascii_alphanumeric);
+    let symbols =
+        path.bytes().rev().take_while(|&byte| byte != 0).filter(u8::is_ascii_alphanumeric);
     for (slot, symbol) in ending.iter_mut().rev().zip(symbols) {
         *slot = symbol.to_ascii_lowercase();
     }

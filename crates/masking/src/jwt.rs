@@ -74,8 +74,14 @@ impl<'a> Walker<'a> {
         Ok(output.len() > start)
     }
 
-    fn write_jwt_part(&mut self, cursor: Cursor<'a>, encoded: &str, output: &mut String) -> Result<()> {
-        let json = URL_SAFE_NO_PAD.decode(encoded).ok().and_then(|bytes| String::from_utf8(bytes).ok());
+    fn write_jwt_part(
+        &mut self,
+        cursor: Cursor<'a>,
+        encoded: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        let json =
+            URL_SAFE_NO_PAD.decode(encoded).ok().and_then(|bytes| String::from_utf8(bytes).ok());
         let json = json.ok_or_else(|| crate::MaskError::undecodable("a JWT is not base64url"))?;
         let mut masked = String::with_capacity(json.len());
         self.descend(|walker| walker.write_json(cursor, &json, &mut masked))?;

@@ -16,11 +16,14 @@ use crate::format::header::Message;
 use crate::policy::{Route, get_template};
 use crate::token::Tokenizer;
 use crate::walker::Walker;
-use crate::{ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField};
+use crate::{
+    ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
+};
 
 /// Increment this whenever a key, policy and value give another result than before.
 const ALGORITHM_VERSION: u32 = 1;
-const STANDARD_METHODS: &[&str] = &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
+const STANDARD_METHODS: &[&str] =
+    &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
 
 /// A record that has passed the masker. Only this crate can construct one.
 #[derive(Clone, Debug)]
@@ -66,7 +69,13 @@ impl Clone for Masker {
     /// The clone starts with no unclassified fields.
     fn clone(&self) -> Self {
         let (tokenizer, policy) = (self.tokenizer.clone(), self.policy.clone());
-        Self { tokenizer, policy, fingerprint: self.fingerprint, log: FieldLog::default(), encoder: None }
+        Self {
+            tokenizer,
+            policy,
+            fingerprint: self.fingerprint,
+            log: FieldLog::default(),
+            encoder: None,
+        }
     }
 }
 
@@ -79,7 +88,13 @@ impl Masker {
         let rules = policy.describe_rules().join("\n");
         let description = format!("fingerprint {ALGORITHM_VERSION} {major}.{minor}\n{rules}");
         let fingerprint = Fingerprint(tokenizer.compute_hash(description.as_bytes()));
-        Self { tokenizer, policy: policy.clone(), fingerprint, log: FieldLog::default(), encoder: None }
+        Self {
+            tokenizer,
+            policy: policy.clone(),
+            fingerprint,
+            log: FieldLog::default(),
+            encoder: None,
+        }
     }
 
     /// The policy.
@@ -101,12 +116,19 @@ impl Masker {
 
     /// Masks and encodes `capture`. `timestamp` is its `responded_at` in cluster time. An inbound
     /// request on an undeclared route is an error.
-    pub fn mask_capture(&mut self, capture: &RawCapture, timestamp: Timestamp) -> std::result::Result<MaskedCapture, MaskError> {
+    pub fn mask_capture(
+        &mut self,
+        capture: &RawCapture,
+        timestamp: Timestamp,
+    ) -> std::result::Result<MaskedCapture, MaskError> {
         let (slot, kind) = match capture.origin {
-            RawOrigin::Inbound { session, call_slot } => {
-                (session.slot(), CaptureKind::Inbound { session: self.derive_session_id(session), call_slot })
+            RawOrigin::Inbound { session, call_slot } => (
+                session.slot(),
+                CaptureKind::Inbound { session: self.derive_session_id(session), call_slot },
+            ),
+            RawOrigin::Call(context) => {
+                (context.slot, CaptureKind::Call { parent: context.parent })
             }
-            RawOrigin::Call(context) => (context.slot, CaptureKind::Call { parent: context.parent }),
             RawOrigin::ContextFreeCall => (Slot::default(), CaptureKind::ContextFreeCall),
             RawOrigin::UncorrelatedCall => (Slot::default(), CaptureKind::UncorrelatedCall),
         };
@@ -117,16 +139,23 @@ impl Masker {
         self.log.route = format_route_name(&capture.exchange.request, &template);
         if is_inbound && route.is_none() {
             let detail = "the policy has no [inbound] section that matches the request".into();
-            return Err(MaskError { reason: DropReason::UndeclaredRoute, route: self.log.route.clone(), detail });
+            return Err(MaskError {
+                reason: DropReason::UndeclaredRoute,
+                route: self.log.route.clone(),
+                detail,
+            });
         }
-        let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log)).mask_exchange(direction, route, &capture.exchange);
+        let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
+            .mask_exchange(direction, route, &capture.exchange);
         let is_route_declared = route.is_some();
         let record = exchange.and_then(|exchange| {
             let header = RecordHeader { timestamp, id: capture.id, slot, kind };
-            let latency = Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));
+            let latency =
+                Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));
             self.encode_capture(&Capture { header, route: template, latency, exchange })
         });
-        let record = record.map_err(|error| MaskError { route: self.log.route.clone(), ..*error })?;
+        let record =
+            record.map_err(|error| MaskError { route: self.log.route.clone(), ..*error })?;
         Ok(MaskedCapture { record, fingerprint: self.fingerprint, is_route_declared })
     }
 
@@ -140,9 +169,14 @@ impl Masker {
     }
 
     /// Masks `exchange` as [`Masker::mask_capture`] would, on a declared route or not.
-    pub fn mask_exchange(&mut self, direction: Direction, exchange: &Exchange) -> std::result::Result<Exchange, MaskError> {
+    pub fn mask_exchange(
+        &mut self,
+        direction: Direction,
+        exchange: &Exchange,
+    ) -> std::result::Result<Exchange, MaskError> {
         let route = self.policy.find_route(direction, &exchange.request);
-        self.log.route = format_route_name(&exchange.request, &get_template(route, &exchange.request));
+        self.log.route =
+            format_route_name(&exchange.request, &get_template(route, &exchange.request));
         Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
             .mask_exchange(direction, route, exchange)
             .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
@@ -157,7 +191,9 @@ impl Masker {
     /// field. Text past the nesting limit becomes [`REDACTED_TEXT`].
     pub fn tokenize_text(&self, text: &str) -> String {
         let empty = &self.policy.0.empty;
-        self.write_string(|walker, output| walker.write_value(crate::policy::Cursor::new(empty, empty), text, output))
+        self.write_string(|walker, output| {
+            walker.write_value(crate::policy::Cursor::new(empty, empty), text, output)
+        })
     }
 
     /// Tokenizes only what the detectors find, as the action `keep` does. Use it on the
@@ -166,14 +202,23 @@ impl Masker {
         self.write_string(|walker, output| walker.write_text(text, true, output))
     }
 
-    fn write_string<'a>(&'a self, write: impl FnOnce(&mut Walker<'a>, &mut String) -> Result<()>) -> String {
+    fn write_string<'a>(
+        &'a self,
+        write: impl FnOnce(&mut Walker<'a>, &mut String) -> Result<()>,
+    ) -> String {
         let mut output = String::new();
         let result = write(&mut Walker::new(&self.tokenizer, &self.policy, None), &mut output);
         result.map_or_else(|_| REDACTED_TEXT.into(), |()| output)
     }
 
     /// Returns the masker of one column. For a partition, pass the name of its root table.
-    pub fn create_column_masker(&self, schema: &str, table: &str, column: &str, column_type: ColumnType) -> ColumnMasker {
+    pub fn create_column_masker(
+        &self,
+        schema: &str,
+        table: &str,
+        column: &str,
+        column_type: ColumnType,
+    ) -> ColumnMasker {
         ColumnMasker::new(self.clone(), schema, table, column, column_type)
     }
 }
@@ -184,21 +229,33 @@ fn format_route_name(request: &Request, template: &str) -> String {
 }
 
 impl<'a> Walker<'a> {
-    fn mask_exchange(&mut self, direction: Direction, route: Option<&'a Route>, exchange: &Exchange) -> Result<Exchange> {
+    fn mask_exchange(
+        &mut self,
+        direction: Direction,
+        route: Option<&'a Route>,
+        exchange: &Exchange,
+    ) -> Result<Exchange> {
         let request = &exchange.request;
         self.path.reserve(128);
-        let message = Message { root: self.policy.create_cursor(route), direction, authority: &request.authority, body: None };
+        let message = Message {
+            root: self.policy.create_cursor(route),
+            direction,
+            authority: &request.authority,
+            body: None,
+        };
         let (mut method, mut authority) = (String::new(), String::new());
         let mut target = String::with_capacity(request.target.len());
         self.write_text(&request.method, true, &mut method)?;
         self.write_authority(&request.authority, &mut authority)?;
         self.write_target(route, &request.target, &mut target)?;
-        let (headers, body) = self.mask_message(message, "request", &request.headers, &request.body)?;
+        let (headers, body) =
+            self.mask_message(message, "request", &request.headers, &request.body)?;
         let request = Request { method, scheme: request.scheme, authority, target, headers, body };
         let outcome = match &exchange.outcome {
             Outcome::Failure(failure) => Outcome::Failure(*failure),
             Outcome::Response(response) => {
-                let (headers, body) = self.mask_message(message, "response", &response.headers, &response.body)?;
+                let (headers, body) =
+                    self.mask_message(message, "response", &response.headers, &response.body)?;
                 let trailers = match response.trailers.as_bytes() {
                     [] => Headers::default(),
                     _ => self.mask_headers(message, &response.trailers)?,
@@ -209,14 +266,22 @@ impl<'a> Walker<'a> {
         Ok(Exchange { request, outcome })
     }
 
-    fn mask_message(&mut self, message: Message<'a, '_>, root_name: &str, headers: &Headers, body: &[u8]) -> Result<(Headers, Bytes)> {
+    fn mask_message(
+        &mut self,
+        message: Message<'a, '_>,
+        root_name: &str,
+        headers: &Headers,
+        body: &[u8],
+    ) -> Result<(Headers, Bytes)> {
         if body.is_empty() {
             return Ok((self.mask_headers(message, headers)?, Bytes::new()));
         }
         let (mut content_type, mut codings) = (Cow::Borrowed(""), String::new());
         for (name, value) in headers.iter() {
             match name {
-                "content-type" if content_type.is_empty() => content_type = String::from_utf8_lossy(value),
+                "content-type" if content_type.is_empty() => {
+                    content_type = String::from_utf8_lossy(value)
+                }
                 "content-encoding" => codings.extend([",", &String::from_utf8_lossy(value)]),
                 _ => {}
             }

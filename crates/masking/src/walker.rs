@@ -26,7 +26,11 @@ pub struct Walker<'a> {
 }
 
 impl<'a> Walker<'a> {
-    pub fn new(tokenizer: &'a Tokenizer, policy: &'a Policy, log: Option<&'a mut FieldLog>) -> Self {
+    pub fn new(
+        tokenizer: &'a Tokenizer,
+        policy: &'a Policy,
+        log: Option<&'a mut FieldLog>,
+    ) -> Self {
         Self { tokenizer, policy, log, path: String::new(), depth: 0 }
     }
 
@@ -80,7 +84,12 @@ impl<'a> Walker<'a> {
     }
 
     /// Masks the text leaf at `cursor`, which may hold a JSON document.
-    pub fn mask_value(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<bool> {
+    pub fn mask_value(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<bool> {
         if text.trim_ascii_start().starts_with(['{', '[']) && !self.is_redacted(cursor) {
             let start = output.len();
             match self.write_json(cursor, text, output) {
@@ -97,7 +106,12 @@ impl<'a> Walker<'a> {
         }
     }
 
-    pub fn write_value(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
+    pub fn write_value(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
         if !self.mask_value(cursor, text, output)? {
             output.push_str(text);
         }
@@ -105,7 +119,9 @@ impl<'a> Walker<'a> {
     }
 
     pub fn is_redacted(&self, cursor: Cursor<'a>) -> bool {
-        cursor.get_decision().map_or_else(|| is_secret_name(&self.path), |rule| rule.action == Action::Redact)
+        cursor
+            .get_decision()
+            .map_or_else(|| is_secret_name(&self.path), |rule| rule.action == Action::Redact)
     }
 
     /// Masks the number `literal` at `cursor`. The result is a number literal too.
@@ -116,7 +132,11 @@ impl<'a> Walker<'a> {
             Action::Keep | Action::Tokenize => self.tokenizer.write_number(literal, output),
             Action::Redact => {
                 let constant = get_constant(cursor).unwrap_or(redact_text(literal));
-                output.push_str(if constant.parse::<serde_json::Number>().is_ok() { constant } else { "0" });
+                output.push_str(if constant.parse::<serde_json::Number>().is_ok() {
+                    constant
+                } else {
+                    "0"
+                });
             }
         }
         true

@@ -46,14 +46,22 @@ fn find_format(content_type: &str) -> Option<Format> {
         ("application", "www-form-urlencoded") => Format::Form,
         ("application", json) if json.starts_with("amz-json") => Format::Json,
         ("multipart", _) => Format::Multipart,
-        ("text" | "", _) | ("application", "graphql" | "javascript" | "jwt" | "yaml") => Format::Text,
+        ("text" | "", _) | ("application", "graphql" | "javascript" | "jwt" | "yaml") => {
+            Format::Text
+        }
         _ => return None,
     })
 }
 
 impl<'a> Walker<'a> {
     /// Masks a message's body. `codings` is the value of `Content-Encoding`.
-    pub(crate) fn mask_body(&mut self, cursor: Cursor<'a>, body: &[u8], content_type: &str, codings: &str) -> Result<MaskedBody> {
+    pub(crate) fn mask_body(
+        &mut self,
+        cursor: Cursor<'a>,
+        body: &[u8],
+        content_type: &str,
+        codings: &str,
+    ) -> Result<MaskedBody> {
         let content = if body.is_empty() { body.into() } else { decode_content(body, codings)? };
         if content.is_empty() {
             return Ok(MaskedBody::default());
@@ -66,7 +74,12 @@ impl<'a> Walker<'a> {
         result
     }
 
-    fn mask_content(&mut self, cursor: Cursor<'a>, content: &[u8], content_type: &str) -> Result<MaskedBody> {
+    fn mask_content(
+        &mut self,
+        cursor: Cursor<'a>,
+        content: &[u8],
+        content_type: &str,
+    ) -> Result<MaskedBody> {
         let format = find_format(content_type).ok_or_else(|| {
             MaskError::undecodable("the media type is not JSON, JSON Lines, form, multipart, XML or text; a `redact` rule on the body or part replaces it")
         })?;
@@ -76,7 +89,9 @@ impl<'a> Walker<'a> {
         let (encoding, mark_length) = find_encoding(content, content_type, format)?;
         let text = encoding
             .decode_without_bom_handling_and_without_replacement(&content[mark_length..])
-            .ok_or_else(|| MaskError::undecodable(format!("the body is not valid {}", encoding.name())))?;
+            .ok_or_else(|| {
+                MaskError::undecodable(format!("the body is not valid {}", encoding.name()))
+            })?;
         let mut output = String::with_capacity(text.len() + 32);
         if mark_length > 0 {
             output.push('\u{feff}');
@@ -90,7 +105,12 @@ impl<'a> Walker<'a> {
                 return Err(MaskError::undecodable("the body is binary, not text"));
             }
             Format::Form if !text.trim_ascii_start().starts_with(['{', '[', '<']) => {
-                self.write_form(cursor, &text, Dialect { is_plus_space: true, encoding: encoding.output_encoding() }, &mut output)?;
+                self.write_form(
+                    cursor,
+                    &text,
+                    Dialect { is_plus_space: true, encoding: encoding.output_encoding() },
+                    &mut output,
+                )?;
             }
             _ => self.write_value(cursor, &text, &mut output)?,
         }
@@ -99,7 +119,11 @@ impl<'a> Walker<'a> {
 }
 
 /// Returns the encoding of `content`, and the length of its byte order mark.
-fn find_encoding(content: &[u8], content_type: &str, format: Format) -> Result<(&'static Encoding, usize)> {
+fn find_encoding(
+    content: &[u8],
+    content_type: &str,
+    format: Format,
+) -> Result<(&'static Encoding, usize)> {
     if let Some(marked) = Encoding::for_bom(content) {
         return Ok(marked);
     }
@@ -123,7 +147,9 @@ fn encode_text(text: String, encoding: &'static Encoding, format: Format) -> Mas
     }
     // The encoder writes a missing character as a character reference, which only XML reads.
     match encoding.encode(&text) {
-        (_, _, true) if format != Format::Xml => MaskedBody { bytes: text.into(), is_transcoded: true },
+        (_, _, true) if format != Format::Xml => {
+            MaskedBody { bytes: text.into(), is_transcoded: true }
+        }
         (bytes, ..) => bytes.into_owned().into(),
     }
 }

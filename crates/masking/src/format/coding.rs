@@ -27,14 +27,21 @@ pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>
     };
     check_size(body.len())?;
     let mut content = Cow::Borrowed(body);
-    let names = codings.rsplit(',').map(str::trim).filter(|name| !name.is_empty() && !name.eq_ignore_ascii_case("identity"));
+    let names = codings
+        .rsplit(',')
+        .map(str::trim)
+        .filter(|name| !name.is_empty() && !name.eq_ignore_ascii_case("identity"));
     for (index, name) in names.enumerate() {
         if index == MAX_CODING_COUNT {
-            return Err(MaskError::over_limit(format!("more than {MAX_CODING_COUNT} content codings")));
+            return Err(MaskError::over_limit(format!(
+                "more than {MAX_CODING_COUNT} content codings"
+            )));
         }
         let mut decoded = Vec::new();
         create_decoder(&name.to_ascii_lowercase(), &content)
-            .ok_or_else(|| MaskError::undecodable("the content coding is not gzip, deflate, br or zstd"))?
+            .ok_or_else(|| {
+                MaskError::undecodable("the content coding is not gzip, deflate, br or zstd")
+            })?
             .take(limit as u64 + 1)
             .read_to_end(&mut decoded)
             .map_err(|_| MaskError::undecodable(format!("the body is not valid {name}")))?;
@@ -47,12 +54,16 @@ pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>
 fn create_decoder<'b>(name: &str, input: &'b [u8]) -> Option<Box<dyn Read + 'b>> {
     Some(match (name, input) {
         ("gzip" | "x-gzip", _) => Box::new(MultiGzDecoder::new(input)),
-        ("deflate", &[method, flags, ..]) if method & 0x0f == 8 && u16::from_be_bytes([method, flags]).is_multiple_of(31) => {
+        ("deflate", &[method, flags, ..])
+            if method & 0x0f == 8 && u16::from_be_bytes([method, flags]).is_multiple_of(31) =>
+        {
             Box::new(ZlibDecoder::new(input))
         }
         // Some servers omit the zlib wrapper.
         ("deflate", _) => Box::new(DeflateDecoder::new(input)),
-        ("br" | "brotli", _) if input.first().is_none_or(|byte| byte & 0x7f != BROTLI_LARGE_WINDOW_MARKER) => {
+        ("br" | "brotli", _)
+            if input.first().is_none_or(|byte| byte & 0x7f != BROTLI_LARGE_WINDOW_MARKER) =>
+        {
             Box::new(brotli_decompressor::Decompressor::new(input, 4096))
         }
         ("zstd", _) => {

@@ -7,7 +7,13 @@ use crate::token::may_be_sensitive;
 use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
-    pub(crate) fn write_form(&mut self, cursor: Cursor<'a>, text: &str, dialect: Dialect, output: &mut String) -> Result<()> {
+    pub(crate) fn write_form(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        dialect: Dialect,
+        output: &mut String,
+    ) -> Result<()> {
         for (index, pair) in text.split('&').enumerate() {
             if index > 0 {
                 output.push('&');
@@ -17,7 +23,10 @@ impl<'a> Walker<'a> {
                 let Some((name, value)) = pair.split_once('=') else {
                     // A bare word is a flag if a rule selects it. Otherwise it may be data.
                     return write_encoded(pair, dialect, output, |word, output| {
-                        let is_flag = cursor.step(word).get_decision().is_some_and(|rule| rule.action == crate::Action::Keep);
+                        let is_flag = cursor
+                            .step(word)
+                            .get_decision()
+                            .is_some_and(|rule| rule.action == crate::Action::Keep);
                         walker.mask_text(word, is_flag, output)
                     });
                 };
@@ -26,14 +35,21 @@ impl<'a> Walker<'a> {
                     Ok(true)
                 })?;
                 output.push('=');
-                write_encoded(value, dialect, output, |value, output| walker.mask_value(field, value, output))
+                write_encoded(value, dialect, output, |value, output| {
+                    walker.mask_value(field, value, output)
+                })
             })?;
         }
         Ok(())
     }
 
     /// Appends the masked form of a name such as `items[0][id]`, and enters that field.
-    pub(crate) fn write_field_name(&mut self, mut cursor: Cursor<'a>, name: &str, output: &mut String) -> Result<Cursor<'a>> {
+    pub(crate) fn write_field_name(
+        &mut self,
+        mut cursor: Cursor<'a>,
+        name: &str,
+        output: &mut String,
+    ) -> Result<Cursor<'a>> {
         for piece in name.split_inclusive(['[', ']']) {
             let key = piece.trim_end_matches(['[', ']']);
             self.write_text(key, !cursor.tokenizes_keys(), output)?;

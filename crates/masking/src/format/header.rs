@@ -13,7 +13,8 @@ use crate::walker::{Walker, get_constant};
 use crate::{Direction, REDACTED_TEXT};
 
 const AUTHORIZATION_SCHEMES: &[&str] = &["basic", "bearer", "dpop", "token"];
-const KEPT_COOKIE_ATTRIBUTES: &[&str] = &["domain", "expires", "max-age", "path", "priority", "samesite"];
+const KEPT_COOKIE_ATTRIBUTES: &[&str] =
+    &["domain", "expires", "max-age", "path", "priority", "samesite"];
 const COOKIE_FLAGS: &[&str] = &["httponly", "partitioned", "secure"];
 
 /// What the headers of a message depend on.
@@ -27,7 +28,11 @@ pub struct Message<'a, 'm> {
 }
 
 impl<'a> Walker<'a> {
-    pub(crate) fn mask_headers(&mut self, message: Message<'a, '_>, headers: &Headers) -> Result<Headers> {
+    pub(crate) fn mask_headers(
+        &mut self,
+        message: Message<'a, '_>,
+        headers: &Headers,
+    ) -> Result<Headers> {
         let mut masked = Headers::with_capacity(headers.as_bytes().len() + 16);
         let (mut masked_name, mut output) = (String::new(), String::new());
         let parent = self.enter_root(message.root, "header");
@@ -40,7 +45,8 @@ impl<'a> Walker<'a> {
             let utf8 = str::from_utf8(bytes).ok();
             let value = utf8.map_or_else(|| decode_latin1(bytes), Into::into);
             let is_replaced = self.mask_header(message, parent, name, &value, &mut output)?;
-            let name = if self.mask_text(name, true, &mut masked_name)? { &masked_name } else { name };
+            let name =
+                if self.mask_text(name, true, &mut masked_name)? { &masked_name } else { name };
             match utf8 {
                 _ if !is_replaced => masked.push(name, bytes),
                 None if is_str_latin1(&output) => masked.push(name, &encode_latin1_lossy(&output)),
@@ -50,30 +56,56 @@ impl<'a> Walker<'a> {
         Ok(masked)
     }
 
-    fn mask_header(&mut self, message: Message<'a, '_>, parent: Cursor<'a>, name: &str, value: &str, output: &mut String) -> Result<bool> {
+    fn mask_header(
+        &mut self,
+        message: Message<'a, '_>,
+        parent: Cursor<'a>,
+        name: &str,
+        value: &str,
+        output: &mut String,
+    ) -> Result<bool> {
         self.path.clear();
         self.path.push_str("\0header");
         let field = self.enter_field(parent, name);
         let has_rule = field.get_decision().is_some();
         match (name, message.body) {
             ("content-length", Some(body)) => output.push_str(&body.bytes.len().to_string()),
-            ("content-length" | "content-encoding", _) => return self.mask_text(value, true, output),
-            ("content-type", body) => self.write_media_type(value, body.is_some_and(|body| body.is_transcoded), output)?,
-            ("authorization" | "proxy-authorization", _) => self.write_credentials(field, value, output)?,
-            _ if has_rule && self.is_redacted(field) => return self.mask_value(field, value, output),
+            ("content-length" | "content-encoding", _) => {
+                return self.mask_text(value, true, output);
+            }
+            ("content-type", body) => {
+                self.write_media_type(value, body.is_some_and(|body| body.is_transcoded), output)?
+            }
+            ("authorization" | "proxy-authorization", _) => {
+                self.write_credentials(field, value, output)?
+            }
+            _ if has_rule && self.is_redacted(field) => {
+                return self.mask_value(field, value, output);
+            }
             ("cookie", _) => self.write_cookies(message.root, value, output)?,
             ("set-cookie", _) => {
                 let (cookie, attributes) = value.split_at(value.find(';').unwrap_or(value.len()));
                 self.write_cookies(message.root, cookie, output)?;
                 self.write_parameters(attributes, output, |walker, name, value, output| {
-                    let is_flag = COOKIE_FLAGS.iter().any(|flag| flag.eq_ignore_ascii_case(value.trim()));
-                    walker.write_text(value, is_flag || KEPT_COOKIE_ATTRIBUTES.contains(&name), output)
+                    let is_flag =
+                        COOKIE_FLAGS.iter().any(|flag| flag.eq_ignore_ascii_case(value.trim()));
+                    walker.write_text(
+                        value,
+                        is_flag || KEPT_COOKIE_ATTRIBUTES.contains(&name),
+                        output,
+                    )
                 })?;
             }
             _ if has_rule => return self.mask_value(field, value, output),
             ("baggage", _) => self.write_pairs(field, value, ',', output)?,
-            ("location" | "content-location", _) => self.write_url(message.direction, message.authority, value, output)?,
-            ("content-disposition", _) => self.write_parameters(value, output, |walker, _, value, output| walker.write_file_name(value, output))?,
+            ("location" | "content-location", _) => {
+                self.write_url(message.direction, message.authority, value, output)?
+            }
+            ("content-disposition", _) => {
+                self.write_parameters(value, output, |walker, _, value, output| {
+                    walker.write_file_name(value, output)
+                })?
+            }
             _ => return self.mask_value(field, value, output),
         }
         Ok(true)
@@ -85,34 +117,55 @@ impl<'a> Walker<'a> {
     }
 
     /// Masks a list of `name=value` pairs with percent-encoded values.
-    fn write_pairs(&mut self, parent: Cursor<'a>, text: &str, separator: char, output: &mut String) -> Result<()> {
+    fn write_pairs(
+        &mut self,
+        parent: Cursor<'a>,
+        text: &str,
+        separator: char,
+        output: &mut String,
+    ) -> Result<()> {
         for (index, pair) in text.split(separator).enumerate() {
             if index > 0 {
                 output.push(separator);
             }
             // In a bare base64 value, `=` is padding.
-            let Some((name, value)) = pair.split_once('=').filter(|(_, value)| *value != "=") else {
+            let Some((name, value)) = pair.split_once('=').filter(|(_, value)| *value != "=")
+            else {
                 self.write_text(pair, false, output)?;
                 continue;
             };
             self.write_text(name, !parent.tokenizes_keys(), output)?;
             output.push('=');
-            if (separator, name.trim()) == (',', "shadowtee") && shadowtee_capture::CallContext::from_baggage(pair.as_bytes()).is_some() && !value.contains(';') {
+            if (separator, name.trim()) == (',', "shadowtee")
+                && shadowtee_capture::CallContext::from_baggage(pair.as_bytes()).is_some()
+                && !value.contains(';')
+            {
                 output.push_str(value);
                 continue;
             }
             self.descend(|walker| {
                 let field = walker.enter_field(parent, name.trim());
-                write_encoded(value, Dialect::PATH, output, |text, output| walker.mask_value(field, text, output))
+                write_encoded(value, Dialect::PATH, output, |text, output| {
+                    walker.mask_value(field, text, output)
+                })
             })?;
         }
         Ok(())
     }
 
     /// Keeps the scheme. Basic credentials get a masked user name and a redacted password.
-    fn write_credentials(&mut self, field: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
-        let is_scheme = |name: &str| AUTHORIZATION_SCHEMES.iter().any(|scheme| scheme.eq_ignore_ascii_case(name));
-        let parts = text.split_once(' ').filter(|(scheme, _)| is_scheme(scheme) && get_constant(field).is_none());
+    fn write_credentials(
+        &mut self,
+        field: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        let is_scheme = |name: &str| {
+            AUTHORIZATION_SCHEMES.iter().any(|scheme| scheme.eq_ignore_ascii_case(name))
+        };
+        let parts = text
+            .split_once(' ')
+            .filter(|(scheme, _)| is_scheme(scheme) && get_constant(field).is_none());
         let Some((scheme, credentials)) = parts else {
             return self.write_value(field, text, output);
         };

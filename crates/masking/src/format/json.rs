@@ -17,7 +17,12 @@ impl From<JiterError> for Box<MaskError> {
 
 impl<'a> Walker<'a> {
     /// Appends the masked form of the JSON document `text`.
-    pub(crate) fn write_json(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
+    pub(crate) fn write_json(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
         let mut parser = Jiter::new(text.as_bytes()).with_allow_inf_nan();
         let mut rewriter = Rewriter::new(text, output);
         let peek = parser.peek()?;
@@ -28,7 +33,12 @@ impl<'a> Walker<'a> {
     }
 
     /// Appends the masked form of JSON Lines, or of a JSON text sequence.
-    pub(crate) fn write_json_lines(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
+    pub(crate) fn write_json_lines(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
         for line in text.split_inclusive('\n') {
             let document = line.trim_start_matches(['\u{1e}', ' ', '\t', '\r', '\n']);
             output.push_str(&line[..line.len() - document.len()]);
@@ -39,10 +49,18 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    fn visit_json(&mut self, cursor: Cursor<'a>, peek: Peek, parser: &mut Jiter, rewriter: &mut Rewriter) -> Result<()> {
+    fn visit_json(
+        &mut self,
+        cursor: Cursor<'a>,
+        peek: Peek,
+        parser: &mut Jiter,
+        rewriter: &mut Rewriter,
+    ) -> Result<()> {
         let start = parser.current_index();
         let is_replaced = match peek {
-            Peek::Object => return self.descend(|walker| walker.visit_object(cursor, parser, rewriter)),
+            Peek::Object => {
+                return self.descend(|walker| walker.visit_object(cursor, parser, rewriter));
+            }
             Peek::Array => {
                 return self.descend(|walker| {
                     let mut element = parser.known_array()?;
@@ -56,7 +74,8 @@ impl<'a> Walker<'a> {
             Peek::Null => return Ok(parser.known_null()?),
             Peek::True | Peek::False => {
                 let literal = if parser.known_bool(peek)? { "true" } else { "false" };
-                let is_redacted = self.choose_action(cursor, literal) == Action::Redact && cursor.get_decision().is_some();
+                let is_redacted = self.choose_action(cursor, literal) == Action::Redact
+                    && cursor.get_decision().is_some();
                 if is_redacted {
                     rewriter.copy_until(start).push_str("false");
                 }
@@ -83,7 +102,12 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    fn visit_object(&mut self, cursor: Cursor<'a>, parser: &mut Jiter, rewriter: &mut Rewriter) -> Result<()> {
+    fn visit_object(
+        &mut self,
+        cursor: Cursor<'a>,
+        parser: &mut Jiter,
+        rewriter: &mut Rewriter,
+    ) -> Result<()> {
         let (path_length, source) = (self.path.len(), rewriter.source);
         let mut masked_key = String::new();
         let mut previous_end = parser.current_index();
@@ -94,7 +118,8 @@ impl<'a> Walker<'a> {
             if is_key_replaced {
                 // Only punctuation and white space surround the key in this range.
                 let text = &source[previous_end..parser.current_index()];
-                let [open, close] = [text.find('"'), text.rfind('"')].map(|index| previous_end + index.unwrap_or(0));
+                let [open, close] = [text.find('"'), text.rfind('"')]
+                    .map(|index| previous_end + index.unwrap_or(0));
                 close_string(&mut masked_key, 0);
                 rewriter.copy_until(open + 1).push_str(&masked_key);
                 rewriter.skip_until(close + 1);

@@ -21,8 +21,14 @@ fn split_line(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 impl<'a> Walker<'a> {
-    pub(super) fn mask_multipart(&mut self, cursor: Cursor<'a>, body: &[u8], content_type: &str) -> Result<Vec<u8>> {
-        let boundary = find_parameter(content_type, "boundary").filter(|boundary| !boundary.is_empty());
+    pub(super) fn mask_multipart(
+        &mut self,
+        cursor: Cursor<'a>,
+        body: &[u8],
+        content_type: &str,
+    ) -> Result<Vec<u8>> {
+        let boundary =
+            find_parameter(content_type, "boundary").filter(|boundary| !boundary.is_empty());
         let boundary = boundary.ok_or_else(|| create_syntax_error("no boundary parameter"))?;
         let delimiter = format!("--{boundary}");
         // The detectors change the boundary in `Content-Type` in the same way.
@@ -31,7 +37,9 @@ impl<'a> Walker<'a> {
 
         let mut output = Vec::with_capacity(body.len());
         let mut part_start = None;
-        for index in memmem::find_iter(body, &delimiter).filter(|&index| index == 0 || body[index - 1] == b'\n') {
+        for index in memmem::find_iter(body, &delimiter)
+            .filter(|&index| index == 0 || body[index - 1] == b'\n')
+        {
             let after = &body[index + delimiter.len()..];
             let is_last = after.starts_with(b"--");
             let padding_length = after.iter().take_while(|byte| b" \t\r".contains(byte)).count();
@@ -63,12 +71,19 @@ impl<'a> Walker<'a> {
                 break;
             }
             let header = str::from_utf8(line).ok().and_then(|line| line.split_once(':'));
-            let header = header.filter(|(name, _)| name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-'));
-            headers.push(header.ok_or_else(|| create_syntax_error("a part has a malformed header"))?);
+            let header = header.filter(|(name, _)| {
+                name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+            });
+            headers
+                .push(header.ok_or_else(|| create_syntax_error("a part has a malformed header"))?);
         }
-        let content = content.strip_suffix(b"\r\n").or(content.strip_suffix(b"\n")).unwrap_or(content);
+        let content =
+            content.strip_suffix(b"\r\n").or(content.strip_suffix(b"\n")).unwrap_or(content);
         let get_header = |expected: &str| {
-            headers.iter().find(|(name, _)| name.eq_ignore_ascii_case(expected)).map_or("", |(_, value)| value.trim())
+            headers
+                .iter()
+                .find(|(name, _)| name.eq_ignore_ascii_case(expected))
+                .map_or("", |(_, value)| value.trim())
         };
 
         let (mut field, mut masked_name) = (cursor, String::new());
@@ -79,7 +94,12 @@ impl<'a> Walker<'a> {
         if !IDENTITY_TRANSFER_ENCODINGS.contains(&transfer_encoding.as_str()) {
             return Err(create_syntax_error("a part has a Content-Transfer-Encoding"));
         }
-        let body = self.mask_body(field, content, get_header("content-type"), get_header("content-encoding"))?;
+        let body = self.mask_body(
+            field,
+            content,
+            get_header("content-type"),
+            get_header("content-encoding"),
+        )?;
 
         let mut head = String::new();
         for (name, value) in headers {
@@ -92,13 +112,15 @@ impl<'a> Walker<'a> {
             match lowercase_name.as_str() {
                 "content-type" => self.write_media_type(value, body.is_transcoded, &mut head)?,
                 "content-transfer-encoding" => head.push_str(&format!(" {transfer_encoding}")),
-                "content-disposition" => self.write_parameters(value, &mut head, |walker, name, value, head| {
-                    if name != "name" {
-                        return walker.write_file_name(value, head);
-                    }
-                    head.push_str(&masked_name);
-                    Ok(())
-                })?,
+                "content-disposition" => {
+                    self.write_parameters(value, &mut head, |walker, name, value, head| {
+                        if name != "name" {
+                            return walker.write_file_name(value, head);
+                        }
+                        head.push_str(&masked_name);
+                        Ok(())
+                    })?
+                }
                 _ => self.write_text(value, false, &mut head)?,
             }
             head.push_str("\r\n");

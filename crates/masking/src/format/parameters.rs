@@ -20,7 +20,8 @@ pub fn split_parameters(text: &str) -> impl Iterator<Item = (&str, Range<usize>)
     let mut position = 0;
     std::iter::from_fn(move || {
         let name_start = position + text[position..].find(';')? + 1;
-        let name_end = text[name_start..].find([';', '=']).map_or(text.len(), |index| name_start + index);
+        let name_end =
+            text[name_start..].find([';', '=']).map_or(text.len(), |index| name_start + index);
         if !text[name_end..].starts_with('=') {
             position = name_end;
             return Some(("", name_start..name_end));
@@ -63,7 +64,12 @@ impl Walker<'_> {
     }
 
     /// Appends a masked `Content-Type`. If `is_now_utf8`, its charset becomes UTF-8.
-    pub(crate) fn write_media_type(&mut self, text: &str, is_now_utf8: bool, output: &mut String) -> Result<()> {
+    pub(crate) fn write_media_type(
+        &mut self,
+        text: &str,
+        is_now_utf8: bool,
+        output: &mut String,
+    ) -> Result<()> {
         self.write_parameters(text, output, |walker, name, value, output| {
             let value = if name == "charset" && is_now_utf8 { "utf-8" } else { value };
             walker.write_text(value, KEPT_MEDIA_PARAMETERS.contains(&name), output)
@@ -72,10 +78,15 @@ impl Walker<'_> {
 
     /// Appends a file name as a token, with its extension if that is a common one.
     pub(crate) fn write_file_name(&mut self, name: &str, output: &mut String) -> Result<()> {
-        const EXTENSIONS: &[&str] = &[".csv", ".jpeg", ".jpg", ".json", ".pdf", ".png", ".txt", ".xml"];
-        let extension = EXTENSIONS.iter().find(|extension| name.ends_with(**extension)).unwrap_or(&"");
+        const EXTENSIONS: &[&str] =
+            &[".csv", ".jpeg", ".jpg", ".json", ".pdf", ".png", ".txt", ".xml"];
+        let extension =
+            EXTENSIONS.iter().find(|extension| name.ends_with(**extension)).unwrap_or(&"");
         // RFC 8187 puts the charset before the name.
-        let name_start = name.find("''").filter(|&index| name[..index].eq_ignore_ascii_case("utf-8")).unwrap_or(0);
+        let name_start = name
+            .find("''")
+            .filter(|&index| name[..index].eq_ignore_ascii_case("utf-8"))
+            .unwrap_or(0);
         let (name_end, mut rewriter) = (name.len() - extension.len(), Rewriter::new(name, output));
         self.write_text(&name[name_start..name_end], false, rewriter.copy_until(name_start))?;
         rewriter.skip_until(name_end);

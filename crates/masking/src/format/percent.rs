@@ -22,7 +22,9 @@ impl Dialect {
 #[inline]
 pub fn has_utf8_escapes(text: &str) -> bool {
     text.as_bytes().contains(&b'%')
-        && percent_encoding::percent_decode_str(text).decode_utf8().is_ok_and(|decoded| decoded.len() < text.len())
+        && percent_encoding::percent_decode_str(text)
+            .decode_utf8()
+            .is_ok_and(|decoded| decoded.len() < text.len())
 }
 
 /// Iterates over the decoded bytes of `raw`, each with the text that encodes it.
@@ -62,10 +64,11 @@ pub fn mask_encoded(
     }
     let (raw_bytes, ..) = dialect.encoding.encode(raw);
     let bytes: Vec<_> = split_units(&raw_bytes, dialect).map(|(byte, _)| byte).collect();
-    let (decoded, encoding) = match dialect.encoding.decode_without_bom_handling_and_without_replacement(&bytes) {
-        Some(decoded) => (decoded, dialect.encoding),
-        None => (WINDOWS_1252.decode_without_bom_handling(&bytes).0, WINDOWS_1252),
-    };
+    let (decoded, encoding) =
+        match dialect.encoding.decode_without_bom_handling_and_without_replacement(&bytes) {
+            Some(decoded) => (decoded, dialect.encoding),
+            None => (WINDOWS_1252.decode_without_bom_handling(&bytes).0, WINDOWS_1252),
+        };
     let mut masked = String::with_capacity(decoded.len());
     if !mask(&decoded, &mut masked)? {
         return Ok(false);

@@ -10,9 +10,15 @@ use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
     /// Appends the masked form of a path and query that `route` matches.
-    pub(crate) fn write_target(&mut self, route: Option<&'a Route>, target: &str, output: &mut String) -> Result<()> {
+    pub(crate) fn write_target(
+        &mut self,
+        route: Option<&'a Route>,
+        target: &str,
+        output: &mut String,
+    ) -> Result<()> {
         let root = self.policy.create_cursor(route);
-        let (path, query) = target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
+        let (path, query) =
+            target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
         let parameters = self.enter_root(root, "path");
         let mut templates = route.into_iter().flat_map(|route| &route.pattern.segments);
         let mut template = None;
@@ -23,21 +29,27 @@ impl<'a> Walker<'a> {
             }
             let (prefix, name, suffix) = match template {
                 None => {
-                    write_encoded(segment, Dialect::PATH, output, |text, output| self.mask_text(text, false, output))?;
+                    write_encoded(segment, Dialect::PATH, output, |text, output| {
+                        self.mask_text(text, false, output)
+                    })?;
                     continue;
                 }
                 Some(PathSegment::Literal(_)) => {
                     output.push_str(segment);
                     continue;
                 }
-                Some(PathSegment::Parameter { prefix, name, suffix }) => (prefix.as_str(), name, suffix.as_str()),
+                Some(PathSegment::Parameter { prefix, name, suffix }) => {
+                    (prefix.as_str(), name, suffix.as_str())
+                }
                 Some(PathSegment::Rest(name)) => ("", name, ""),
             };
             output.push_str(prefix);
             self.descend(|walker| {
                 let field = walker.enter_field(parameters, name);
                 let value = &segment[prefix.len()..segment.len() - suffix.len()];
-                write_encoded(value, Dialect::PATH, output, |text, output| walker.mask_value(field, text, output))
+                write_encoded(value, Dialect::PATH, output, |text, output| {
+                    walker.mask_value(field, text, output)
+                })
             })?;
             output.push_str(suffix);
         }
@@ -51,10 +63,22 @@ impl<'a> Walker<'a> {
 
     /// Appends `url` masked as the target of the `GET` request that follows it, so that the two
     /// stay equal. `authority` is that of the request whose response has the URL.
-    pub(crate) fn write_url(&mut self, direction: Direction, authority: &str, url: &str, output: &mut String) -> Result<()> {
+    pub(crate) fn write_url(
+        &mut self,
+        direction: Direction,
+        authority: &str,
+        url: &str,
+        output: &mut String,
+    ) -> Result<()> {
         let (reference, fragment) = url.split_at(url.find('#').unwrap_or(url.len()));
-        let mut request = Request { method: "GET".into(), authority: authority.into(), target: reference.into(), ..Request::default() };
-        let scheme = ["https://", "http://"].into_iter().find(|scheme| reference.starts_with(scheme));
+        let mut request = Request {
+            method: "GET".into(),
+            authority: authority.into(),
+            target: reference.into(),
+            ..Request::default()
+        };
+        let scheme =
+            ["https://", "http://"].into_iter().find(|scheme| reference.starts_with(scheme));
         if let Some(scheme) = scheme {
             let rest = &reference[scheme.len()..];
             let (host, target) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));

@@ -23,7 +23,12 @@ fn get_range(source: &str, part: &str) -> Range<usize> {
 }
 
 impl<'a> Walker<'a> {
-    pub(crate) fn write_xml(&mut self, root: Cursor<'a>, source: &str, output: &mut String) -> Result<()> {
+    pub(crate) fn write_xml(
+        &mut self,
+        root: Cursor<'a>,
+        source: &str,
+        output: &mut String,
+    ) -> Result<()> {
         // The reader would skip a byte order mark without counting it.
         if source.starts_with('\u{feff}') {
             return Err(create_syntax_error(0));
@@ -41,11 +46,18 @@ impl<'a> Walker<'a> {
                 Event::Text(content) => text.push_str(content),
                 Event::CData(content) => text.push_str(content),
                 Event::GeneralRef(_) => {
-                    text.push_str(&unescape(&source[start..end]).map_err(|_| create_syntax_error(start))?);
+                    text.push_str(
+                        &unescape(&source[start..end]).map_err(|_| create_syntax_error(start))?,
+                    );
                 }
                 _ => {
                     if !text.trim_ascii().is_empty() {
-                        self.rewrite_xml(&mut rewriter, text_start..start, false, |walker, output| walker.mask_value(cursor, &text, output))?;
+                        self.rewrite_xml(
+                            &mut rewriter,
+                            text_start..start,
+                            false,
+                            |walker, output| walker.mask_value(cursor, &text, output),
+                        )?;
                     }
                     text.clear();
                     text_start = end;
@@ -57,16 +69,30 @@ impl<'a> Walker<'a> {
                     parents.push((cursor, self.path.len()));
                     cursor = self.visit_tag(cursor, &tag, start, &mut rewriter)?;
                 }
-                Event::Empty(tag) => _ = self.descend(|walker| walker.visit_tag(cursor, &tag, start, &mut rewriter))?,
+                Event::Empty(tag) => {
+                    _ =
+                        self.descend(|walker| walker.visit_tag(cursor, &tag, start, &mut rewriter))?
+                }
                 Event::End(tag) => {
-                    let (parent, path_length) = parents.pop().ok_or_else(|| create_syntax_error(start))?;
+                    let (parent, path_length) =
+                        parents.pop().ok_or_else(|| create_syntax_error(start))?;
                     self.path.truncate(path_length);
                     cursor = parent;
-                    self.rewrite_xml_text(&mut rewriter, start + 2..start + 2 + tag.len(), !cursor.tokenizes_keys())?;
+                    self.rewrite_xml_text(
+                        &mut rewriter,
+                        start + 2..start + 2 + tag.len(),
+                        !cursor.tokenizes_keys(),
+                    )?;
                 }
-                Event::DocType(content) if content.contains('[') => return Err(create_syntax_error(start)),
-                Event::Decl(_) | Event::DocType(_) => self.rewrite_xml_text(&mut rewriter, start..end, true)?,
-                Event::Comment(_) | Event::PI(_) => self.rewrite_xml_text(&mut rewriter, start..end, false)?,
+                Event::DocType(content) if content.contains('[') => {
+                    return Err(create_syntax_error(start));
+                }
+                Event::Decl(_) | Event::DocType(_) => {
+                    self.rewrite_xml_text(&mut rewriter, start..end, true)?
+                }
+                Event::Comment(_) | Event::PI(_) => {
+                    self.rewrite_xml_text(&mut rewriter, start..end, false)?
+                }
                 Event::Eof if !parents.is_empty() => return Err(create_syntax_error(start)),
                 Event::Eof => break,
                 Event::Text(_) | Event::CData(_) | Event::GeneralRef(_) => {}
@@ -77,7 +103,13 @@ impl<'a> Walker<'a> {
     }
 
     /// Masks the name and attributes of the `tag` at byte `start`, and enters its element.
-    fn visit_tag(&mut self, parent: Cursor<'a>, tag: &BytesStart, start: usize, rewriter: &mut Rewriter) -> Result<Cursor<'a>> {
+    fn visit_tag(
+        &mut self,
+        parent: Cursor<'a>,
+        tag: &BytesStart,
+        start: usize,
+        rewriter: &mut Rewriter,
+    ) -> Result<Cursor<'a>> {
         let source = rewriter.source;
         self.rewrite_xml_text(rewriter, get_range(source, tag.name().0), !parent.tokenizes_keys())?;
         let element = self.enter_field(parent, tag.local_name().into_inner());
@@ -88,11 +120,16 @@ impl<'a> Walker<'a> {
             self.rewrite_xml_text(rewriter, get_range(source, name), true)?;
             let value = unescape(&attribute.value).map_err(|_| create_syntax_error(start))?;
             self.rewrite_xml(rewriter, range, true, |walker, output| {
-                if name == "xmlns" || ["xmlns:", "xsi:", "xml:"].iter().any(|prefix| name.starts_with(prefix)) {
+                if name == "xmlns"
+                    || ["xmlns:", "xsi:", "xml:"].iter().any(|prefix| name.starts_with(prefix))
+                {
                     return walker.mask_text(&value, true, output);
                 }
                 walker.descend(|walker| {
-                    let field = walker.enter_field(element, &format!("@{}", attribute.key.local_name().into_inner()));
+                    let field = walker.enter_field(
+                        element,
+                        &format!("@{}", attribute.key.local_name().into_inner()),
+                    );
                     walker.mask_value(field, &value, output)
                 })
             })?;
@@ -118,7 +155,12 @@ impl<'a> Walker<'a> {
     }
 
     /// Masks the markup in `range` as text. Tokens add no punctuation, so it needs no escaping.
-    fn rewrite_xml_text(&mut self, rewriter: &mut Rewriter, range: Range<usize>, is_kept: bool) -> Result<()> {
+    fn rewrite_xml_text(
+        &mut self,
+        rewriter: &mut Rewriter,
+        range: Range<usize>,
+        is_kept: bool,
+    ) -> Result<()> {
         let text = &rewriter.source[range.clone()];
         if self.mask_text(text, is_kept, rewriter.copy_until(range.start))? {
             rewriter.skip_until(range.end);

@@ -43,16 +43,22 @@ impl Automaton {
             .collect();
         let get_segment = |(index, matched): (usize, usize)| patterns[index].1.get(matched);
         let close = |mut positions: Positions| {
-            let at_any_depth = positions.iter().filter(|&&at| get_segment(at) == Some(&Segment::AnyDepth));
-            positions.extend(at_any_depth.map(|&(index, matched)| (index, matched + 1)).collect::<Vec<_>>());
+            let at_any_depth =
+                positions.iter().filter(|&&at| get_segment(at) == Some(&Segment::AnyDepth));
+            positions.extend(
+                at_any_depth.map(|&(index, matched)| (index, matched + 1)).collect::<Vec<_>>(),
+            );
             positions
         };
         let advance = |positions: &Positions, key: Option<&str>| {
-            let advance_one = |&(index, matched): &(usize, usize)| match get_segment((index, matched))? {
-                Segment::AnyDepth => Some((index, matched)),
-                Segment::AnyKey => Some((index, matched + 1)),
-                Segment::Key(expected) => (key == Some(expected)).then_some((index, matched + 1)),
-            };
+            let advance_one =
+                |&(index, matched): &(usize, usize)| match get_segment((index, matched))? {
+                    Segment::AnyDepth => Some((index, matched)),
+                    Segment::AnyKey => Some((index, matched + 1)),
+                    Segment::Key(expected) => {
+                        (key == Some(expected)).then_some((index, matched + 1))
+                    }
+                };
             close(positions.iter().filter_map(advance_one).collect())
         };
 
@@ -66,7 +72,8 @@ impl Automaton {
                     discovered.len() - 1
                 })
             };
-            let mut state = State { default_successor: intern(advance(&positions, None)), ..State::default() };
+            let mut state =
+                State { default_successor: intern(advance(&positions, None)), ..State::default() };
             for &position in &positions {
                 match (get_segment(position), &patterns[position.0].0.decision) {
                     (Some(Segment::Key(key)), _) => {
@@ -102,7 +109,11 @@ pub struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(shared: &'a Automaton, specific: &'a Automaton) -> Self {
-        Self { automata: [shared, specific], states: [&shared.0[0], &specific.0[0]], inherited: None }
+        Self {
+            automata: [shared, specific],
+            states: [&shared.0[0], &specific.0[0]],
+            inherited: None,
+        }
     }
 
     /// Moves to the field `key`.

@@ -58,7 +58,12 @@ pub enum Scope<'a> {
 
 impl Section {
     /// Validates the section whose TOML key is `section_name`.
-    pub fn parse_rules(&self, section_name: &str, scope: Scope, level: Level) -> Result<Vec<Rule>, InvalidValue> {
+    pub fn parse_rules(
+        &self,
+        section_name: &str,
+        scope: Scope,
+        level: Level,
+    ) -> Result<Vec<Rule>, InvalidValue> {
         let decide = |action, constant| Some(Decision { level, action, constant });
         let lists = [
             ("keep", &self.keep, decide(Action::Keep, None)),
@@ -78,9 +83,17 @@ impl Section {
             let patterns = parse_patterns(selector, scope, list_name == "keep");
             let patterns = check_result(patterns, &key, selector)?;
             let conflicts = |other: &Rule| {
-                other.patterns == patterns && other.decision != decision && other.decision.is_some() && decision.is_some()
+                other.patterns == patterns
+                    && other.decision != decision
+                    && other.decision.is_some()
+                    && decision.is_some()
             };
-            InvalidValue::check(!rules.iter().any(conflicts), &key, selector, "another list of this section has the same selector")?;
+            InvalidValue::check(
+                !rules.iter().any(conflicts),
+                &key,
+                selector,
+                "another list of this section has the same selector",
+            )?;
             rules.push(Rule { selector: selector.clone(), patterns, decision });
         }
         Ok(rules)
@@ -95,7 +108,11 @@ pub fn check_result<T>(result: Result<T, &str>, key: &str, value: &str) -> Resul
 }
 
 /// Returns the key paths that `selector` stands for: two for `body`, and otherwise one.
-fn parse_patterns(selector: &str, scope: Scope, is_keep: bool) -> Result<Vec<Vec<Segment>>, &'static str> {
+fn parse_patterns(
+    selector: &str,
+    scope: Scope,
+    is_keep: bool,
+) -> Result<Vec<Vec<Segment>>, &'static str> {
     let mut segments = parse_selector(selector)?;
     if is_keep && segments.last() == Some(&Segment::AnyDepth) {
         return Err("`keep` must name leaves, so that a field added later is masked");
@@ -103,7 +120,8 @@ fn parse_patterns(selector: &str, scope: Scope, is_keep: bool) -> Result<Vec<Vec
     if matches!(scope, Scope::Table) {
         return Ok(vec![segments]);
     }
-    const ROOTS: &str = "a selector must start with path, query, header, cookie, claim, request, response or body";
+    const ROOTS: &str =
+        "a selector must start with path, query, header, cookie, claim, request, response or body";
     let [Segment::Key(root), rest @ ..] = &mut segments[..] else {
         return Err(ROOTS);
     };

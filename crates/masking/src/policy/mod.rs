@@ -169,13 +169,17 @@ impl Policy {
 
     /// Returns the cursor at the root of an exchange on `route`.
     pub(crate) fn create_cursor<'a>(&'a self, route: Option<&'a Route>) -> Cursor<'a> {
-        Cursor::new(&self.0.shared.automaton, route.map_or(&self.0.empty, |route| &route.rules.automaton))
+        Cursor::new(
+            &self.0.shared.automaton,
+            route.map_or(&self.0.empty, |route| &route.rules.automaton),
+        )
     }
 
     /// Lists the rules in a form that ignores comments, order, line endings and header case.
     pub(crate) fn describe_rules(&self) -> Vec<String> {
         let routes = self.0.routes.iter().map(|Route { direction, pattern, rules }| {
-            let [method, host] = [&pattern.method, &pattern.host].map(|part| part.as_deref().unwrap_or("*"));
+            let [method, host] =
+                [&pattern.method, &pattern.host].map(|part| part.as_deref().unwrap_or("*"));
             (format!("{direction} {method} {host}{}", pattern.template), rules)
         });
         let shared = [("shared".to_owned(), &self.0.shared)];
@@ -191,9 +195,12 @@ fn describe_rules<'a>(sections: impl Iterator<Item = (String, &'a RuleSet)>) -> 
     let mut lines = Vec::new();
     for (name, rule_set) in sections {
         for rule in &rule_set.rules {
-            let effect = rule.decision.as_ref().map_or("keys".into(), |Decision { level, action, constant }| {
-                format!("{} {action} {}", *level as u8, serde_json::json!(constant))
-            });
+            let effect = rule.decision.as_ref().map_or(
+                "keys".into(),
+                |Decision { level, action, constant }| {
+                    format!("{} {action} {}", *level as u8, serde_json::json!(constant))
+                },
+            );
             for pattern in &rule.patterns {
                 let keys = pattern.iter().map(|segment| match segment {
                     Segment::Key(key) => serde_json::json!(key),
@@ -224,7 +231,8 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
     let mut preset_routes = Vec::new();
     for name in &file.presets {
         let preset = PRESETS.iter().find(|preset| preset.0 == name);
-        let (_, text) = check_result(preset.ok_or("the presets are http, stripe and twilio"), "presets", name)?;
+        let (_, text) =
+            check_result(preset.ok_or("the presets are http, stripe and twilio"), "presets", name)?;
         let preset: PolicyFile = parse_toml(Path::new(name), text).expect("the presets are valid");
         let rules = preset.shared.parse_rules(name, Scope::Shared, Level::Preset)?;
         for text in preset.outbound.keys() {
@@ -239,7 +247,9 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
     preset_routes.sort_by_cached_key(|route| route.pattern.get_precedence());
 
     let mut routes = BTreeMap::new();
-    for (direction, sections) in [(Direction::Inbound, &file.inbound), (Direction::Outbound, &file.outbound)] {
+    for (direction, sections) in
+        [(Direction::Inbound, &file.inbound), (Direction::Outbound, &file.outbound)]
+    {
         for (text, section) in sections {
             let name = format!("{direction}.\"{text}\"");
             let pattern = check_result(RoutePattern::parse(text), &direction.to_string(), text)?;
@@ -263,7 +273,12 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
         let level = if table == ANY_TABLE { Level::Shared } else { Level::Specific };
         let rules = section.parse_rules(&name, Scope::Table, level)?;
         let is_unambiguous = !file.table.contains_key(&format!("public.{table}"));
-        InvalidValue::check(is_unambiguous, "table", table, format!("`public.{table}` is the same table"))?;
+        InvalidValue::check(
+            is_unambiguous,
+            "table",
+            table,
+            format!("`public.{table}` is the same table"),
+        )?;
         tables.insert(table.trim_start_matches("public.").to_owned(), compile_rules(name, rules)?);
     }
     Ok(Compiled {

@@ -5,7 +5,11 @@
 pub enum PathSegment {
     Literal(String),
     /// `prefix{name}suffix`
-    Parameter { prefix: String, name: String, suffix: String },
+    Parameter {
+        prefix: String,
+        name: String,
+        suffix: String,
+    },
     /// `{*name}`
     Rest(String),
 }
@@ -32,7 +36,8 @@ impl RoutePattern {
         if template.contains('?') {
             return Err("a template must not have a query; select it with `query.NAME`");
         }
-        let segments = template[1..].split('/').map(parse_segment).collect::<Result<Vec<_>, _>>()?;
+        let segments =
+            template[1..].split('/').map(parse_segment).collect::<Result<Vec<_>, _>>()?;
         if segments.iter().rev().skip(1).any(|segment| matches!(segment, PathSegment::Rest(_))) {
             return Err("`{*name}` must be the last segment");
         }
@@ -80,9 +85,12 @@ impl RoutePattern {
             return true;
         };
         let without_port = authority.rsplit_once(':').map_or(authority, |(name, _)| name);
-        [authority, without_port].map(str::as_bytes).iter().any(|name| match host.strip_prefix('*') {
-            Some(suffix) => name[name.len().saturating_sub(suffix.len())..].eq_ignore_ascii_case(suffix.as_bytes()),
-            None => name.eq_ignore_ascii_case(host.as_bytes()),
+        [authority, without_port].map(str::as_bytes).iter().any(|name| {
+            match host.strip_prefix('*') {
+                Some(suffix) => name[name.len().saturating_sub(suffix.len())..]
+                    .eq_ignore_ascii_case(suffix.as_bytes()),
+                None => name.eq_ignore_ascii_case(host.as_bytes()),
+            }
         })
     }
 
@@ -102,7 +110,10 @@ impl RoutePattern {
                     let value;
                     (value, rest) = text.split_at(text.find('/').unwrap_or(text.len()));
                     let value = value.strip_prefix(prefix.as_str());
-                    if value.and_then(|value| value.strip_suffix(suffix.as_str())).is_none_or(str::is_empty) {
+                    if value
+                        .and_then(|value| value.strip_suffix(suffix.as_str()))
+                        .is_none_or(str::is_empty)
+                    {
                         return false;
                     }
                 }
@@ -120,7 +131,11 @@ fn parse_segment(text: &str) -> Result<PathSegment, &'static str> {
     };
     let (name, suffix) = rest.split_once('}').filter(|_| !rest.contains('{')).ok_or(FORMAT)?;
     match name.strip_prefix('*') {
-        None => Ok(PathSegment::Parameter { prefix: prefix.into(), name: name.into(), suffix: suffix.into() }),
+        None => Ok(PathSegment::Parameter {
+            prefix: prefix.into(),
+            name: name.into(),
+            suffix: suffix.into(),
+        }),
         Some(name) if prefix.is_empty() && suffix.is_empty() => Ok(PathSegment::Rest(name.into())),
         Some(_) => Err("`{*name}` must be a whole segment"),
     }

@@ -25,7 +25,9 @@ pub fn parse_selector(text: &str) -> Result<Vec<Segment>, &'static str> {
             segment = match key {
                 "" => return Err("a key must not be empty"),
                 "*" => Segment::AnyKey,
-                "**" if segments.contains(&Segment::AnyDepth) => return Err("`**` may appear once"),
+                "**" if segments.contains(&Segment::AnyDepth) => {
+                    return Err("`**` may appear once");
+                }
                 "**" => Segment::AnyDepth,
                 _ if key.contains('*') => return Err("`*` must be a whole key, or be quoted"),
                 _ => Segment::Key(key.into()),

@@ -80,7 +80,9 @@ fn parse_offset(text: &str) -> (i64, usize) {
 }
 
 fn parse_two_digits(text: &str, index: usize) -> u32 {
-    text.as_bytes()[index..index + 2].iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'))
+    text.as_bytes()[index..index + 2]
+        .iter()
+        .fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'))
 }
 
 impl Tokenizer {
@@ -96,7 +98,8 @@ impl Tokenizer {
         let offset = Duration::minutes(parsed.offset_minutes);
         let utc = date.with_time(Time::MIDNIGHT) + Duration::minutes(minute.into()) - offset;
         let day_count = time::util::days_in_year(utc.year());
-        let day = self.cipher.permute((utc.ordinal() - 1).into(), day_count.into(), utc.year() as u64);
+        let day =
+            self.cipher.permute((utc.ordinal() - 1).into(), day_count.into(), utc.year() as u64);
         let minute = u32::from(utc.hour()) * 60 + u32::from(utc.minute());
         let token = utc.replace_time(Time::MIDNIGHT)
             + Duration::days(day as i64 + 1 - i64::from(utc.ordinal()))
@@ -106,13 +109,20 @@ impl Tokenizer {
         let start = output.len();
         let mut write_token = || {
             if parsed.date.is_some() {
-                write!(output, "{:04}-{:02}-{:02}", token.year(), token.month() as u8, token.day())?;
+                write!(
+                    output,
+                    "{:04}-{:02}-{:02}",
+                    token.year(),
+                    token.month() as u8,
+                    token.day()
+                )?;
                 output.extend(text[DATE_LENGTH..].chars().next());
             }
             if parsed.time.is_some() {
                 write!(output, "{:02}:{:02}", token.hour(), token.minute())?;
             }
-            second.map_or(Ok(()), |second| write!(output, ":{:02}", self.permute_nonzero(second, 60)))
+            second
+                .map_or(Ok(()), |second| write!(output, ":{:02}", self.permute_nonzero(second, 60)))
         };
         write_token().expect("writing to a String cannot fail");
         output.push_str(&text[output.len() - start..]);

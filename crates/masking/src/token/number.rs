@@ -76,7 +76,9 @@ impl Tokenizer {
             offset = self.cipher.permute(offset, band.end - band.start, band.start as u64);
             write!(output, "{}", band.start + offset).expect("writing to a String cannot fail");
             let token = &output[start..];
-            if find_brand_prefix_length(token, false).is_none() && split_mobile_number(token).is_none() {
+            if find_brand_prefix_length(token, false).is_none()
+                && split_mobile_number(token).is_none()
+            {
                 return;
             }
             output.truncate(start);
@@ -145,7 +147,11 @@ pub fn is_complete_mobile_number(digits: &str) -> bool {
 fn get_calling_code_length(digits: &str) -> usize {
     match digits.as_bytes() {
         [b'1' | b'7', ..] => 1,
-        [tens, ones, ..] if TWO_DIGIT_CALLING_CODES.contains(&((tens - b'0') * 10 + ones - b'0')) => 2,
+        [tens, ones, ..]
+            if TWO_DIGIT_CALLING_CODES.contains(&((tens - b'0') * 10 + ones - b'0')) =>
+        {
+            2
+        }
         _ => 3,
     }
 }

@@ -10,15 +10,37 @@ use super::word::{compute_iban_remainder, is_hex_word};
 use crate::jwt;
 
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
-const CARD_SHAPES: &[&str] = &["0000-0000-0000-0000", "0000-000000-00000", "0000-000000-0000", "0000-0000-0000-000"];
+const CARD_SHAPES: &[&str] =
+    &["0000-0000-0000-0000", "0000-000000-00000", "0000-000000-0000", "0000-0000-0000-000"];
 const LONG_CARD_SHAPE: &str = "0000-0000-0000-0000-000";
 /// North American phone numbers and social security numbers.
-const NATIONAL_SHAPES: &[&str] = &["000-000-0000", "000.000.0000", "000 000 0000", "000) 000-0000", "000)000-0000", "000) 000 0000", "000-00-0000"];
+const NATIONAL_SHAPES: &[&str] = &[
+    "000-000-0000",
+    "000.000.0000",
+    "000 000 0000",
+    "000) 000-0000",
+    "000)000-0000",
+    "000) 000 0000",
+    "000-00-0000",
+];
 const UUID_SHAPE: &str = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 /// Prefixes of well-known API credentials.
 const SECRET_PREFIXES: &[&str] = &[
-    "sk_live_", "sk_test_", "rk_live_", "rk_test_", "whsec_", "ghp_", "gho_", "ghs_", "github_pat_",
-    "glpat-", "xoxb-", "xoxp-", "AKIA", "ASIA", "AIza",
+    "sk_live_",
+    "sk_test_",
+    "rk_live_",
+    "rk_test_",
+    "whsec_",
+    "ghp_",
+    "gho_",
+    "ghs_",
+    "github_pat_",
+    "glpat-",
+    "xoxb-",
+    "xoxp-",
+    "AKIA",
+    "ASIA",
+    "AIza",
 ];
 const MIN_SECRET_LENGTH: usize = 16;
 const MAX_LOCAL_PART_LENGTH: usize = 128;
@@ -90,11 +112,28 @@ pub fn may_be_sensitive(text: &str) -> bool {
     if text.len() < "a@b.cd".len() {
         return false;
     }
-    let weigh_byte = |byte: u8| usize::from(byte.is_ascii_digit()) + 8 * usize::from(matches!(byte, b'@' | b'%'));
+    let weigh_byte = |byte: u8| {
+        usize::from(byte.is_ascii_digit()) + 8 * usize::from(matches!(byte, b'@' | b'%'))
+    };
     text.bytes().map(weigh_byte).sum::<usize>() >= 8
         || (text.len() >= MIN_SECRET_LENGTH
             && text.as_bytes().windows(3).any(|window| {
-                matches!(window, b"eyJ" | b"k_l" | b"k_t" | b"whs" | b"ghp" | b"gho" | b"ghs" | b"b_p" | b"glp" | b"xox" | b"AKI" | b"ASI" | b"AIz")
+                matches!(
+                    window,
+                    b"eyJ"
+                        | b"k_l"
+                        | b"k_t"
+                        | b"whs"
+                        | b"ghp"
+                        | b"gho"
+                        | b"ghs"
+                        | b"b_p"
+                        | b"glp"
+                        | b"xox"
+                        | b"AKI"
+                        | b"ASI"
+                        | b"AIz"
+                )
             }))
 }
 
@@ -164,11 +203,16 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
         if let Some(span) = match_grouped_card(text) {
             return span;
         }
-        if let Some(shape) = NATIONAL_SHAPES.iter().find(|shape| has_shape(text, shape) && is_whole(shape.len())) {
+        if let Some(shape) =
+            NATIONAL_SHAPES.iter().find(|shape| has_shape(text, shape) && is_whole(shape.len()))
+        {
             return (shape.len(), SpanKind::Phone);
         }
     }
-    if digits.len() > 1 && let Some(length) = text.starts_with('0').then(|| match_phone_digits(text, false)).flatten() {
+    if digits.len() > 1
+        && let Some(length) =
+            text.starts_with('0').then(|| match_phone_digits(text, false)).flatten()
+    {
         return (length, SpanKind::Phone);
     }
     if !is_after_dot && has_shape(&text[digits.len()..], ".0") {
@@ -186,16 +230,21 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
 
 fn match_grouped_card(text: &str) -> Option<(usize, SpanKind)> {
     let separator = *text.as_bytes().get(4).filter(|byte| b" -.".contains(byte))?;
-    let is_match = |shape: &&&str| has_separated_shape(text, shape, separator) && is_word_end(text, shape.len());
+    let is_match = |shape: &&&str| {
+        has_separated_shape(text, shape, separator) && is_word_end(text, shape.len())
+    };
     let is_card = |shape: &str| {
         let digits: String = text[..shape.len()].chars().filter(char::is_ascii_digit).collect();
         find_brand_prefix_length(&digits, true).is_some()
     };
-    match CARD_SHAPES.iter().chain([&LONG_CARD_SHAPE]).filter(is_match).find(|shape| is_card(shape)) {
+    match CARD_SHAPES.iter().chain([&LONG_CARD_SHAPE]).filter(is_match).find(|shape| is_card(shape))
+    {
         Some(shape) => Some((shape.len(), SpanKind::Card)),
         // In `2024 4111 1111 1111 1111`, the card starts at the second group.
         None if has_separated_shape(text, "0000-0000-0000-0000-0000", separator) => None,
-        None => CARD_SHAPES.iter().find(is_match).map(|shape| (shape.len(), SpanKind::GroupedDigits)),
+        None => {
+            CARD_SHAPES.iter().find(is_match).map(|shape| (shape.len(), SpanKind::GroupedDigits))
+        }
     }
 }
 
@@ -228,8 +277,10 @@ fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
         }
         let separator = get_prefix(&text[position..], |symbol| " -.()\u{a0}".contains(symbol));
         // `+51.50735` is a decimal, and `01.02.2024 10` is a date.
-        let is_decimal = separator == "." && group_count == 1 && count_digits(&text[position + 1..]) > 3;
-        let is_date = !is_international && group_count == 3 && digits.len() == 8 && group.len() == 4;
+        let is_decimal =
+            separator == "." && group_count == 1 && count_digits(&text[position + 1..]) > 3;
+        let is_date =
+            !is_international && group_count == 3 && digits.len() == 8 && group.len() == 4;
         if !(1..=2).contains(&separator.len()) || is_decimal || is_date {
             return matched_length;
         }
@@ -243,7 +294,9 @@ fn match_email(text: &str) -> Option<usize> {
     let (at_index, '@') = characters.find(|(_, character)| !is_local(*character))? else {
         return None;
     };
-    let domain = get_prefix(&text[at_index + 1..], |symbol| symbol.is_alphanumeric() || ".-".contains(symbol));
+    let domain = get_prefix(&text[at_index + 1..], |symbol| {
+        symbol.is_alphanumeric() || ".-".contains(symbol)
+    });
     // The address ends at its last alphabetic label, as in `ann@example.test-2`.
     let mut labels = domain.rmatch_indices('.').filter(|(index, _)| *index > 0);
     labels.find_map(|(dot_index, _)| {
@@ -257,7 +310,8 @@ fn match_secret(text: &str) -> Option<usize> {
     let prefix = SECRET_PREFIXES.iter().find(|prefix| text.starts_with(**prefix))?;
     let secret = get_prefix(text, |symbol| symbol.is_alphanumeric() || "_-".contains(symbol));
     let is_aws_key = secret.len() == 20 && !secret.contains(['_', '-']);
-    (secret.len() >= MIN_SECRET_LENGTH && (is_aws_key || !prefix.ends_with("IA"))).then_some(secret.len())
+    (secret.len() >= MIN_SECRET_LENGTH && (is_aws_key || !prefix.ends_with("IA")))
+        .then_some(secret.len())
 }
 
 /// Matches an IBAN, in one word or in groups of four, that starts with `word`.
@@ -271,7 +325,8 @@ fn match_iban(text: &str, word: &str) -> Option<usize> {
     }
     let (mut length, mut symbol_count) = (0, 0);
     for group in text.split(' ').take(9).map(|group| get_prefix(group, char::is_alphanumeric)) {
-        if group.is_empty() || !group.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9')) {
+        if group.is_empty() || !group.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9'))
+        {
             break;
         }
         (length, symbol_count) = (length + group.len(), symbol_count + group.len());

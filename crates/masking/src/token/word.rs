@@ -101,7 +101,8 @@ impl Tokenizer {
     /// and `0.50` stay equal.
     pub(super) fn write_fraction(&self, digits: &str, output: &mut String) {
         let significant = digits.trim_end_matches('0');
-        let mut symbols: Vec<_> = significant.chars().map(|digit| Symbol::new(digit, true)).collect();
+        let mut symbols: Vec<_> =
+            significant.chars().map(|digit| Symbol::new(digit, true)).collect();
         symbols.last_mut().map(Symbol::exclude_zero);
         self.permute_symbols(&mut symbols);
         output.extend(symbols.iter().map(Symbol::to_character));
@@ -131,7 +132,8 @@ impl Tokenizer {
                     break;
                 }
                 if let Some(&first) = symbol.alphabet.first() {
-                    (value, domain_size) = (value * radix + symbol.index as u128, domain_size * radix);
+                    (value, domain_size) =
+                        (value * radix + symbol.index as u128, domain_size * radix);
                     tweak ^= u64::from(first) << 16 | radix as u64;
                 }
                 tweak = tweak.wrapping_mul(FNV_PRIME).rotate_left(23);
@@ -156,24 +158,31 @@ impl Tokenizer {
 
 /// Makes the token start with exactly as many zeros as the value.
 fn keep_leading_zeros(symbols: &mut [Symbol]) {
-        for symbol in symbols {
-            if !symbol.exclude_zero() {
-                break;
-            }
+    for symbol in symbols {
+        if !symbol.exclude_zero() {
+            break;
         }
+    }
 }
 
 /// Appends `template` with each alphanumeric character replaced by the next of `replacements`.
-pub fn fill_template(template: &str, mut replacements: impl Iterator<Item = char>, output: &mut String) {
-    output.extend(template.chars().filter_map(|character| match character.is_ascii_alphanumeric() {
-        true => replacements.next(),
-        false => Some(character),
-    }));
+pub fn fill_template(
+    template: &str,
+    mut replacements: impl Iterator<Item = char>,
+    output: &mut String,
+) {
+    output.extend(template.chars().filter_map(
+        |character| match character.is_ascii_alphanumeric() {
+            true => replacements.next(),
+            false => Some(character),
+        },
+    ));
 }
 
 /// Computes the ISO 7064 remainder, which is 1 for a valid IBAN. `iban` is ASCII.
 pub fn compute_iban_remainder(iban: &str) -> u32 {
-    let values = iban[4..].chars().chain(iban[..4].chars()).filter_map(|symbol| symbol.to_digit(36));
+    let values =
+        iban[4..].chars().chain(iban[..4].chars()).filter_map(|symbol| symbol.to_digit(36));
     values.fold(0, |remainder, value| (remainder * if value < 10 { 10 } else { 100 } + value) % 97)
 }
 

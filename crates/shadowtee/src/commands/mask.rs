@@ -76,15 +76,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn build_request(policy: &Policy, route: &str) -> anyhow::Result<(Direction, Request)> {
-    let parts = route.split_once(' ').and_then(|(method, location)| Some((method, location.split_at(location.find('/')?))));
+    let parts = route
+        .split_once(' ')
+        .and_then(|(method, location)| Some((method, location.split_at(location.find('/')?))));
     let Some((method, (authority, target))) = parts else {
         bail!("--route is {route:?}, but it must be `METHOD [HOST]/PATH`");
     };
-    let request = Request { method: method.to_ascii_uppercase(), authority: authority.into(), target: target.into(), ..Request::default() };
+    let request = Request {
+        method: method.to_ascii_uppercase(),
+        authority: authority.into(),
+        target: target.into(),
+        ..Request::default()
+    };
     let directions = match authority {
         "" => [Direction::Inbound, Direction::Outbound],
         _ => [Direction::Outbound, Direction::Inbound],
     };
-    let direction = directions.into_iter().find(|&direction| policy.is_declared(direction, &request));
-    Ok((direction.with_context(|| format!("--route is {route:?}, but no route of the policy matches it"))?, request))
+    let direction =
+        directions.into_iter().find(|&direction| policy.is_declared(direction, &request));
+    Ok((
+        direction.with_context(|| {
+            format!("--route is {route:?}, but no route of the policy matches it")
+        })?,
+        request,
+    ))
 }

@@ -27,10 +27,14 @@ macro_rules! define_commands {
 
 mod demo;
 mod doctor;
+mod key;
+mod mask;
 mod sandbox;
 
 define_commands! {
     Demo => demo,
     Doctor => doctor,
+    Key => key,
+    Mask => mask,
     Sandbox => sandbox,
 }
