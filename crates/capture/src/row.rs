@@ -20,6 +20,9 @@ pub struct ColumnSchema {
     pub is_key: bool,
     /// Whether the column is part of a foreign key.
     pub is_foreign_key: bool,
+    /// Whether the database generates its values: an identity column, or a default that calls a
+    /// sequence or a random function.
+    pub is_generated: bool,
 }
 
 /// The shape of a table at the time of a change.

@@ -1,0 +1,181 @@
+//! The rows that a service commits to its shadow database.
+
+mod clock;
+mod tables;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use shadowtee_capture::RowChange;
+use tokio_postgres::{Client, Statement};
+
+use self::clock::ClockSamples;
+use self::tables::Tables;
+use crate::Connector;
+use crate::decoding::{Message, parse_message};
+use crate::error::{Result, SqlContext};
+use crate::replication::{Lsn, ReplicationConnection, ReplicationEvent};
+
+const BARRIER_PREFIX: &str = "shadowtee_barrier";
+/// A batch ends after the transaction that reaches this size, and a transaction is truncated at it.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+/// One committed transaction that changed at least one row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    /// PostgreSQL's transaction ID.
+    pub id: u32,
+    /// When it committed: after the service sent `COMMIT`, and before it got the answer.
+    pub committed_at: Instant,
+    /// Its changes, in order.
+    pub changes: Vec<RowChange>,
+    /// The number of further changes, which were discarded because the transaction exceeded 16 MiB.
+    pub omitted_change_count: u64,
+}
+
+/// The result of [`ChangeStream::read_committed`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChangeBatch {
+    /// In commit order.
+    pub transactions: Vec<Transaction>,
+    /// The server was alive after this instant, and every commit that it had acknowledged by then
+    /// is in this batch or an earlier one. Absent if the batch ended at its size limit.
+    pub caught_up_at: Option<Instant>,
+}
+
+/// Logical decoding of one shadow database. The server keeps the WAL that has not been read, so
+/// read regularly.
+pub struct ChangeStream {
+    connection: ReplicationConnection,
+    client: Client,
+    barrier_statement: Statement,
+    barrier_count: u64,
+    tables: Tables,
+    clock: ClockSamples,
+    /// Received but not applied, because a read was cancelled.
+    pending_message: Option<(Lsn, Bytes)>,
+    open_transaction: OpenTransaction,
+    transactions: Vec<Transaction>,
+    batch_bytes: usize,
+    committed_position: Lsn,
+}
+
+#[derive(Default)]
+struct OpenTransaction {
+    changes: Vec<RowChange>,
+    omitted_change_count: u64,
+    byte_count: usize,
+}
+
+impl ChangeStream {
+    pub(crate) async fn open(connector: &Connector, database: &str) -> Result<Self> {
+        static STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
+        let stream_index = STREAM_COUNT.fetch_add(1, Ordering::Relaxed);
+        let slot_name = format!("shadowtee_{stream_index}");
+        let clock = ClockSamples::new();
+        let mut connection = connector.connect_for_replication(database).await?;
+        connection.create_slot(&slot_name, true).await?;
+        connection.start_streaming(&slot_name).await?;
+        let client = connector.connect(database).await?;
+        // A transactional message is decoded in commit order, and its commit flushes the WAL even
+        // if the service turned synchronous_commit off.
+        let barrier_query =
+            format!("SELECT pg_logical_emit_message(true, '{BARRIER_PREFIX}', $1::text)");
+        let barrier_statement =
+            client.prepare(&barrier_query).await.describe_sql("prepare the barrier")?;
+        Ok(Self {
+            connection,
+            client,
+            barrier_statement,
+            // Streams on one database must not mistake each other's barriers for their own.
+            barrier_count: stream_index << 40,
+            tables: Tables::default(),
+            clock,
+            pending_message: None,
+            open_transaction: OpenTransaction::default(),
+            transactions: Vec::new(),
+            batch_bytes: 0,
+            committed_position: Lsn::default(),
+        })
+    }
+
+    /// Returns the transactions that committed before this call and have not been returned yet.
+    /// It fails once the server has ended. Cancel safe.
+    pub async fn read_committed(&mut self) -> Result<ChangeBatch> {
+        self.barrier_count += 1;
+        let barrier = self.barrier_count.to_string();
+        let started_at = Instant::now();
+        let result = self.client.execute(&self.barrier_statement, &[&barrier]).await;
+        result.describe_sql("write a barrier to the shadow database")?;
+        self.clock.take_sample();
+        let mut is_caught_up = false;
+        while !is_caught_up && self.batch_bytes < MAX_BATCH_BYTES {
+            let (position, content) = self.peek_message().await?;
+            let text = String::from_utf8_lossy(&content);
+            let message = parse_message(&text)?;
+            is_caught_up = message == Message::Marker { prefix: BARRIER_PREFIX, content: &barrier };
+            self.apply_message(message, position, content.len()).await?;
+            self.pending_message = None;
+        }
+        if is_caught_up {
+            self.clock.discard_older_sample();
+        }
+        self.connection.queue_status(self.committed_position, false);
+        self.batch_bytes = 0;
+        let transactions = std::mem::take(&mut self.transactions);
+        Ok(ChangeBatch { transactions, caught_up_at: is_caught_up.then_some(started_at) })
+    }
+
+    async fn peek_message(&mut self) -> Result<(Lsn, Bytes)> {
+        loop {
+            if let Some(message) = &self.pending_message {
+                return Ok(message.clone());
+            }
+            match self.connection.read_event().await? {
+                ReplicationEvent::Data { position, content } => {
+                    self.pending_message = Some((position, content));
+                }
+                ReplicationEvent::Keepalive { position, .. } => self.committed_position = position,
+            }
+        }
+    }
+
+    /// Changes no state before its last suspension, so that it can be cancelled and repeated.
+    async fn apply_message(
+        &mut self,
+        message: Message<'_>,
+        position: Lsn,
+        byte_count: usize,
+    ) -> Result<()> {
+        let transaction = &mut self.open_transaction;
+        match message {
+            Message::Begin | Message::Marker { .. } => {}
+            Message::Row(_) | Message::Truncate(_) if transaction.byte_count >= MAX_BATCH_BYTES => {
+                transaction.omitted_change_count += 1;
+            }
+            Message::Row(row) => {
+                transaction.changes.extend(self.tables.convert_row(&self.client, row).await?);
+                transaction.byte_count += byte_count;
+            }
+            Message::Truncate(names) => {
+                let changes = self.tables.convert_truncation(&self.client, &names).await?;
+                transaction.changes.extend(changes);
+                transaction.byte_count += byte_count;
+            }
+            Message::Commit { id, time } => {
+                let OpenTransaction { changes, omitted_change_count, byte_count } =
+                    std::mem::take(transaction);
+                self.committed_position = position;
+                self.batch_bytes += byte_count;
+                if !changes.is_empty() {
+                    let committed_at = self.clock.convert_time(time);
+                    let transaction =
+                        Transaction { id, committed_at, changes, omitted_change_count };
+                    self.transactions.push(transaction);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! Completes decoded rows with what the catalog knows about their tables.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use tokio_postgres::Client;
+
+use crate::decoding::{Field, RowMessage, TableName, Value};
+use crate::error::{Result, SqlContext};
+
+const COLUMNS_QUERY: &str = include_str!("columns.sql");
+/// The cache is emptied at this size, in case a service keeps creating tables.
+const MAX_TABLE_COUNT: usize = 10_000;
+
+/// Keyed by the name of the table or partition in the stream.
+#[derive(Default)]
+pub(super) struct Tables(HashMap<TableName<'static>, Table>);
+
+#[derive(Clone)]
+struct Table {
+    schema: Arc<TableSchema>,
+    /// The type of each column as the stream names it, which differs for a domain.
+    declared_types: Arc<[String]>,
+    /// A concurrent refresh writes rows, but they only repeat the changes of other tables.
+    is_materialized_view: bool,
+}
+
+impl Tables {
+    pub(super) async fn convert_row(
+        &mut self,
+        client: &Client,
+        row: RowMessage<'_>,
+    ) -> Result<Option<RowChange>> {
+        let tables: &HashMap<TableName<'_>, Table> = &self.0;
+        let table = match tables.get(&row.table).filter(|table| table.matches(&row)) {
+            Some(table) => table.clone(),
+            None => {
+                let table = Table::read(client, &row.table).await?.adapt(&row);
+                if self.0.len() == MAX_TABLE_COUNT {
+                    self.0.clear();
+                }
+                self.0.insert(row.table.to_static(), table.clone());
+                table
+            }
+        };
+        Ok((!table.is_materialized_view).then(|| convert_values(table.schema, row)))
+    }
+
+    pub(super) async fn convert_truncation(
+        &self,
+        client: &Client,
+        names: &[TableName<'_>],
+    ) -> Result<Vec<RowChange>> {
+        let mut changes = Vec::new();
+        for name in names {
+            let table = Table::read(client, name).await?.schema;
+            let (old_values, new_values) = (Vec::new(), Vec::new());
+            changes.push(RowChange {
+                table,
+                operation: RowOperation::Truncate,
+                old_values,
+                new_values,
+            });
+        }
+        // A partitioned table is listed together with its partitions.
+        changes
+            .dedup_by(|a, b| (&a.table.schema, &a.table.name) == (&b.table.schema, &b.table.name));
+        Ok(changes)
+    }
+}
+
+impl Table {
+    /// A table that no longer exists has no columns.
+    async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
+        let result = client.query(COLUMNS_QUERY, &[&name.schema, &name.name]).await;
+        let rows = result.describe_sql(format_args!("read the columns of {}", name.name))?;
+        let columns = rows.iter().map(|row| ColumnSchema {
+            name: row.get("name"),
+            type_name: row.get("base_type"),
+            is_key: row.get("is_key"),
+            is_foreign_key: row.get("is_foreign_key"),
+            is_generated: row.get("is_generated"),
+        });
+        let first_row = rows.first();
+        let schema = TableSchema {
+            schema: first_row.map_or_else(|| name.schema.to_string(), |row| row.get("root_schema")),
+            name: first_row.map_or_else(|| name.name.to_string(), |row| row.get("root_name")),
+            columns: columns.collect(),
+        };
+        Ok(Self {
+            schema: Arc::new(schema),
+            declared_types: rows.iter().map(|row| row.get("declared_type")).collect(),
+            is_materialized_view: first_row.is_some_and(|row| row.get("is_materialized_view")),
+        })
+    }
+
+    fn list_columns(&self) -> impl Iterator<Item = (&str, &str)> {
+        let names = self.schema.columns.iter().map(|column| column.name.as_str());
+        names.zip(self.declared_types.iter().map(String::as_str))
+    }
+
+    fn matches(&self, row: &RowMessage<'_>) -> bool {
+        if row.operation == RowOperation::Delete {
+            let mut columns = self.list_columns();
+            let mut fields = row.old_fields.iter().flatten();
+            fields.all(|field| columns.any(|column| column == (&field.name, field.type_name)))
+        } else {
+            self.list_columns()
+                .eq(row.new_fields.iter().map(|field| (&*field.name, field.type_name)))
+        }
+    }
+
+    /// Takes the columns from `row` if the table was altered or dropped after it was written.
+    fn adapt(self, row: &RowMessage<'_>) -> Self {
+        if self.matches(row) {
+            return self;
+        }
+        let old_fields = row.old_fields.as_deref().unwrap_or_default();
+        let fields =
+            if row.operation == RowOperation::Delete { old_fields } else { &row.new_fields };
+        let columns = fields.iter().map(|field| {
+            let column = self.schema.columns.iter().find(|column| column.name == field.name);
+            let (name, type_name) = (field.name.to_string(), field.type_name.into());
+            ColumnSchema { name, type_name, ..column.cloned().unwrap_or_default() }
+        });
+        let schema = TableSchema { columns: columns.collect(), ..(*self.schema).clone() };
+        let declared_types = fields.iter().map(|field| field.type_name.into()).collect();
+        Self { schema: Arc::new(schema), declared_types, ..self }
+    }
+}
+
+fn convert_values(table: Arc<TableSchema>, row: RowMessage<'_>) -> RowChange {
+    let mut old_values = Vec::new();
+    if row.operation != RowOperation::Insert {
+        let mut fields = row.old_fields.unwrap_or_default().into_iter().peekable();
+        old_values.extend(table.columns.iter().map(|column| {
+            convert_value(column, fields.next_if(|field| field.name == column.name)?)
+        }));
+    }
+    let new_fields = row.new_fields.into_iter().zip(&table.columns).enumerate();
+    let new_values = new_fields
+        .map(|(index, (field, column))| match field.value {
+            Value::Unchanged => old_values.get(index).cloned().flatten(),
+            _ => convert_value(column, field),
+        })
+        .collect();
+    RowChange { table, operation: row.operation, old_values, new_values }
+}
+
+fn convert_value(column: &ColumnSchema, field: Field<'_>) -> ColumnValue {
+    let Value::Text(text) = field.value else { return None };
+    // A domain over boolean arrives in PostgreSQL's own text form.
+    Some(match (&*text, &*column.type_name) {
+        ("t", "boolean") => "true".into(),
+        ("f", "boolean") => "false".into(),
+        _ => text.into_owned(),
+    })
+}

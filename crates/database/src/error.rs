@@ -1,0 +1,85 @@
+//! The crate's error type.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::path::PathBuf;
+
+use shadowtee_overlay::OverlayError;
+use shadowtee_sandbox::SandboxError;
+
+/// A failure of a snapshot's files or of a PostgreSQL server.
+#[derive(Debug, thiserror::Error)]
+pub enum DatabaseError {
+    /// A file, directory or overlay failed.
+    #[error(transparent)]
+    Storage(#[from] OverlayError),
+    /// The sandbox failed.
+    #[error(transparent)]
+    Sandbox(#[from] SandboxError),
+    /// No suitable PostgreSQL is installed.
+    #[error("{0}")]
+    MissingPrograms(String),
+    /// A PostgreSQL program failed or ended.
+    #[error("{program} {outcome}:\n{output}")]
+    Program {
+        /// The program's name.
+        program: &'static str,
+        /// How it ended.
+        outcome: String,
+        /// The end of its output.
+        output: String,
+    },
+    /// A statement or connection failed.
+    #[error("cannot {action}: {cause}")]
+    Sql {
+        /// What was attempted.
+        action: String,
+        /// The server's or client's message.
+        cause: String,
+    },
+    /// A replication connection failed.
+    #[error("logical decoding failed: {0}")]
+    Replication(String),
+    /// A snapshot is incomplete, corrupt or of another format version.
+    #[error("the snapshot in {directory} is unusable: {reason}")]
+    InvalidSnapshot {
+        /// The snapshot's directory.
+        directory: PathBuf,
+        /// What is wrong.
+        reason: String,
+    },
+    /// A snapshot could not be fetched from another machine.
+    #[error("cannot fetch the snapshot {name}: {reason}")]
+    Fetch {
+        /// The snapshot's name.
+        name: String,
+        /// What failed.
+        reason: String,
+    },
+}
+
+pub(crate) type Result<T, E = DatabaseError> = std::result::Result<T, E>;
+
+/// Returns the server's message without its detail and context, which can quote a row.
+pub fn describe_sql_error(error: &tokio_postgres::Error) -> String {
+    match (error.as_db_error(), error.source()) {
+        (Some(server_error), _) => server_error.message().into(),
+        (None, Some(source)) => format!("{error}: {source}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+/// Adds the attempted action to a PostgreSQL error.
+pub trait SqlContext<T> {
+    /// Describes the error as "cannot `action`".
+    fn describe_sql(self, action: impl Display) -> Result<T>;
+}
+
+impl<T> SqlContext<T> for Result<T, tokio_postgres::Error> {
+    fn describe_sql(self, action: impl Display) -> Result<T> {
+        self.map_err(|error| DatabaseError::Sql {
+            action: action.to_string(),
+            cause: describe_sql_error(&error),
+        })
+    }
+}

@@ -1,0 +1,41 @@
+//! Stock PostgreSQL inside a sandbox.
+//!
+//! A worker gets a generation's [`Snapshot`] from the [`SnapshotStore`], opens it as a
+//! [`DatabaseImage`], and starts one [`ShadowDatabase`] on that image in each sandbox. A
+//! [`ChangeStream`] reports the rows that the service writes there. To run a migration once for
+//! many sandboxes, run it on one shadow database and [`freeze`](ShadowDatabase::freeze) that.
+//!
+//! This crate never connects to production.
+
+mod changes;
+pub mod decoding;
+mod error;
+mod programs;
+pub mod replication;
+mod server;
+mod server_log;
+mod shadow;
+mod store;
+
+pub use crate::changes::{ChangeBatch, ChangeStream, Transaction};
+pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
+pub use crate::programs::{Programs, find_programs};
+pub use crate::server::{
+    ADMIN_ROLE, Connector, Server, ServerSpec, TEXT_FORMAT_OPTIONS, get_file_owner,
+    initialize_cluster,
+};
+pub use crate::server_log::ConnectionCount;
+pub use crate::shadow::{DatabaseImage, ShadowDatabase};
+pub use crate::store::{
+    Manifest, ManifestFile, PartialSnapshot, Snapshot, SnapshotDescription, SnapshotStore,
+};
+
+/// Runs `work` on a thread that may block.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and will drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}

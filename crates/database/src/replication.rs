@@ -1,0 +1,230 @@
+//! A client of PostgreSQL's streaming replication protocol, which `tokio-postgres` lacks.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use postgres_protocol::authentication::{md5_hash, sasl};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::TEXT_FORMAT_OPTIONS;
+use crate::error::{DatabaseError, Result};
+
+/// A tag and a length that includes itself.
+const HEADER_BYTES: usize = 5;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// The start, the end of the WAL and the send time.
+const DATA_HEADER_BYTES: usize = 24;
+/// The end of the WAL, the send time and the reply flag.
+const KEEPALIVE_BYTES: usize = 17;
+
+/// A position in the write-ahead log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lsn(pub u64);
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+impl FromStr for Lsn {
+    type Err = DatabaseError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_half = |half| u32::from_str_radix(half, 16).ok().map(u64::from);
+        let halves = text.split_once('/');
+        let value = halves.and_then(|(high, low)| Some(parse_half(high)? << 32 | parse_half(low)?));
+        value.map(Self).ok_or_else(|| to_error(format_args!("{text:?} is not a WAL position")))
+    }
+}
+
+/// A connected socket, with or without TLS.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// What a server sends while it streams.
+#[derive(Clone, Debug)]
+pub enum ReplicationEvent {
+    /// One message of the output plugin.
+    Data {
+        /// The position of the record. For a commit, the position just after it.
+        position: Lsn,
+        /// The plugin's output.
+        content: Bytes,
+    },
+    /// The server has nothing to send.
+    Keepalive {
+        /// Every transaction that committed before this position has been sent.
+        position: Lsn,
+        /// The server disconnects unless it gets a status soon.
+        requests_reply: bool,
+    },
+}
+
+/// A connection in logical replication mode. Its slots use the `test_decoding` plugin, which needs
+/// no publication and so cannot make a statement fail.
+pub struct ReplicationConnection {
+    socket: Box<dyn Socket>,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+impl ReplicationConnection {
+    /// Logs in on `socket`.
+    pub async fn connect(
+        socket: Box<dyn Socket>,
+        role: &str,
+        password: Option<&[u8]>,
+        database: &str,
+    ) -> Result<Self> {
+        let mut connection = Self { socket, input: BytesMut::new(), output: BytesMut::new() };
+        let parameters = [
+            ("user", role),
+            ("database", database),
+            ("replication", "database"),
+            ("application_name", "shadowtee"),
+            ("client_encoding", "UTF8"),
+            ("options", TEXT_FORMAT_OPTIONS),
+        ];
+        frontend::startup_message(parameters, &mut connection.output).map_err(to_error)?;
+        connection.authenticate(role, password).await?;
+        while connection.read_message().await?.0 != b'Z' {}
+        Ok(connection)
+    }
+
+    async fn authenticate(&mut self, role: &str, password: Option<&[u8]>) -> Result<()> {
+        let mut scram = None;
+        loop {
+            let (_, mut body) = self.read_message().await?;
+            let request = body.try_get_u32().map_err(to_error)?;
+            let output = &mut self.output;
+            let result = match (request, password, &mut scram) {
+                (0, _, None) => return Ok(()),
+                (_, None, _) => return Err(to_error("the server requires a password")),
+                (3, Some(password), None) => frontend::password_message(password, output),
+                (5, Some(password), None) => {
+                    let salt = body.try_get_u32().map_err(to_error)?.to_be_bytes();
+                    let hash = md5_hash(role.as_bytes(), password, salt);
+                    frontend::password_message(hash.as_bytes(), output)
+                }
+                (10, Some(password), None) => {
+                    let binding = sasl::ChannelBinding::unsupported();
+                    let scram = scram.insert(sasl::ScramSha256::new(password, binding));
+                    frontend::sasl_initial_response(sasl::SCRAM_SHA_256, scram.message(), output)
+                }
+                (11, _, Some(scram)) => scram
+                    .update(&body)
+                    .and_then(|()| frontend::sasl_response(scram.message(), output)),
+                (12, _, Some(_)) => scram.take().map_or(Ok(()), |mut scram| scram.finish(&body)),
+                _ => return Err(to_error(format_args!("unexpected login request {request}"))),
+            };
+            result.map_err(to_error)?;
+        }
+    }
+
+    /// Creates the slot `name`, and returns the name of a transaction snapshot that sees exactly
+    /// the commits before the slot's start. The snapshot is valid until the next command. A
+    /// temporary slot is dropped with the connection.
+    pub async fn create_slot(&mut self, name: &str, is_temporary: bool) -> Result<String> {
+        let lifetime = if is_temporary { "TEMPORARY" } else { "" };
+        let command = format!(
+            "CREATE_REPLICATION_SLOT {name} {lifetime} LOGICAL test_decoding EXPORT_SNAPSHOT"
+        );
+        frontend::query(&command, &mut self.output).map_err(to_error)?;
+        let mut snapshot_name = None;
+        loop {
+            match self.read_message().await? {
+                (b'D', row) => snapshot_name = get_text_column(row, 2),
+                (b'Z', _) => return snapshot_name.ok_or_else(|| to_error("no exported snapshot")),
+                _ => {}
+            }
+        }
+    }
+
+    /// Starts streaming the slot `name` from its confirmed position.
+    pub async fn start_streaming(&mut self, name: &str) -> Result<()> {
+        let command = format!(
+            "START_REPLICATION SLOT {name} LOGICAL 0/0 \
+             (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on')"
+        );
+        frontend::query(&command, &mut self.output).map_err(to_error)?;
+        while self.read_message().await?.0 != b'W' {}
+        Ok(())
+    }
+
+    /// Returns the next event of the stream. Cancel safe.
+    pub async fn read_event(&mut self) -> Result<ReplicationEvent> {
+        loop {
+            let (tag, mut body) = self.read_message().await?;
+            match (tag, body.try_get_u8()) {
+                (b'd', Ok(b'w')) if body.len() >= DATA_HEADER_BYTES => {
+                    let content = body.split_off(DATA_HEADER_BYTES);
+                    return Ok(ReplicationEvent::Data { position: Lsn(body.get_u64()), content });
+                }
+                (b'd', Ok(b'k')) if body.len() == KEEPALIVE_BYTES => {
+                    let requests_reply = body[KEEPALIVE_BYTES - 1] != 0;
+                    let position = Lsn(body.get_u64());
+                    return Ok(ReplicationEvent::Keepalive { position, requests_reply });
+                }
+                (b'N' | b'S', _) => {}
+                _ => return Err(to_error("the server ended the stream")),
+            }
+        }
+    }
+
+    /// Lets the server recycle the WAL before `position`. With `requests_keepalive`, the server
+    /// answers with its own position. The next read or [`flush`](Self::flush) sends the message.
+    pub fn queue_status(&mut self, position: Lsn, requests_keepalive: bool) {
+        let mut body = vec![b'r'];
+        for value in [position.0, position.0, position.0, 0] {
+            body.put_u64(value);
+        }
+        body.put_u8(requests_keepalive.into());
+        frontend::CopyData::new(&body[..]).expect("a status is short").write(&mut self.output);
+    }
+
+    /// Sends what is queued. Cancel safe.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.output).await.map_err(to_error)?;
+        self.socket.flush().await.map_err(to_error)
+    }
+
+    /// Sends what is queued, and returns the next message's tag and body. Cancel safe.
+    async fn read_message(&mut self) -> Result<(u8, Bytes)> {
+        self.flush().await?;
+        loop {
+            if let Some(&[tag, a, b, c, d]) = self.input.first_chunk::<HEADER_BYTES>() {
+                let length = (1 + u32::from_be_bytes([a, b, c, d]) as usize).max(HEADER_BYTES);
+                if self.input.len() >= length {
+                    let body = self.input.split_to(length).freeze().split_off(HEADER_BYTES);
+                    return if tag == b'E' { Err(parse_error(&body)) } else { Ok((tag, body)) };
+                }
+            }
+            self.input.reserve(READ_BUFFER_BYTES);
+            if self.socket.read_buf(&mut self.input).await.map_err(to_error)? == 0 {
+                return Err(to_error("the server closed the connection"));
+            }
+        }
+    }
+}
+
+fn get_text_column(mut row: Bytes, column_index: usize) -> Option<String> {
+    row.try_get_u16().ok()?;
+    let mut columns = std::iter::from_fn(|| {
+        let length = usize::try_from(row.try_get_i32().ok()?).unwrap_or(0);
+        (length <= row.len()).then(|| row.split_to(length))
+    });
+    String::from_utf8(columns.nth(column_index)?.into()).ok()
+}
+
+fn parse_error(body: &[u8]) -> DatabaseError {
+    let message = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"M"));
+    to_error(String::from_utf8_lossy(message.unwrap_or(b"unknown error")))
+}
+
+fn to_error(cause: impl fmt::Display) -> DatabaseError {
+    DatabaseError::Replication(cause.to_string())
+}

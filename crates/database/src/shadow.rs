@@ -1,0 +1,226 @@
+//! The database that a service sees in its sandbox.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use shadowtee_config::{DatabaseConfig, OverlayBackend};
+use shadowtee_overlay::{
+    CopyMethod, Image, Overlay, OwnedDirectory, PathContext, copy_directory, get_directory_size,
+};
+use shadowtee_sandbox::Sandbox;
+
+use crate::error::{DatabaseError, Result};
+use crate::server::RELATIONS_DIRECTORY;
+use crate::*;
+
+const DATA_DIRECTORY: &str = "data";
+const OVERLAY_DIRECTORY: &str = "overlay";
+const SOCKET_DIRECTORY: &str = "socket";
+
+/// `database.settings` can override these. An overlay is recomputed after a crash, so it is not
+/// flushed to disk.
+const DEFAULT_SETTINGS: [(&str, &str); 7] = [
+    ("fsync", "off"),
+    ("full_page_writes", "off"),
+    ("log_checkpoints", "off"),
+    ("checkpoint_timeout", "30min"),
+    ("max_connections", "500"),
+    ("max_wal_size", "512MB"),
+    ("shared_buffers", "256MB"),
+];
+/// The change stream depends on these.
+const REQUIRED_SETTINGS: [(&str, &str); 4] = [
+    ("log_connections", "on"),
+    ("synchronous_commit", "on"),
+    ("wal_level", "logical"),
+    ("wal_sender_timeout", "0"),
+];
+
+/// The immutable state from which shadow databases start. Cloning is cheap.
+#[derive(Clone)]
+pub struct DatabaseImage(Arc<ImageState>);
+
+struct ImageState {
+    programs: Programs,
+    database_name: String,
+    settings: BTreeMap<String, String>,
+    /// Each shadow database copies this, except the tables and indexes.
+    data_directory: PathBuf,
+    relations: Arc<dyn Image>,
+    /// Present if the image is a frozen shadow database.
+    _storage: Option<OwnedDirectory>,
+}
+
+impl DatabaseImage {
+    /// Opens `snapshot` for shadow databases whose directories will be on the filesystem of
+    /// `work_directory`, which is created if it does not exist.
+    pub async fn open(
+        snapshot: &Snapshot,
+        config: &DatabaseConfig,
+        work_directory: &Path,
+    ) -> Result<Self> {
+        let description = snapshot.manifest().description.clone();
+        let data_directory = snapshot.get_data_directory();
+        let (config, work_directory) = (config.clone(), work_directory.to_owned());
+        run_blocking(move || {
+            let major_versions = description.major_version..=description.major_version;
+            let programs = find_programs(config.bin_directory.as_deref(), Some(major_versions))?;
+            std::fs::create_dir_all(&work_directory).describe_path("create", &work_directory)?;
+            let relations = shadowtee_overlay::open_image(
+                &data_directory.join(RELATIONS_DIRECTORY),
+                &work_directory,
+                config.overlay_backend,
+            )?;
+            let to_owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
+            let settings = (DEFAULT_SETTINGS.map(to_owned).into_iter())
+                .chain(description.settings)
+                .chain(config.settings)
+                .chain(REQUIRED_SETTINGS.map(to_owned))
+                .map(|(name, value)| (name.to_ascii_lowercase(), value))
+                .collect();
+            Ok(Self(Arc::new(ImageState {
+                programs,
+                database_name: description.database_name,
+                settings,
+                data_directory,
+                relations,
+                _storage: None,
+            })))
+        })
+        .await
+    }
+
+    /// The backend of the image's overlays.
+    pub fn overlay_backend(&self) -> OverlayBackend {
+        self.0.relations.backend()
+    }
+
+    /// The release of PostgreSQL that runs the image.
+    pub fn programs(&self) -> &Programs {
+        &self.0.programs
+    }
+}
+
+/// The files of one shadow database. Dropping it deletes them.
+struct Files {
+    overlay: Box<dyn Overlay>,
+    storage: OwnedDirectory,
+    image: DatabaseImage,
+}
+
+impl Files {
+    fn create(image: DatabaseImage, directory: &Path) -> Result<Self> {
+        let storage = OwnedDirectory::create(directory)?;
+        copy_directory(
+            &image.0.data_directory,
+            &storage.path().join(DATA_DIRECTORY),
+            Some(Path::new(RELATIONS_DIRECTORY)),
+            CopyMethod::Copy,
+            get_file_owner(),
+        )?;
+        let overlay_directory = storage.path().join(OVERLAY_DIRECTORY);
+        let overlay =
+            image.0.relations.clone().create_overlay(&overlay_directory, get_file_owner())?;
+        Ok(Self { overlay, storage, image })
+    }
+
+    fn get_size(&self) -> Result<u64> {
+        let data_size = get_directory_size(&self.storage.path().join(DATA_DIRECTORY))?;
+        Ok(data_size + self.overlay.get_size()?)
+    }
+
+    fn freeze(self) -> Result<DatabaseImage> {
+        let image = &self.image.0;
+        Ok(DatabaseImage(Arc::new(ImageState {
+            programs: image.programs.clone(),
+            database_name: image.database_name.clone(),
+            settings: image.settings.clone(),
+            data_directory: self.storage.path().join(DATA_DIRECTORY),
+            relations: self.overlay.freeze()?,
+            _storage: Some(self.storage),
+        })))
+    }
+}
+
+/// A server on a private overlay, at production's addresses in one sandbox. It has production's
+/// roles and database name, and accepts any password.
+///
+/// Dropping it kills the server and deletes the overlay, which blocks; [`discard`](Self::discard)
+/// does not block. No mount is visible on the host, so what a killed process leaves behind is a
+/// plain directory.
+pub struct ShadowDatabase {
+    server: Server,
+    /// Locked while it is measured.
+    files: Arc<parking_lot::Mutex<Option<Files>>>,
+    database_name: String,
+}
+
+impl ShadowDatabase {
+    /// Creates an overlay of `image` in `directory`, which must not exist, starts a server on it
+    /// and waits until that accepts connections.
+    pub async fn start(sandbox: &Sandbox, image: &DatabaseImage, directory: &Path) -> Result<Self> {
+        let (cloned_image, directory) = (image.clone(), directory.to_owned());
+        let files = run_blocking(move || Files::create(cloned_image, &directory)).await?;
+        let spec = ServerSpec {
+            programs: &image.0.programs,
+            data_directory: &files.storage.path().join(DATA_DIRECTORY),
+            relations: Some(&*files.overlay),
+            socket_directory: &files.storage.path().join(SOCKET_DIRECTORY),
+            listen_address: sandbox.database_address(),
+            settings: image.0.settings.clone(),
+        };
+        let server = Server::start(sandbox, spec).await?;
+        let files = Arc::new(parking_lot::Mutex::new(Some(files)));
+        Ok(Self { server, files, database_name: image.0.database_name.clone() })
+    }
+
+    /// Starts reporting the transactions that commit from now on. It waits for open transactions
+    /// to end, so call it before the service starts.
+    pub async fn open_change_stream(&self) -> Result<ChangeStream> {
+        ChangeStream::open(self.server.connector(), &self.database_name).await
+    }
+
+    /// Connects to the service's database as the superuser, with `search_path=pg_catalog`.
+    pub async fn connect_as_admin(&self) -> Result<tokio_postgres::Client> {
+        self.server.connector().connect(&self.database_name).await
+    }
+
+    /// Returns a command that runs the client program at `path` on the host, as the superuser.
+    pub fn create_client_command(&self, path: &Path) -> tokio::process::Command {
+        self.server.connector().create_client_command(path, &self.database_name)
+    }
+
+    /// Returns the disk space of the overlay and the WAL in bytes, for `database.overlay_quota`. It
+    /// walks a directory, so call it every few seconds at most.
+    pub async fn get_size(&self) -> Result<u64> {
+        let files = self.files.clone();
+        run_blocking(move || files.lock().as_ref().map_or(Ok(0), Files::get_size)).await
+    }
+
+    /// Returns the service's connections since the last call.
+    pub fn take_connection_counts(&self) -> Vec<ConnectionCount> {
+        self.server.take_connection_counts()
+    }
+
+    /// Waits until the server has ended, and describes how. It never restarts. Cancel safe.
+    pub async fn wait_for_exit(&mut self) -> DatabaseError {
+        self.server.wait_for_exit().await
+    }
+
+    /// Shuts the server down and returns its state as an image, which keeps using the directory
+    /// until its last clone and shadow database are dropped. Drop any change stream first.
+    pub async fn freeze(mut self) -> Result<DatabaseImage> {
+        self.server.stop().await?;
+        let files = self.files.clone();
+        run_blocking(move || files.lock().take().expect("only consumers take the files").freeze())
+            .await
+    }
+
+    /// Kills the server and deletes its files.
+    pub async fn discard(mut self) {
+        self.server.kill().await;
+        let files = self.files.clone();
+        run_blocking(move || drop(files.lock().take())).await;
+    }
+}

@@ -1,0 +1,254 @@
+//! The snapshots on one machine.
+//!
+//! A snapshot is a directory with `manifest.json` and `data`, a cleanly stopped cluster. It is
+//! built under a name that starts with a dot and renamed when it is complete and on disk.
+
+mod manifest;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use shadowtee_capture::GenerationId;
+use shadowtee_cluster::Generation;
+use shadowtee_config::Config;
+use shadowtee_overlay::{OwnedDirectory, PathContext};
+
+use self::manifest::{FORMAT_VERSION, compute_checksum};
+pub use self::manifest::{Manifest, ManifestFile, SnapshotDescription};
+use crate::error::{DatabaseError, Result};
+use crate::run_blocking;
+
+const MANIFEST_FILE: &str = "manifest.json";
+const DATA_DIRECTORY: &str = "data";
+const PARTIAL_PREFIX: &str = ".partial-";
+const CHECKSUM_THREAD_COUNT: usize = 4;
+
+/// A complete snapshot on this machine. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    directory: PathBuf,
+    manifest: Arc<Manifest>,
+}
+
+impl Snapshot {
+    /// Opens the snapshot in `directory`, and checks its manifest and the length of every file.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let refuse =
+            |reason| DatabaseError::InvalidSnapshot { directory: directory.into(), reason };
+        let encoded = fs::read(directory.join(MANIFEST_FILE))
+            .map_err(|error| refuse(format!("cannot read {MANIFEST_FILE}: {error}")))?;
+        let manifest = Manifest::decode(&encoded, get_name(directory)).map_err(refuse)?;
+        let snapshot = Self { directory: directory.into(), manifest: Arc::new(manifest) };
+        snapshot.check_files(|path, expected| Ok(fs::metadata(path)?.len() == expected.size))?;
+        Ok(snapshot)
+    }
+
+    /// Reads every file and compares it with its checksum.
+    pub fn verify(&self) -> Result<()> {
+        self.check_files(|path, expected| {
+            Ok(compute_checksum(&File::open(path)?)?.1 == expected.checksum)
+        })
+    }
+
+    fn check_files(
+        &self,
+        is_intact: impl Fn(&Path, &ManifestFile) -> std::io::Result<bool>,
+    ) -> Result<()> {
+        let data_directory = self.get_data_directory();
+        for file in &self.manifest.files {
+            let reason = match is_intact(&data_directory.join(&file.path), file) {
+                Ok(true) => continue,
+                Ok(false) => format!("{} differs from its manifest", file.path.display()),
+                Err(error) => format!("cannot read {}: {error}", file.path.display()),
+            };
+            return Err(DatabaseError::InvalidSnapshot {
+                directory: self.directory.clone(),
+                reason,
+            });
+        }
+        Ok(())
+    }
+
+    /// The timestamp and the manifest's checksum. It is the same on every machine.
+    pub fn name(&self) -> &str {
+        get_name(&self.directory)
+    }
+
+    /// The snapshot's directory.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// The manifest.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Returns the cluster's data directory, which nothing may modify.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join(DATA_DIRECTORY)
+    }
+
+    /// Returns the entry for the controller's catalog, without an ID.
+    pub fn to_generation(&self, server_address: Option<String>) -> Generation {
+        Generation {
+            id: GenerationId::default(),
+            timestamp: self.manifest.description.timestamp,
+            fingerprint: self.manifest.description.fingerprint,
+            directory: self.directory.clone(),
+            server_address,
+            size_bytes: self.manifest.get_size(),
+        }
+    }
+}
+
+fn get_name(directory: &Path) -> &str {
+    directory.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+/// The directory `snapshots` in `cluster.data_directory`. All nodes of a machine share it.
+#[derive(Clone, Debug)]
+pub struct SnapshotStore {
+    directory: PathBuf,
+}
+
+impl SnapshotStore {
+    /// Describes the store. Its directory is created when it is first written.
+    pub fn new(config: &Config) -> Self {
+        Self { directory: config.cluster.data_directory.join("snapshots") }
+    }
+
+    /// The store's directory.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the snapshot of `generation`, after fetching it if it is on another machine. A
+    /// cancelled fetch is resumed by the next call.
+    pub async fn get_snapshot(&self, generation: &Generation) -> Result<Snapshot> {
+        let directory = generation.directory.clone();
+        run_blocking(move || Snapshot::open(&directory)).await
+    }
+
+    /// Returns the directories of the complete snapshots, oldest first.
+    pub fn list_directories(&self) -> Result<Vec<PathBuf>> {
+        let mut directories = self.list_entries()?;
+        directories.retain(|directory| !get_name(directory).starts_with('.'));
+        Ok(directories)
+    }
+
+    fn list_entries(&self) -> Result<Vec<PathBuf>> {
+        if !self.directory.exists() {
+            return Ok(Vec::new());
+        }
+        let mut paths: Vec<_> = fs::read_dir(&self.directory)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .describe_path("read", &self.directory)?;
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Starts a snapshot, and deletes what interrupted ones left behind.
+    pub fn create_partial(&self) -> Result<PartialSnapshot> {
+        let _store_lock = self.lock()?;
+        for path in self.list_entries()? {
+            let is_partial = get_name(&path).starts_with(PARTIAL_PREFIX);
+            if is_partial && File::open(&path).is_ok_and(|handle| handle.try_lock().is_ok()) {
+                drop(OwnedDirectory::adopt(path));
+            }
+        }
+        let directory = tempfile::Builder::new().prefix(PARTIAL_PREFIX).tempdir_in(&self.directory);
+        let path = directory.describe_path("create a directory in", &self.directory)?.keep();
+        let storage = OwnedDirectory::adopt(path);
+        Ok(PartialSnapshot { _lock: lock_directory(storage.path())?, storage })
+    }
+
+    /// Creates the store's directory and locks it.
+    fn lock(&self) -> Result<File> {
+        let result = DirBuilder::new().recursive(true).mode(0o700).create(&self.directory);
+        result.describe_path("create", &self.directory)?;
+        lock_directory(&self.directory)
+    }
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let handle = File::open(path).describe_path("open", path)?;
+    handle.lock().describe_path("lock", path)?;
+    Ok(handle)
+}
+
+/// A snapshot that is being built. Dropping it deletes it.
+pub struct PartialSnapshot {
+    storage: OwnedDirectory,
+    /// Tells other processes that the directory is in use.
+    _lock: File,
+}
+
+impl PartialSnapshot {
+    /// Returns where the cluster goes. The directory does not exist yet.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.storage.path().join(DATA_DIRECTORY)
+    }
+
+    /// Returns a path for a temporary directory, which is not part of the snapshot.
+    pub fn get_scratch_directory(&self) -> PathBuf {
+        self.storage.path().join("scratch")
+    }
+
+    /// Checksums the stopped cluster, flushes it to disk and makes it visible in the store.
+    pub fn publish(self, description: SnapshotDescription) -> Result<Snapshot> {
+        drop(OwnedDirectory::adopt(self.get_scratch_directory()));
+        let data_directory = self.get_data_directory();
+        let (mut directories, mut file_paths) = (Vec::new(), Vec::new());
+        for entry in walkdir::WalkDir::new(&data_directory).min_depth(1).sort_by_file_name() {
+            let entry = entry.describe_path("read", &data_directory)?;
+            let path = entry.path().strip_prefix(&data_directory).expect("entry is below the root");
+            let paths = if entry.file_type().is_dir() { &mut directories } else { &mut file_paths };
+            paths.push(path.to_owned());
+        }
+        let files = describe_files(&data_directory, &file_paths)?;
+        let manifest = Manifest { format_version: FORMAT_VERSION, description, directories, files };
+        let (encoded, name) = manifest.encode().describe_path("describe", &data_directory)?;
+        commit_directory(self.storage.path(), &encoded, &name)
+    }
+}
+
+fn describe_files(data_directory: &Path, paths: &[PathBuf]) -> Result<Vec<ManifestFile>> {
+    let describe_file = |path: &PathBuf| {
+        let full_path = data_directory.join(path);
+        let result = File::open(&full_path).and_then(|file| compute_checksum(&file));
+        let (size, checksum) = result.describe_path("read", &full_path)?;
+        Ok(ManifestFile { path: path.clone(), size, checksum })
+    };
+    let mut files = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..CHECKSUM_THREAD_COUNT)
+            .map(|index| paths.iter().skip(index).step_by(CHECKSUM_THREAD_COUNT))
+            .map(|paths| scope.spawn(|| paths.map(describe_file).collect::<Vec<Result<_>>>()))
+            .collect();
+        let results = threads.into_iter().flat_map(|thread| thread.join().expect("no panic"));
+        results.collect::<Result<Vec<_>>>()
+    })?;
+    files.sort_by(|a, b| a.path.cmp(&b.path));
+    Ok(files)
+}
+
+/// Adds the manifest to `directory`, flushes the tree to disk and renames it to `name`.
+fn commit_directory(directory: &Path, encoded_manifest: &[u8], name: &str) -> Result<Snapshot> {
+    let manifest_path = directory.join(MANIFEST_FILE);
+    File::create(&manifest_path)
+        .and_then(|mut file| file.write_all(encoded_manifest))
+        .describe_path("write", &manifest_path)?;
+    let flush = |path: &Path| File::open(path)?.sync_all();
+    for entry in walkdir::WalkDir::new(directory) {
+        let entry = entry.describe_path("read", directory)?;
+        flush(entry.path()).describe_path("flush", entry.path())?;
+    }
+    let final_directory = directory.with_file_name(name);
+    fs::rename(directory, &final_directory)
+        .and_then(|()| flush(&final_directory.with_file_name("")))
+        .describe_path("create", &final_directory)?;
+    Snapshot::open(&final_directory)
+}
