@@ -117,3 +117,10 @@ pub struct VerdictPageToken {
     pub(crate) shard_index: u16,
     pub(crate) entry_index: u64,
 }
+
+impl VerdictPageToken {
+    /// The shard from which the page comes.
+    pub fn shard(self) -> ShardId {
+        ShardId(self.shard_index)
+    }
+}

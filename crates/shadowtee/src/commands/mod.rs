@@ -26,15 +26,19 @@ macro_rules! define_commands {
 }
 
 mod demo;
+mod diff;
 mod doctor;
 mod key;
 mod mask;
+mod report;
 mod sandbox;
 
 define_commands! {
     Demo => demo,
+    Diff => diff,
     Doctor => doctor,
     Key => key,
     Mask => mask,
+    Report => report,
     Sandbox => sandbox,
 }

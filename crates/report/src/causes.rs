@@ -1,0 +1,153 @@
+//! Sorts difference groups by what they mean, and puts follow-on groups under their first cause.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use shadowtee_config::{CompareRule, RuleAction};
+use shadowtee_diff::rule_applies;
+use shadowtee_verdict::{
+    DifferenceGroup, DifferenceKind, Disposition, Example, Location, MAX_EXAMPLE_COUNT,
+    Occurrences, RunSummary, Suspect,
+};
+
+/// The differences of one kind at one location.
+#[derive(Clone, Debug, Serialize)]
+pub struct Group {
+    /// The route, channel and field.
+    #[serde(flatten)]
+    pub location: Location,
+    /// How the candidate differs.
+    pub kind: DifferenceKind,
+    /// The likely cause, if it is not the candidate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub suspect: Option<Suspect>,
+    /// The number of requests with the difference.
+    pub count: u64,
+    /// The time of the first request, in RFC 3339.
+    pub first_time: String,
+    /// The time of the last request, in RFC 3339.
+    pub last_time: String,
+    /// The earliest differences.
+    pub examples: Vec<Example>,
+}
+
+/// A regression, and the differences that it explains.
+#[derive(Clone, Debug, Serialize)]
+pub struct FirstCause {
+    /// The regression.
+    #[serde(flatten)]
+    pub group: Group,
+    /// Its effects on other fields, channels and later requests.
+    pub follow_on: Vec<Group>,
+}
+
+/// Differences that a rule accepts.
+#[derive(Clone, Debug, Serialize)]
+pub struct AcceptedGroup {
+    /// The differences.
+    #[serde(flatten)]
+    pub group: Group,
+    /// The rule's reason.
+    pub reason: String,
+}
+
+impl FirstCause {
+    /// Iterates over the regression and its follow-on groups.
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        std::iter::once(&self.group).chain(&self.follow_on)
+    }
+}
+
+pub(crate) struct SortedGroups {
+    pub(crate) causes: Vec<FirstCause>,
+    pub(crate) accepted: Vec<AcceptedGroup>,
+    pub(crate) unattributed: Vec<Group>,
+}
+
+/// Returns the reason of the first rule that accepts `field` on `route`.
+pub(crate) fn find_acceptance(rules: &[CompareRule], route: &str, field: &str) -> Option<String> {
+    let mut rules = rules.iter().filter(|rule| rule.action == RuleAction::Accept);
+    rules.find(|rule| rule_applies(rule, route, field))?.reason.clone()
+}
+
+/// Combines `parts`, which have the same location and kind.
+fn combine(parts: &[&DifferenceGroup]) -> Group {
+    let mut occurrences = Occurrences::default();
+    parts.iter().for_each(|part| occurrences.merge(&part.occurrences));
+    let key = &parts[0].key;
+    Group {
+        location: key.location.clone(),
+        kind: key.kind,
+        suspect: if let Disposition::Unattributed(suspect) = key.disposition {
+            Some(suspect)
+        } else {
+            None
+        },
+        count: occurrences.count,
+        first_time: occurrences.first.to_string(),
+        last_time: occurrences.last.to_string(),
+        examples: parts
+            .iter()
+            .flat_map(|part| &part.examples)
+            .take(MAX_EXAMPLE_COUNT)
+            .cloned()
+            .collect(),
+    }
+}
+
+pub(crate) fn sort_groups(summary: &RunSummary, rules: &[CompareRule]) -> SortedGroups {
+    let mut accepted = BTreeMap::<_, Vec<_>>::new();
+    let (mut regressions, mut unattributed) = (Vec::new(), Vec::new());
+    for group in summary.groups.iter() {
+        let location = &group.key.location;
+        let reason = match &group.key.disposition {
+            Disposition::Unattributed(_) => {
+                unattributed.push(combine(&[group]));
+                continue;
+            }
+            Disposition::Accepted(reason) => Some(reason.clone()),
+            Disposition::Regression => find_acceptance(rules, &location.route, &location.field),
+        };
+        match reason {
+            Some(reason) => {
+                accepted.entry((location, group.key.kind, reason)).or_default().push(group)
+            }
+            None => regressions.push(group),
+        }
+    }
+    unattributed.sort_by_key(|group| Reverse(group.count));
+    let accepted = accepted
+        .into_iter()
+        .map(|((.., reason), parts)| AcceptedGroup { group: combine(&parts), reason });
+    SortedGroups {
+        causes: nest_regressions(&regressions),
+        accepted: accepted.collect(),
+        unattributed,
+    }
+}
+
+/// A follow-on group whose cause is accepted, or past the limit on groups, becomes a first cause.
+fn nest_regressions(regressions: &[&DifferenceGroup]) -> Vec<FirstCause> {
+    let find_root = |group: &DifferenceGroup| {
+        let cause = group.key.cause.as_ref()?;
+        let roots = regressions
+            .iter()
+            .filter(|root| root.key.cause.is_none() && root.key.location == *cause);
+        roots
+            .max_by_key(|root| root.occurrences.count)
+            .map(|root| (&root.key.location, root.key.kind))
+    };
+    let mut causes = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for &group in regressions {
+        match find_root(group) {
+            Some(root) => causes.entry(root).or_default().1.push(combine(&[group])),
+            None => causes.entry((&group.key.location, group.key.kind)).or_default().0.push(group),
+        }
+    }
+    let to_cause =
+        |(parts, follow_on): (Vec<_>, _)| FirstCause { group: combine(&parts), follow_on };
+    let mut causes: Vec<_> = causes.into_values().map(to_cause).collect();
+    causes.sort_by_key(|cause| Reverse(cause.group.count));
+    causes
+}

@@ -1,0 +1,23 @@
+//! The report on a run, its formats and the release gate. This crate does no I/O.
+//!
+//! [`Report`] is the JSON format. The text and HTML formats show the same sections, and captured
+//! text is escaped in each.
+
+mod calibration;
+mod causes;
+mod gate;
+mod html;
+mod junit;
+mod model;
+mod request;
+mod sections;
+mod text;
+
+pub use calibration::Proposal;
+pub use causes::{AcceptedGroup, FirstCause, Group};
+pub use gate::{Check, Gate};
+pub use html::render_html;
+pub use junit::render_junit;
+pub use model::*;
+pub use request::{render_comparison, render_differences, render_verdict_line};
+pub use text::{render_calibration, render_gate, render_text};

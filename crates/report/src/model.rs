@@ -1,0 +1,335 @@
+//! The content of a report.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use shadowtee_capture::{DropCounts, Fingerprint, RunId, Timestamp};
+use shadowtee_cluster::{NamedService, Run, RunState};
+use shadowtee_config::CompareConfig;
+use shadowtee_diff::matches_pattern;
+use shadowtee_log::{ClusterLedger, RunLedger};
+use shadowtee_verdict::{
+    InconclusiveReason, NoiseCounts, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
+};
+
+use crate::calibration::propose_changes;
+use crate::causes::{SortedGroups, find_acceptance, sort_groups};
+use crate::{AcceptedGroup, FirstCause, Gate, Group, Proposal};
+
+/// What a report is built from.
+#[derive(Clone, Copy)]
+pub struct ReportInput<'a> {
+    /// The run.
+    pub run: &'a Run,
+    /// Its verdicts.
+    pub summary: &'a RunSummary,
+    /// Its ledger.
+    pub run_ledger: &'a RunLedger,
+    /// The cluster's ledger.
+    pub cluster_ledger: &'a ClusterLedger,
+    /// The current `[compare]`. Its gate and its `accept` rules apply even if they are newer than
+    /// the run.
+    pub compare: &'a CompareConfig,
+}
+
+/// Everything that is known about a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// What was replayed against what.
+    pub run: RunDescription,
+    /// What became of each copied request.
+    pub ledger: ReportLedger,
+    /// The verdicts.
+    pub verdicts: VerdictCounts,
+    /// The inconclusive verdicts by reason.
+    pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
+    /// The candidate's regressions that no rule accepts, most frequent first.
+    pub differences: Vec<FirstCause>,
+    /// The differences that a rule accepts.
+    pub accepted_differences: Vec<AcceptedGroup>,
+    /// The differences that are not the candidate's, or cannot be shown to be.
+    pub unattributed_differences: Vec<Group>,
+    /// What would remove the unattributed differences.
+    pub calibration: Vec<Proposal>,
+    /// The attempts to reach an undeclared destination.
+    pub refusals: Vec<Refusal>,
+    /// Each declared or compared route.
+    pub routes: Vec<RouteReport>,
+    /// What the run says nothing about, one sentence each.
+    pub untested: Vec<String>,
+    /// Columns that only one side has.
+    pub schema_changes: Vec<String>,
+    /// Connections to production's database addresses, all of which led to an overlay.
+    pub database_connections: BTreeMap<Side, u64>,
+    /// The number of requests to which each of the run's rules applied.
+    pub rule_usage: BTreeMap<String, u64>,
+    /// The run's rules that never applied.
+    pub unused_rules: Vec<String>,
+    /// The verdicts by the start of each interval of capture time.
+    pub timeline: Vec<(String, VerdictCounts)>,
+    /// The release gate.
+    pub gate: Gate,
+}
+
+/// The identity of a run. Times are RFC 3339.
+#[derive(Clone, Debug, Serialize)]
+pub struct RunDescription {
+    /// The run's number.
+    pub id: RunId,
+    /// Its progress.
+    pub state: RunState,
+    /// The service under test.
+    pub candidate: ServiceDescription,
+    /// The service that production runs.
+    pub control: Option<ServiceDescription>,
+    /// The start of the replayed range.
+    pub start: String,
+    /// The end of the replayed range, if it has one.
+    pub end: Option<String>,
+    /// A digest of the masking key, policy and algorithm.
+    pub masking_fingerprint: Fingerprint,
+    /// The masking policy.
+    pub policy: String,
+}
+
+/// A version of the service. Its environment is left out, as it may hold credentials.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServiceDescription {
+    /// The name of its `[service.NAME]` section.
+    pub name: String,
+    /// Its program and arguments.
+    pub command: Vec<String>,
+}
+
+/// `copied = compared + pending + in_flight + dropped`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReportLedger {
+    /// The copied requests, except those that were saved outside the run's range.
+    pub copied: u64,
+    /// The requests that were saved in the run's range.
+    pub saved: u64,
+    /// The requests with a verdict.
+    pub compared: u64,
+    /// The saved requests that are not replayed yet.
+    pub pending: u64,
+    /// The requests on their way to the log.
+    pub in_flight: u64,
+    /// The run's drops, and all of the cluster's drops before saving, which have no timestamp.
+    pub dropped: DropCounts,
+}
+
+/// The refused attempts of one side to reach one destination.
+#[derive(Clone, Debug, Serialize)]
+pub struct Refusal {
+    /// Who made the attempts.
+    pub side: Side,
+    /// What it tried to reach.
+    pub destination: String,
+    /// The number of attempts.
+    pub count: u64,
+    /// The attempts that belong to a request, by its route.
+    pub routes: BTreeMap<String, u64>,
+    /// The reason of the rule that accepts the attempts.
+    pub accepted_reason: Option<String>,
+}
+
+/// The coverage and performance of one route.
+#[derive(Clone, Debug, Serialize)]
+pub struct RouteReport {
+    /// `METHOD template`.
+    pub route: String,
+    /// Its verdicts.
+    pub verdicts: VerdictCounts,
+    /// Its inconclusive verdicts by reason.
+    pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
+    /// Production's responses.
+    pub production: Option<Performance>,
+    /// The control's responses.
+    pub control: Option<Performance>,
+    /// The candidate's responses.
+    pub candidate: Option<Performance>,
+    /// The fields with generated values, and the number of requests that had each.
+    pub noise: NoiseCounts,
+}
+
+/// The latency and error rate of one side on one route.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Performance {
+    /// The median latency in milliseconds.
+    pub p50_ms: f64,
+    /// The 99th percentile of latency in milliseconds.
+    pub p99_ms: f64,
+    /// The share of requests that failed or got a status of 500 or above.
+    pub error_ratio: f64,
+}
+
+impl Performance {
+    fn new(summary: &SideSummary) -> Option<Self> {
+        let get_milliseconds =
+            |quantile| Some(summary.latency.get_quantile(quantile)?.as_micros() as f64 / 1000.0);
+        Some(Self {
+            p50_ms: get_milliseconds(0.5)?,
+            p99_ms: get_milliseconds(0.99)?,
+            error_ratio: summary.error_count as f64 / summary.latency.count() as f64,
+        })
+    }
+}
+
+impl RouteReport {
+    fn new(route: &str, summary: &RouteSummary) -> Self {
+        Self {
+            route: route.into(),
+            verdicts: summary.verdicts,
+            inconclusive_reasons: summary.inconclusive_reasons.clone(),
+            production: Performance::new(&summary.production),
+            control: Performance::new(&summary.control),
+            candidate: Performance::new(&summary.candidate),
+            noise: summary.noise.clone(),
+        }
+    }
+}
+
+impl Report {
+    /// Builds the report and evaluates its gate.
+    pub fn new(input: ReportInput) -> Self {
+        let ReportInput { run, summary, compare, .. } = input;
+        let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &compare.rules);
+        let routes = list_routes(run, summary);
+        let rule_names = run.spec.compare.rules.iter().map(ToString::to_string);
+        let mut report = Self {
+            run: describe_run(run),
+            ledger: combine_ledgers(input.cluster_ledger, input.run_ledger),
+            verdicts: summary.verdicts,
+            inconclusive_reasons: summary.count_inconclusive_reasons(),
+            calibration: propose_changes(run, summary, &causes, &unattributed),
+            differences: causes,
+            accepted_differences: accepted,
+            unattributed_differences: unattributed,
+            refusals: list_refusals(input),
+            untested: list_untested(input, &routes),
+            routes,
+            schema_changes: summary.schema_changes.iter().cloned().collect(),
+            database_connections: summary.database_connections.clone(),
+            rule_usage: summary.rule_usage.clone(),
+            unused_rules: rule_names
+                .filter(|name| !summary.rule_usage.contains_key(name))
+                .collect(),
+            timeline: summary
+                .timeline
+                .iter()
+                .map(|(start, counts)| (start.to_string(), counts))
+                .collect(),
+            gate: Gate::default(),
+        };
+        report.gate = Gate::evaluate(&report, input);
+        report
+    }
+}
+
+fn describe_run(run: &Run) -> RunDescription {
+    let describe = |service: &NamedService| ServiceDescription {
+        name: service.name.clone(),
+        command: service.config.command.clone(),
+    };
+    RunDescription {
+        id: run.id,
+        state: run.state,
+        candidate: describe(&run.spec.candidate),
+        control: run.spec.control.as_ref().map(describe),
+        start: run.start.to_string(),
+        end: run.end.as_ref().map(Timestamp::to_string),
+        masking_fingerprint: run.policy.fingerprint,
+        policy: run.policy.text.clone(),
+    }
+}
+
+fn combine_ledgers(cluster: &ClusterLedger, run: &RunLedger) -> ReportLedger {
+    let mut dropped = cluster.dropped.clone();
+    dropped.merge(&run.dropped);
+    ReportLedger {
+        copied: cluster.copied.saturating_sub(cluster.saved.saturating_sub(run.saved)),
+        saved: run.saved,
+        compared: run.compared,
+        pending: run.pending,
+        in_flight: cluster.in_flight,
+        dropped,
+    }
+}
+
+/// Returns the compared routes, and the routes of the policy that match none of them.
+fn list_routes(run: &Run, summary: &RunSummary) -> Vec<RouteReport> {
+    let mut routes: Vec<_> =
+        summary.routes.iter().map(|(route, counts)| RouteReport::new(route, counts)).collect();
+    let policy =
+        run.policy.text.trim_start_matches('\u{feff}').parse::<toml::Table>().unwrap_or_default();
+    let declared = policy
+        .get("inbound")
+        .and_then(toml::Value::as_table)
+        .into_iter()
+        .flat_map(toml::Table::keys);
+    for (method, location) in declared.filter_map(|route| route.split_once(' ')) {
+        let template = &location[location.find('/').unwrap_or(0)..];
+        let is_compared = |route: &String| {
+            route.split_once(' ').is_some_and(|compared| {
+                matches_pattern(method, compared.0) && compared.1 == template
+            })
+        };
+        if !summary.routes.keys().any(is_compared) {
+            routes
+                .push(RouteReport::new(&format!("{method} {template}"), &RouteSummary::default()));
+        }
+    }
+    routes
+}
+
+fn list_refusals(input: ReportInput) -> Vec<Refusal> {
+    let rules: Vec<_> =
+        input.compare.rules.iter().chain(&input.run.spec.compare.rules).cloned().collect();
+    let mut refusals = Vec::new();
+    for (&side, destinations) in &input.summary.refusals {
+        for (destination, refusal) in destinations {
+            let count = refusal.occurrences.count;
+            let unknown_route = (refusal.routes.values().sum::<u64>() < count).then_some("");
+            let routes = refusal.routes.keys().map(String::as_str).chain(unknown_route);
+            let reasons: Option<Vec<_>> =
+                routes.map(|route| find_acceptance(&rules, route, destination)).collect();
+            refusals.push(Refusal {
+                side,
+                destination: destination.clone(),
+                count,
+                routes: refusal.routes.clone(),
+                accepted_reason: reasons.and_then(|reasons| reasons.into_iter().next()),
+            });
+        }
+    }
+    refusals
+}
+
+fn list_untested(input: ReportInput, routes: &[RouteReport]) -> Vec<String> {
+    let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
+    let mut untested: Vec<_> =
+        uncovered.map(|route| format!("{} has no conclusive verdict.", route.route)).collect();
+    for (route, drops) in &input.cluster_ledger.masking_drops {
+        let describe =
+            |(reason, count)| format!("{route}: {count} captures were dropped as {reason}.");
+        untested.extend(drops.iter().map(describe));
+    }
+    let spec = &input.run.spec;
+    if spec.control.is_none() {
+        untested.push(
+            "The run has no control. Rows were not compared, and only rules and the shapes of values separate noise from regressions.".into(),
+        );
+    } else if spec.database.is_none() {
+        untested.push("The run has no database, so rows were not compared.".into());
+    }
+    for (side, tables) in &input.summary.unattributed_rows {
+        untested.extend(tables.iter().map(|(table, count)| {
+            format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
+        }));
+    }
+    let lost_call_count = input.cluster_ledger.calls.dropped.total();
+    if lost_call_count > 0 {
+        untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));
+    }
+    untested
+}

@@ -1,0 +1,119 @@
+//! Formats for a single request.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use shadowtee_capture::Request;
+use shadowtee_verdict::{
+    Comparison, Difference, Disposition, MessageView, SideView, Verdict, VerdictKind,
+};
+
+use crate::text::Lines;
+
+/// Returns one line of the JSON Lines format, without its line break.
+///
+/// `request` is the masked request, unless retention has purged it. The headers that the policy
+/// keeps have their real values, so they join with production's logs.
+pub fn render_verdict_line(verdict: &Verdict, request: Option<&Request>) -> String {
+    let mut headers = BTreeMap::<_, String>::new();
+    for (name, value) in request.iter().flat_map(|request| request.headers.iter()) {
+        let value = String::from_utf8_lossy(value);
+        headers
+            .entry(name)
+            .and_modify(|values| *values += &format!(", {value}"))
+            .or_insert_with(|| value.into());
+    }
+    let reason =
+        if let VerdictKind::Inconclusive(reason) = verdict.kind { Some(reason) } else { None };
+    json!({
+        "capture_id": verdict.capture_id,
+        "session": verdict.session,
+        "time": verdict.timestamp.to_string(),
+        "route": verdict.route,
+        "target": request.map(|request| &request.target),
+        "headers": headers,
+        "verdict": verdict.kind.as_str(),
+        "reason": reason,
+        "differences": verdict.differences,
+    })
+    .to_string()
+}
+
+/// Returns each difference with its values, for a terminal.
+pub fn render_differences(differences: &[Difference]) -> String {
+    let mut lines = Lines::default();
+    for difference in differences {
+        let note = match (&difference.disposition, &difference.cause) {
+            (Disposition::Regression, None) => String::new(),
+            (Disposition::Regression, Some(cause)) => format!(" (follows from {cause})"),
+            (Disposition::Accepted(reason), _) => format!(" (accepted: {reason})"),
+            (Disposition::Unattributed(_), _) => " (not blamed on the candidate)".into(),
+        };
+        lines.add(
+            0,
+            &format!("{}: {} {}{note}", difference.channel, difference.field, difference.kind),
+        );
+        let control =
+            Some(&difference.control).filter(|&control| *control != difference.production);
+        let values = [
+            ("production", Some(&difference.production)),
+            ("control", control),
+            ("candidate", Some(&difference.candidate)),
+        ];
+        for (side, value) in values {
+            if let Some(value) = value {
+                lines.add(2, &format!("{side:10}  {}", value.as_deref().unwrap_or("(absent)")));
+            }
+        }
+    }
+    lines.0
+}
+
+/// Returns a request's verdict, its differences, and what each side did, for a terminal.
+pub fn render_comparison(comparison: &Comparison) -> String {
+    let verdict = &comparison.verdict;
+    let mut lines = Lines::default();
+    let reason = match verdict.kind {
+        VerdictKind::Inconclusive(reason) => format!(" ({reason})"),
+        _ => String::new(),
+    };
+    lines.add(
+        0,
+        &format!(
+            "{} {} {}: {}{reason}",
+            verdict.timestamp,
+            verdict.capture_id,
+            verdict.route,
+            verdict.kind.as_str()
+        ),
+    );
+    render_differences(&verdict.differences).lines().for_each(|line| lines.add(2, line));
+    if let Some(evidence) = &comparison.evidence {
+        lines.add(2, "request");
+        format_message(&evidence.request).lines().for_each(|line| lines.add(4, line));
+        let sides = [
+            ("production", Some(&evidence.production)),
+            ("control", evidence.control.as_ref()),
+            ("candidate", Some(&evidence.candidate)),
+        ];
+        for (name, side) in sides.into_iter().filter_map(|(name, side)| Some((name, side?))) {
+            lines.add(2, name);
+            format_channels(side)
+                .iter()
+                .flat_map(|text| text.lines())
+                .for_each(|line| lines.add(4, line));
+        }
+    }
+    lines.0
+}
+
+pub(crate) fn format_message(message: &MessageView) -> String {
+    let headers = message.headers.iter().map(|(name, value)| format!("{name}: {value}\n"));
+    format!("{}\n{}{}", message.start_line, headers.collect::<String>(), message.body)
+}
+
+/// Returns the response, the calls and the rows.
+pub(crate) fn format_channels(side: &SideView) -> [String; 3] {
+    let calls = side.calls.iter().map(|call| format!("{} {}\n", call.start_line, call.body));
+    [format_message(&side.response), calls.collect(), side.rows.join("\n")]
+}
