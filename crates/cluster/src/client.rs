@@ -113,6 +113,11 @@ impl ControllerClient {
         self.call(protocol::GET_RUN, id).await
     }
 
+    /// Returns the results of the run `id`, or of the newest run.
+    pub async fn get_report(&self, id: Option<RunId>) -> Result<RunReport, ControllerError> {
+        self.call(protocol::GET_REPORT, id).await
+    }
+
     /// Returns every run, oldest first.
     pub async fn list_runs(&self) -> Result<Vec<Run>, ControllerError> {
         self.call(protocol::LIST_RUNS, ()).await

@@ -65,6 +65,9 @@ pub const CHANGE_RUN: ControllerMethod<(RunId, RunChange), ()> =
 /// See [`ControllerClient::get_run`].
 pub const GET_RUN: ControllerMethod<Option<RunId>, Run> =
     declare("controller.get_run", &[Admin, Worker]);
+/// See [`ControllerClient::get_report`].
+pub const GET_REPORT: ControllerMethod<Option<RunId>, RunReport> =
+    declare("controller.get_report", &[Admin]);
 /// See [`ControllerClient::list_runs`].
 pub const LIST_RUNS: ControllerMethod<(), Vec<Run>> = declare("controller.list_runs", &[Admin]);
 /// See [`ControllerClient::get_status`].

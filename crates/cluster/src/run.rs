@@ -59,7 +59,7 @@ pub struct RunRequest {
     pub end: Option<Timestamp>,
 }
 
-/// A replay of the inbound captures with a timestamp in `start..end`.
+/// A replay of the inbound captures with `start < timestamp <= end`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     /// Assigned by the controller.
@@ -74,8 +74,6 @@ pub struct Run {
     pub end: Option<Timestamp>,
     /// Whether the run started without an end. Only such a run sheds sessions past `max_lag`.
     pub is_live: bool,
-    /// Every capture before this time is settled. It advances about once a minute.
-    pub replayed_until: Timestamp,
     /// Whether workers still have work on it.
     pub state: RunState,
     /// Disjoint slot ranges, each inside one shard.

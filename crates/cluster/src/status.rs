@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Fingerprint;
+use shadowtee_log::ShardHealth;
 
-use crate::{AgentHeartbeat, WorkerHeartbeat};
+use crate::{AgentHeartbeat, Assignment, WorkerHeartbeat};
 
 /// What the controllers' leader knows about every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,10 +15,16 @@ pub struct ClusterStatus {
     pub settings_version: u64,
     /// The fingerprint that every shard accepts, if there is one.
     pub fingerprint: Option<Fingerprint>,
+    /// False while the kill switch in `[capture]` is on.
+    pub is_capture_enabled: bool,
+    /// Each shard's health, or `None` if it has no reachable leader.
+    pub shards: Vec<Option<ShardHealth>>,
     /// Each agent that has reported to this leader.
     pub agents: Vec<NodeStatus<AgentHeartbeat>>,
     /// Each worker that has reported to this leader.
     pub workers: Vec<NodeStatus<WorkerHeartbeat>>,
+    /// The partitions that have not replayed since they last failed.
+    pub failures: Vec<PartitionFailure>,
     /// Everything that is wrong, one sentence each, starting with the node or shard concerned.
     pub problems: Vec<String>,
 }
@@ -30,4 +37,15 @@ pub struct NodeStatus<Heartbeat> {
     /// Its content.
     #[serde(flatten)]
     pub heartbeat: Heartbeat,
+}
+
+/// A partition that a worker could not replay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionFailure {
+    /// The latest assignment that failed.
+    pub assignment: Assignment,
+    /// The number of consecutive assignments that failed.
+    pub attempt_count: u32,
+    /// The latest reason.
+    pub reason: String,
 }

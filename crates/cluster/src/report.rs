@@ -1,0 +1,66 @@
+//! The results of a run.
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{DropCounts, Timestamp};
+use shadowtee_log::{ClusterLedger, RunLedger};
+use shadowtee_verdict::RunSummary;
+
+use crate::Run;
+
+/// Everything that is known about a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunReport {
+    /// The run.
+    pub run: Run,
+    /// The cluster time at which the report was made.
+    pub created_at: Timestamp,
+    /// The earliest cursor of the run's partitions.
+    pub replayed_until: Timestamp,
+    /// The requests in the run's time range.
+    pub ledger: ReportLedger,
+    /// All requests since the cluster was created.
+    pub cluster_ledger: ClusterLedger,
+    /// The verdicts.
+    pub summary: RunSummary,
+}
+
+/// The two ledgers joined for one run: `copied = compared + dropped + pending + in_flight`.
+///
+/// A request that was dropped before saving has no timestamp. It belongs to the run if it was
+/// counted between the run's start and one closing lag after its end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportLedger {
+    /// `saved`, `in_flight`, and the requests dropped before saving.
+    pub copied: u64,
+    /// In the log.
+    pub saved: u64,
+    /// With a verdict.
+    pub compared: u64,
+    /// Saved and not yet settled.
+    pub pending: u64,
+    /// Copied and not yet saved. Zero once the run's range has closed.
+    pub in_flight: u64,
+    /// Dropped before or after saving.
+    pub dropped: DropCounts,
+}
+
+impl ReportLedger {
+    /// Joins a run's ledger with what happened before saving in its time range.
+    pub fn new(run: &RunLedger, dropped_before_saving: &DropCounts, in_flight: u64) -> Self {
+        let mut dropped = run.dropped.clone();
+        dropped.merge(dropped_before_saving);
+        Self {
+            copied: run.saved + dropped_before_saving.total() + in_flight,
+            saved: run.saved,
+            compared: run.compared,
+            pending: run.pending,
+            in_flight,
+            dropped,
+        }
+    }
+
+    /// Whether the terms reconcile.
+    pub fn is_balanced(&self) -> bool {
+        self.copied == self.compared + self.dropped.total() + self.pending + self.in_flight
+    }
+}

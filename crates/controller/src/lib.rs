@@ -1,0 +1,131 @@
+//! The controller: replicated metadata, and the assignment of partitions to workers.
+//!
+//! It is on no per-request path. Agents, workers and the log keep working while it is down.
+
+mod health;
+mod methods;
+mod placement;
+mod reconcile;
+mod registry;
+mod report;
+mod state;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shadowtee_config::Config;
+use shadowtee_log::{LogClient, LogError, ShardStatus};
+use shadowtee_replication::{Group, GroupOptions, Member, Node};
+use shadowtee_rpc::{Role, Router, Status, Transport};
+use tokio::sync::Notify;
+
+use crate::registry::Registry;
+use crate::state::{Command, State};
+
+const GROUP_NAME: &str = "controller";
+/// Short enough that one shard without a leader delays neither the others nor a caller for long.
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The controller could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The configuration does not list the node.
+    #[error("the configuration has no [controller.{0}] section")]
+    UnknownName(String),
+    /// The credentials are unusable.
+    #[error(transparent)]
+    Credentials(#[from] shadowtee_rpc::CredentialsError),
+    /// The address is unusable.
+    #[error(transparent)]
+    Bind(#[from] shadowtee_rpc::BindError),
+    /// The data directory is unusable.
+    #[error(transparent)]
+    Replication(#[from] shadowtee_replication::StartError),
+}
+
+struct Controller {
+    name: String,
+    config: Config,
+    group: Group<State>,
+    log: LogClient,
+    registry: Mutex<Registry>,
+    /// Wakes the reconciler after a change of the metadata.
+    changed: Notify,
+}
+
+/// Runs the controller called `name` until `shutdown` completes.
+pub async fn run(
+    config: Config,
+    name: &str,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), StartError> {
+    let node_config =
+        config.controllers.get(name).ok_or_else(|| StartError::UnknownName(name.into()))?;
+    let transport =
+        Transport::new(Role::Controller, config.cluster.credentials_directory.as_deref())?;
+    let listen =
+        node_config.listen.map_or_else(|| node_config.address.clone(), |listen| listen.to_string());
+    let listener = transport.bind(&listen).await?;
+
+    let node = Node::open(name, &config.get_node_directory("controller", name), &transport)?;
+    let members = config
+        .controllers
+        .iter()
+        .map(|(name, node)| Member { name: name.clone(), address: node.address.clone() });
+    let group = node
+        .start_group(GroupOptions::new(GROUP_NAME, members.collect()), State::default())
+        .await?;
+    let controller = Arc::new(Controller {
+        name: name.into(),
+        log: LogClient::new(&transport, &config).with_timeout(LOG_TIMEOUT),
+        config,
+        group,
+        registry: Mutex::default(),
+        changed: Notify::new(),
+    });
+
+    let mut router = Router::new();
+    node.add_methods(&mut router);
+    methods::add_methods(&mut router, &controller);
+    let _server = listener.serve(router);
+    tracing::info!(name, listen, "controller started");
+    tokio::select! {
+        () = controller.reconcile_forever() => {}
+        () = shutdown => {}
+    }
+    node.shutdown().await;
+    Ok(())
+}
+
+impl Controller {
+    async fn propose(&self, command: Command) -> Result<u64, Status> {
+        let reply = self.group.propose(command.encode()).await?.map_err(Status::Rejected)?;
+        self.changed.notify_one();
+        Ok(reply)
+    }
+
+    /// Reads the latest state. Fails unless this node is the leader.
+    async fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Result<T, Status> {
+        self.group.wait_for_read_barrier().await?;
+        Ok(self.group.read_state(read))
+    }
+
+    /// Returns each shard's status, by shard index.
+    async fn read_shards(&self) -> Vec<Result<ShardStatus, LogError>> {
+        join_all(self.log.shard_map().shards().map(|shard| self.log.get_shard_status(shard))).await
+    }
+
+    async fn read_every_shard(&self) -> Result<Vec<ShardStatus>, Status> {
+        self.read_shards().await.into_iter().collect::<Result<_, _>>().map_err(convert_log_error)
+    }
+}
+
+fn convert_log_error(error: LogError) -> Status {
+    if error.is_transient() {
+        Status::Unavailable(error.to_string())
+    } else {
+        Status::Rejected(error.to_string())
+    }
+}

@@ -1,0 +1,193 @@
+//! The leader's loop, which brings the log and the assignments in line with the metadata.
+//!
+//! Each pass compares what is with what should be, and every step is idempotent or fenced. So a
+//! pass may fail anywhere, and a deposed leader's last pass is harmless.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use shadowtee_capture::{DropCounts, Epoch, Timestamp};
+use shadowtee_cluster::{Assignment, Run, WorkerId};
+use shadowtee_log::{PartitionId, PartitionState, ShardStatus, sum_ledgers};
+use shadowtee_rpc::Status;
+
+use crate::placement::{PlacedPartition, plan_moves};
+use crate::registry::Registry;
+use crate::state::Command;
+use crate::{Controller, convert_log_error};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// More than the clock error of any capture that the log accepts.
+const CLOCK_MARGIN: Duration = Duration::from_secs(1);
+const RETAINED_LOG_BYTES: u64 = 64 << 20;
+
+impl Controller {
+    pub(crate) async fn reconcile_forever(&self) {
+        loop {
+            if self.group.watch_leadership().borrow().is_leader {
+                self.reconcile().await;
+            } else {
+                *self.registry.lock() = Registry::default();
+            }
+            self.group.purge_before(self.group.find_retention_index(RETAINED_LOG_BYTES));
+            drop(tokio::time::timeout(INTERVAL, self.changed.notified()).await);
+        }
+    }
+
+    async fn reconcile(&self) {
+        let shards: Vec<_> = self.read_shards().await.into_iter().flatten().collect();
+        let has_every_shard = shards.len() == usize::from(self.log.shard_map().shard_count);
+        let results = tokio::join!(
+            self.activate_fingerprint(&shards, has_every_shard),
+            self.synchronize_runs(&shards),
+            self.assign_partitions(&shards),
+            self.record_drops(&shards, has_every_shard),
+        );
+        for error in <[_; 4]>::from(results).into_iter().filter_map(Result::err) {
+            tracing::warn!(%error, "reconciliation failed and will be repeated");
+        }
+    }
+
+    async fn activate_fingerprint(
+        &self,
+        shards: &[ShardStatus],
+        has_every_shard: bool,
+    ) -> Result<(), Status> {
+        let active = self.group.read_state(|state| {
+            let active = state.settings.as_ref()?;
+            Some((active.version, active.settings.policy.fingerprint, state.is_policy_confirmed()))
+        });
+        let Some((version, fingerprint, is_confirmed)) = active else { return Ok(()) };
+        let is_current = |shard: &ShardStatus| {
+            shard.active_fingerprint.is_some_and(|active| active.version >= version)
+        };
+        if !shards.iter().all(is_current) {
+            self.log.activate_fingerprint(fingerprint, version).await.map_err(convert_log_error)?;
+        } else if !has_every_shard {
+            return Ok(());
+        }
+        if !is_confirmed {
+            let timestamp = self.get_cluster_time().await? + CLOCK_MARGIN;
+            self.propose(Command::ConfirmPolicy { version, timestamp }).await?;
+        }
+        Ok(())
+    }
+
+    /// Opens, ends and deletes runs in the log, and records the partitions that it has finished.
+    async fn synchronize_runs(&self, shards: &[ShardStatus]) -> Result<(), Status> {
+        let (runs, deleted_runs) = self.group.read_state(|state| {
+            let lacks_end = |run: &Run| {
+                shards
+                    .iter()
+                    .any(|shard| shard.runs.get(&run.id).is_none_or(|status| status.end != run.end))
+            };
+            let runs = state.runs.values().filter(|run| run.is_running() || lacks_end(run));
+            (runs.cloned().collect::<Vec<_>>(), state.deleted_runs.clone())
+        });
+        for run in &runs {
+            let statuses = || shards.iter().map(|shard| shard.runs.get(&run.id));
+            if statuses().any(|status| status.is_none()) {
+                let slots: Vec<_> =
+                    run.partitions.iter().map(|partition| partition.slots).collect();
+                self.log
+                    .open_run(run.id, run.start, run.end, &slots)
+                    .await
+                    .map_err(convert_log_error)?;
+                self.changed.notify_one();
+            }
+            if let Some(end) =
+                run.end.filter(|_| statuses().flatten().any(|status| status.end != run.end))
+            {
+                self.log.set_run_end(run.id, end).await.map_err(convert_log_error)?;
+            }
+            for partition in run.partitions.iter().filter(|partition| !partition.is_finished) {
+                let id = PartitionId { run: run.id, slots: partition.slots };
+                if find_partition(shards, id).is_some_and(|state| state.is_finished()) {
+                    self.propose(Command::FinishPartition { run: run.id, slots: partition.slots })
+                        .await?;
+                }
+            }
+        }
+        for &run in deleted_runs
+            .iter()
+            .filter(|run| shards.iter().any(|shard| shard.runs.contains_key(run)))
+        {
+            self.log.delete_run(run).await.map_err(convert_log_error)?;
+        }
+        Ok(())
+    }
+
+    async fn assign_partitions(&self, shards: &[ShardStatus]) -> Result<(), Status> {
+        let get_log_state = |assignment: Assignment| {
+            find_partition(shards, PartitionId { run: assignment.run, slots: assignment.slots })
+        };
+        let moves: Vec<_> = self.group.read_state(|state| {
+            let (mut registry, now) = (self.registry.lock(), Instant::now());
+            registry.prune(now, |run| state.runs.get(&run).is_some_and(Run::is_running));
+            let partitions: Vec<_> = state
+                .iter_open_partitions()
+                .filter(|&(assignment, _)| {
+                    get_log_state(assignment).is_none_or(|state| !state.is_finished())
+                })
+                .map(|(assignment, owner)| PlacedPartition {
+                    assignment,
+                    owner,
+                    // A higher epoch in the log is an assignment that was never committed here.
+                    needs_restart: registry.needs_restart(assignment, now)
+                        || get_log_state(assignment)
+                            .is_some_and(|state| state.epoch > assignment.epoch),
+                    is_replaying: owner
+                        .is_some_and(|owner| registry.is_replaying(owner, assignment)),
+                })
+                .collect();
+            let moves = plan_moves(&partitions, &registry.list_available_workers(now), |worker| {
+                registry.is_lost(worker)
+            });
+            moves.into_iter().map(|(assignment, owner)| (assignment, owner.clone())).collect()
+        });
+        let assignments = moves.into_iter().filter_map(|(previous, owner)| {
+            let epoch = Epoch(get_log_state(previous)?.epoch.max(previous.epoch).0 + 1);
+            Some(self.assign_partition(previous, epoch, owner))
+        });
+        join_all(assignments).await.into_iter().collect()
+    }
+
+    /// Fences the previous owner in the log before any worker can learn of the new epoch.
+    async fn assign_partition(
+        &self,
+        previous: Assignment,
+        epoch: Epoch,
+        owner: WorkerId,
+    ) -> Result<(), Status> {
+        let Assignment { run, slots, .. } = previous;
+        self.group.wait_for_read_barrier().await?;
+        self.log.raise_epoch(PartitionId { run, slots }, epoch).await.map_err(convert_log_error)?;
+        tracing::info!(%run, %slots, %epoch, worker = owner.name, "assigning partition");
+        self.propose(Command::AssignPartition { previous, epoch, owner }).await.map(drop)
+    }
+
+    async fn record_drops(
+        &self,
+        shards: &[ShardStatus],
+        has_every_shard: bool,
+    ) -> Result<(), Status> {
+        let drops: DropCounts = sum_ledgers(shards).cluster.dropped;
+        if has_every_shard
+            && drops != self.group.read_state(|state| state.drop_history.get_at(Timestamp::MAX))
+        {
+            let timestamp = self.get_cluster_time().await?;
+            // Unlike `propose`, this does not wake the loop, which would spin while drops continue.
+            self.group
+                .propose(Command::RecordDrops { timestamp, drops }.encode())
+                .await?
+                .map_err(Status::Rejected)?;
+        }
+        Ok(())
+    }
+}
+
+fn find_partition(shards: &[ShardStatus], id: PartitionId) -> Option<PartitionState> {
+    let mut partitions =
+        shards.iter().filter_map(|shard| shard.runs.get(&id.run)).flat_map(|run| &run.partitions);
+    partitions.find(|partition| partition.slots == id.slots).map(|partition| partition.state)
+}

@@ -1,0 +1,198 @@
+//! The agents and workers that report to this leader. Nothing here is replicated, and the caller
+//! supplies the time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::{RunId, SlotRange};
+use shadowtee_cluster::{
+    AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionFailure, PartitionPhase,
+    WorkerHeartbeat, WorkerId,
+};
+
+/// The delay before a failed partition starts again. It doubles with each consecutive failure.
+const FIRST_RESTART_DELAY: Duration = Duration::from_millis(500);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
+/// A node that has been silent for this long is no longer listed.
+const EXPIRY_TIME: Duration = Duration::from_hours(1);
+
+struct Received<T> {
+    at: Instant,
+    content: T,
+}
+
+impl<T> Received<T> {
+    fn is_recent(&self, now: Instant) -> bool {
+        now - self.at < HEARTBEAT_TIMEOUT
+    }
+}
+
+#[derive(Default)]
+pub struct Registry {
+    agents: BTreeMap<String, Received<AgentHeartbeat>>,
+    workers: BTreeMap<String, Received<WorkerHeartbeat>>,
+    failures: BTreeMap<(RunId, SlotRange), Received<PartitionFailure>>,
+    /// The first and last times of the current unbroken series of worker heartbeats. Silence from
+    /// all workers at once may be this node's own outage, so only silence within a series counts.
+    listening_period: Option<(Instant, Instant)>,
+}
+
+impl Registry {
+    pub fn record_agent(&mut self, heartbeat: AgentHeartbeat, now: Instant) {
+        self.agents.insert(heartbeat.name.clone(), Received { at: now, content: heartbeat });
+    }
+
+    pub fn record_worker(&mut self, heartbeat: WorkerHeartbeat, now: Instant) {
+        let unbroken_period =
+            self.listening_period.filter(|&(_, last)| now - last < HEARTBEAT_TIMEOUT / 2);
+        self.listening_period = Some((unbroken_period.map_or(now, |(first, _)| first), now));
+        for status in &heartbeat.partitions {
+            let assignment = status.assignment;
+            let key = (assignment.run, assignment.slots);
+            let previous = self.failures.get(&key).map(|failure| &failure.content);
+            let is_newer =
+                previous.is_none_or(|failure| failure.assignment.epoch < assignment.epoch);
+            match &status.phase {
+                PartitionPhase::Failed(reason) if is_newer => {
+                    let attempt_count = previous.map_or(0, |failure| failure.attempt_count) + 1;
+                    let content =
+                        PartitionFailure { assignment, attempt_count, reason: reason.clone() };
+                    self.failures.insert(key, Received { at: now, content });
+                }
+                PartitionPhase::Replaying | PartitionPhase::Finished if is_newer => {
+                    drop(self.failures.remove(&key))
+                }
+                _ => {}
+            }
+        }
+        self.workers
+            .insert(heartbeat.worker.name.clone(), Received { at: now, content: heartbeat });
+    }
+
+    /// Forgets expired nodes, and the failures of runs for which `is_running` is false.
+    pub fn prune(&mut self, now: Instant, is_running: impl Fn(RunId) -> bool) {
+        self.agents.retain(|_, agent| now - agent.at < EXPIRY_TIME);
+        self.workers.retain(|_, worker| now - worker.at < EXPIRY_TIME);
+        self.failures.retain(|&(run, _), _| is_running(run));
+    }
+
+    /// Returns the workers that can take a partition.
+    pub fn list_available_workers(&self, now: Instant) -> Vec<&WorkerId> {
+        let workers =
+            self.workers.values().filter(|worker| now - worker.at < HEARTBEAT_TIMEOUT / 2);
+        workers.map(|worker| &worker.content.worker).collect()
+    }
+
+    /// Whether `worker` was replaced by a restart, or has been silent while others were heard.
+    pub fn is_lost(&self, worker: &WorkerId) -> bool {
+        let received = self.workers.get(&worker.name);
+        received.is_some_and(|received| received.content.worker != *worker)
+            || self.listening_period.is_some_and(|(first, last)| {
+                last - received.map_or(first, |received| received.at.max(first))
+                    >= HEARTBEAT_TIMEOUT
+            })
+    }
+
+    pub fn is_replaying(&self, owner: &WorkerId, assignment: Assignment) -> bool {
+        let mut partitions =
+            self.workers.get(&owner.name).into_iter().flat_map(|worker| &worker.content.partitions);
+        partitions.any(|status| {
+            status.assignment == assignment && status.phase == PartitionPhase::Replaying
+        })
+    }
+
+    /// Whether `assignment` has failed and its restart delay has passed.
+    pub fn needs_restart(&self, assignment: Assignment, now: Instant) -> bool {
+        self.failures.get(&(assignment.run, assignment.slots)).is_some_and(
+            |Received { at, content }| {
+                let delay = FIRST_RESTART_DELAY
+                    .saturating_mul(2_u32.saturating_pow(content.attempt_count - 1));
+                content.assignment == assignment && now - *at >= delay.min(MAX_RESTART_DELAY)
+            },
+        )
+    }
+
+    pub fn list_agents(&self, now: Instant) -> Vec<NodeStatus<AgentHeartbeat>> {
+        list_nodes(&self.agents, now)
+    }
+
+    pub fn list_workers(&self, now: Instant) -> Vec<NodeStatus<WorkerHeartbeat>> {
+        list_nodes(&self.workers, now)
+    }
+
+    pub fn list_failures(&self) -> Vec<PartitionFailure> {
+        self.failures.values().map(|failure| failure.content.clone()).collect()
+    }
+}
+
+fn list_nodes<T: Clone>(nodes: &BTreeMap<String, Received<T>>, now: Instant) -> Vec<NodeStatus<T>> {
+    nodes
+        .values()
+        .map(|node| NodeStatus { is_alive: node.is_recent(now), heartbeat: node.content.clone() })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use shadowtee_capture::Epoch;
+
+    use super::*;
+
+    fn build_worker(name: &str, incarnation: u64) -> WorkerId {
+        WorkerId { name: name.into(), incarnation }
+    }
+
+    fn record(
+        registry: &mut Registry,
+        worker: &WorkerId,
+        partitions: serde_json::Value,
+        now: Instant,
+    ) {
+        let heartbeat = json!({ "worker": worker, "partitions": partitions, "problems": [] });
+        registry.record_worker(serde_json::from_value(heartbeat).unwrap(), now);
+    }
+
+    #[test]
+    fn worker_is_lost_only_after_silence_while_another_is_heard() {
+        let (a, b, start) = (build_worker("a", 1), build_worker("b", 1), Instant::now());
+        let mut registry = Registry::default();
+        record(&mut registry, &a, json!([]), start);
+        // The controller was paused for a minute.
+        for second in 60..60 + HEARTBEAT_TIMEOUT.as_secs() {
+            record(&mut registry, &b, json!([]), start + Duration::from_secs(second));
+            assert!(!registry.is_lost(&a));
+        }
+        record(&mut registry, &b, json!([]), start + Duration::from_secs(60) + HEARTBEAT_TIMEOUT);
+        assert!(registry.is_lost(&a));
+        assert!(!registry.is_lost(&b));
+    }
+
+    #[test]
+    fn restarted_worker_is_lost_at_once() {
+        let mut registry = Registry::default();
+        record(&mut registry, &build_worker("a", 2), json!([]), Instant::now());
+        assert!(registry.is_lost(&build_worker("a", 1)));
+    }
+
+    #[test]
+    fn restart_delay_doubles_until_the_partition_replays() {
+        let (worker, now) = (build_worker("a", 1), Instant::now());
+        let mut registry = Registry::default();
+        let build_assignment =
+            |epoch| Assignment { run: RunId(1), slots: SlotRange::ALL, epoch: Epoch(epoch) };
+        let build_partitions = |epoch, phase: PartitionPhase| json!([{ "assignment": build_assignment(epoch), "phase": phase, "generations": [], "is_over_quota": false }]);
+        for epoch in [1, 1, 2] {
+            record(
+                &mut registry,
+                &worker,
+                build_partitions(epoch, PartitionPhase::Failed("crash".into())),
+                now,
+            );
+        }
+        assert!(!registry.needs_restart(build_assignment(2), now + FIRST_RESTART_DELAY));
+        assert!(registry.needs_restart(build_assignment(2), now + 2 * FIRST_RESTART_DELAY));
+        record(&mut registry, &worker, build_partitions(3, PartitionPhase::Replaying), now);
+        assert!(registry.list_failures().is_empty());
+    }
+}

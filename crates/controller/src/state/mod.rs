@@ -1,0 +1,109 @@
+//! The replicated metadata. Applying a command is deterministic and does no I/O.
+
+mod drop_history;
+mod generations;
+mod machine;
+mod runs;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, Timestamp};
+use shadowtee_cluster::{
+    Assignment, Generation, Run, RunChange, Settings, VersionedSettings, WorkerId,
+};
+
+use self::drop_history::DropHistory;
+pub use self::runs::NewRun;
+use self::settings::PolicyPeriod;
+
+/// Everything that the controllers agree on.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub settings: Option<VersionedSettings>,
+    /// Oldest first. The last one belongs to `settings`.
+    policy_periods: Vec<PolicyPeriod>,
+    /// Ordered by timestamp.
+    pub generations: Vec<Generation>,
+    last_generation_id: GenerationId,
+    pub runs: BTreeMap<RunId, Run>,
+    last_run_id: RunId,
+    /// The run that each [`NewRun::request_id`] started.
+    run_requests: BTreeMap<u64, RunId>,
+    pub deleted_runs: BTreeSet<RunId>,
+    pub drop_history: DropHistory,
+}
+
+/// A change of [`State`]. Commands are stored as JSON in the Raft log.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// Before the command was proposed, `closed_timestamp` was closed on every shard, and
+    /// `log_version` was the highest settings version on any.
+    ApplySettings {
+        settings: Settings,
+        closed_timestamp: Timestamp,
+        log_version: u64,
+    },
+    /// At `timestamp`, every shard accepted only the fingerprint of settings `version`.
+    ConfirmPolicy {
+        version: u64,
+        timestamp: Timestamp,
+    },
+    AddGeneration(Generation),
+    /// `cursors` has the earliest cursor of each run.
+    RemoveGeneration {
+        id: GenerationId,
+        cursors: BTreeMap<RunId, Timestamp>,
+    },
+    StartRun(Box<NewRun>),
+    ChangeRun {
+        run: RunId,
+        change: RunChange,
+        now: Timestamp,
+    },
+    /// Refused unless the partition still has `previous.epoch`. The log has `epoch` already.
+    AssignPartition {
+        previous: Assignment,
+        epoch: Epoch,
+        owner: WorkerId,
+    },
+    FinishPartition {
+        run: RunId,
+        slots: SlotRange,
+    },
+    /// The cluster's cumulative drops before saving.
+    RecordDrops {
+        timestamp: Timestamp,
+        drops: DropCounts,
+    },
+}
+
+/// The ID that a command assigned (0 if none), or the reason why it changed nothing.
+pub type Reply = Result<u64, String>;
+
+impl State {
+    pub fn execute(&mut self, command: Command) -> Reply {
+        match command {
+            Command::ApplySettings { settings, closed_timestamp, log_version } => {
+                return self.apply_settings(settings, closed_timestamp, log_version);
+            }
+            Command::AddGeneration(generation) => return self.add_generation(generation),
+            Command::StartRun(new_run) => return self.start_run(*new_run),
+            Command::ConfirmPolicy { version, timestamp } => {
+                self.confirm_policy(version, timestamp)
+            }
+            Command::RemoveGeneration { id, cursors } => self.remove_generation(id, &cursors)?,
+            Command::ChangeRun { run, change, now } => self.change_run(run, change, now)?,
+            Command::AssignPartition { previous, epoch, owner } => {
+                self.assign_partition(previous, epoch, owner)?
+            }
+            Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
+            Command::RecordDrops { timestamp, drops } => self.drop_history.record(timestamp, drops),
+        }
+        Ok(0)
+    }
+}

@@ -1,0 +1,178 @@
+//! The life cycle of runs and their partitions.
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{Epoch, RunId, ShardMap, SlotRange, Timestamp};
+use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId};
+
+use super::{Reply, State};
+
+/// A request to start a run, with what the leader read from the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NewRun {
+    /// Makes a repeated request return the same run.
+    pub request_id: u64,
+    pub request: RunRequest,
+    pub now: Timestamp,
+    pub shard_map: ShardMap,
+    /// The highest run ID on any shard.
+    pub last_log_run_id: RunId,
+}
+
+impl State {
+    /// Returns the run `id`, or the newest run.
+    pub fn find_run(&self, id: Option<RunId>) -> Result<&Run, String> {
+        match id {
+            Some(id) => self.runs.get(&id).ok_or_else(|| describe_unknown_run(id)),
+            None => self
+                .runs
+                .values()
+                .next_back()
+                .ok_or_else(|| "there is no run: use `shadowtee run start`".into()),
+        }
+    }
+
+    /// Returns the run's ID.
+    pub(super) fn start_run(&mut self, new_run: NewRun) -> Reply {
+        let NewRun {
+            request_id,
+            request: RunRequest { spec, start, end },
+            now,
+            shard_map,
+            last_log_run_id,
+        } = new_run;
+        if let Some(id) = self.run_requests.get(&request_id) {
+            return Ok(id.0);
+        }
+        let start = match start {
+            Some(start) => start,
+            None => self.get_default_start(spec.database.is_some(), now)?,
+        };
+        if let Some(end) = end.filter(|&end| end <= start) {
+            return Err(format!("the run's end, {end}, is not after its start, {start}"));
+        }
+        let policy = self.find_policy(start, end)?.clone();
+        if spec.database.is_some() {
+            let oldest = self
+                .iter_generations(policy.fingerprint)
+                .next()
+                .ok_or_else(describe_missing_snapshot)?;
+            if start < oldest.timestamp {
+                return Err(format!(
+                    "the run's start, {start}, precedes the oldest snapshot, which already contains the writes \
+                     of earlier requests: start after {}",
+                    oldest.timestamp
+                ));
+            }
+        }
+        let partitions = shard_map
+            .shards()
+            .flat_map(|shard| shard_map.get_slots(shard).split(spec.replay.sandboxes_per_shard))
+            .map(|slots| Partition { slots, epoch: Epoch(0), owner: None, is_finished: false })
+            .collect();
+        let id = RunId(self.last_run_id.max(last_log_run_id).0 + 1);
+        let run = Run {
+            id,
+            spec,
+            policy,
+            start,
+            end,
+            is_live: end.is_none(),
+            state: RunState::Running,
+            partitions,
+        };
+        self.last_run_id = id;
+        self.run_requests.insert(request_id, id);
+        self.runs.insert(id, run);
+        Ok(id.0)
+    }
+
+    fn get_default_start(&self, has_database: bool, now: Timestamp) -> Result<Timestamp, String> {
+        let (policy, policy_start) = self.get_active_policy()?;
+        let start = if has_database {
+            self.iter_generations(policy.fingerprint)
+                .last()
+                .ok_or_else(describe_missing_snapshot)?
+                .timestamp
+        } else {
+            now
+        };
+        Ok(start.max(policy_start))
+    }
+
+    pub(super) fn change_run(
+        &mut self,
+        id: RunId,
+        change: RunChange,
+        now: Timestamp,
+    ) -> Result<(), String> {
+        if self.deleted_runs.contains(&id) && matches!(change, RunChange::Delete) {
+            return Ok(());
+        }
+        let run = self.get_run_mut(id)?;
+        run.end = Some(run.end.unwrap_or(Timestamp::MAX).min(now).max(run.start));
+        match change {
+            RunChange::Cancel if run.is_running() => run.state = RunState::Cancelled,
+            RunChange::Stop | RunChange::Cancel => {}
+            RunChange::Delete => {
+                self.runs.remove(&id);
+                self.run_requests.retain(|_, run| *run != id);
+                self.deleted_runs.insert(id);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn assign_partition(
+        &mut self,
+        previous: Assignment,
+        epoch: Epoch,
+        owner: WorkerId,
+    ) -> Result<(), String> {
+        let partition = find_partition(self.get_run_mut(previous.run)?, previous.slots)?;
+        if partition.epoch != previous.epoch {
+            return Err(format!(
+                "the partition has epoch {}, not {}",
+                partition.epoch, previous.epoch
+            ));
+        }
+        (partition.epoch, partition.owner) = (epoch, Some(owner));
+        Ok(())
+    }
+
+    pub(super) fn finish_partition(&mut self, id: RunId, slots: SlotRange) -> Result<(), String> {
+        let run = self.get_run_mut(id)?;
+        find_partition(run, slots)?.is_finished = true;
+        if run.is_running() && run.partitions.iter().all(|partition| partition.is_finished) {
+            run.state = RunState::Finished;
+        }
+        Ok(())
+    }
+
+    fn get_run_mut(&mut self, id: RunId) -> Result<&mut Run, String> {
+        self.runs.get_mut(&id).ok_or_else(|| describe_unknown_run(id))
+    }
+
+    /// Iterates over the partitions that need a worker, each with its current assignment.
+    pub fn iter_open_partitions(&self) -> impl Iterator<Item = (Assignment, Option<&WorkerId>)> {
+        self.runs.values().filter(|run| run.is_running()).flat_map(|run| {
+            run.partitions.iter().filter(|partition| !partition.is_finished).map(|partition| {
+                let assignment =
+                    Assignment { run: run.id, slots: partition.slots, epoch: partition.epoch };
+                (assignment, partition.owner.as_ref())
+            })
+        })
+    }
+}
+
+fn find_partition(run: &mut Run, slots: SlotRange) -> Result<&mut Partition, String> {
+    let partition = run.partitions.iter_mut().find(|partition| partition.slots == slots);
+    partition.ok_or_else(|| format!("run {} has no partition {slots}", run.id))
+}
+
+fn describe_unknown_run(id: RunId) -> String {
+    format!("there is no run {id}: see `shadowtee run list`")
+}
+
+fn describe_missing_snapshot() -> String {
+    "no snapshot was masked with the run's key and policy: use `shadowtee snapshot create`".into()
+}

@@ -1,0 +1,172 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde_json::json;
+use shadowtee_capture::{DropReason, Fingerprint, ShardMap};
+use shadowtee_cluster::{ActivePolicy, RunRequest, RunState};
+use shadowtee_config::{CaptureConfig, DatabaseConfig, ReplayConfig};
+use shadowtee_replication::StateMachine;
+
+use super::*;
+
+fn at_hour(hour: u64) -> Timestamp {
+    Timestamp(0) + Duration::from_hours(hour)
+}
+
+/// Applies `command` in its stored form, then replaces the state with its own snapshot.
+fn apply(state: &mut State, command: Command) -> Reply {
+    let reply = state.apply(0, command.encode());
+    let snapshot = std::mem::take(state).snapshot();
+    state.restore(snapshot).unwrap();
+    reply
+}
+
+fn activate_policy(state: &mut State, fingerprint_byte: u8, hour: u64) -> Reply {
+    let policy =
+        ActivePolicy { text: String::new(), fingerprint: Fingerprint([fingerprint_byte; 16]) };
+    let settings = Settings { policy, capture: CaptureConfig::default() };
+    let version = apply(
+        state,
+        Command::ApplySettings { settings, closed_timestamp: at_hour(hour), log_version: 0 },
+    )?;
+    apply(state, Command::ConfirmPolicy { version, timestamp: at_hour(hour + 1) })
+}
+
+fn add_generation(state: &mut State, fingerprint_byte: u8, hour: u64) -> Reply {
+    let generation = json!({
+        "id": 0,
+        "timestamp": at_hour(hour),
+        "fingerprint": Fingerprint([fingerprint_byte; 16]),
+        "directory": format!("/snapshots/{hour}"),
+        "size_bytes": 1,
+    });
+    apply(state, Command::AddGeneration(serde_json::from_value(generation).unwrap()))
+}
+
+fn start_run(
+    state: &mut State,
+    request_id: u64,
+    start_hour: Option<u64>,
+    end_hour: Option<u64>,
+) -> Reply {
+    let spec = json!({
+        "candidate": { "name": "v2", "config": { "command": ["checkout"], "port": 80 } },
+        "pace": "maximum",
+        "replay": ReplayConfig::default(),
+        "egress": {},
+        "database": DatabaseConfig::default(),
+        "compare": {},
+    });
+    let spec = serde_json::from_value(spec).unwrap();
+    let request = RunRequest { spec, start: start_hour.map(at_hour), end: end_hour.map(at_hour) };
+    let shard_map = ShardMap { shard_count: 2 };
+    let new_run =
+        NewRun { request_id, request, now: at_hour(100), shard_map, last_log_run_id: RunId(0) };
+    apply(state, Command::StartRun(Box::new(new_run)))
+}
+
+fn build_state_with_live_run() -> State {
+    let mut state = State::default();
+    activate_policy(&mut state, 1, 0).unwrap();
+    add_generation(&mut state, 1, 10).unwrap();
+    assert_eq!(start_run(&mut state, 7, None, None), Ok(1));
+    state
+}
+
+fn change_run(state: &mut State, change: RunChange, hour: u64) {
+    apply(state, Command::ChangeRun { run: RunId(1), change, now: at_hour(hour) }).unwrap();
+}
+
+#[test]
+fn live_run_starts_at_the_newest_snapshot_and_a_retry_returns_it() {
+    let mut state = build_state_with_live_run();
+    assert_eq!(start_run(&mut state, 7, None, None), Ok(1));
+    assert_eq!(state.runs.len(), 1);
+    assert_eq!(state.runs[&RunId(1)].start, at_hour(10));
+    assert_eq!(state.iter_open_partitions().count(), 2);
+}
+
+#[test]
+fn run_is_refused_without_a_snapshot_that_precedes_it() {
+    let mut state = State::default();
+    assert!(start_run(&mut state, 1, None, None).unwrap_err().contains("shadowtee apply"));
+    activate_policy(&mut state, 1, 0).unwrap();
+    assert!(start_run(&mut state, 1, None, None).unwrap_err().contains("snapshot create"));
+    assert!(add_generation(&mut state, 2, 10).unwrap_err().contains("fingerprint"));
+    add_generation(&mut state, 1, 10).unwrap();
+    assert!(start_run(&mut state, 1, Some(9), None).unwrap_err().contains("precedes"));
+    assert!(start_run(&mut state, 1, Some(12), Some(11)).unwrap_err().contains("not after"));
+}
+
+#[test]
+fn no_run_mixes_two_fingerprints() {
+    let mut state = build_state_with_live_run();
+    assert!(activate_policy(&mut state, 2, 20).unwrap_err().contains("run stop 1"));
+    change_run(&mut state, RunChange::Stop, 19);
+    activate_policy(&mut state, 2, 20).unwrap();
+
+    assert!(start_run(&mut state, 8, Some(10), Some(22)).unwrap_err().contains("cannot mix"));
+    assert!(start_run(&mut state, 8, None, None).unwrap_err().contains("snapshot create"));
+    assert_eq!(start_run(&mut state, 8, Some(10), Some(20)), Ok(2));
+    assert_eq!(state.runs[&RunId(2)].policy.fingerprint, Fingerprint([1; 16]));
+}
+
+#[test]
+fn assignment_from_an_outdated_epoch_is_refused() {
+    let mut state = build_state_with_live_run();
+    let (previous, _) = state.iter_open_partitions().next().unwrap();
+    let build_command = |name: &str| {
+        let owner = WorkerId { name: name.into(), incarnation: 1 };
+        Command::AssignPartition { previous, epoch: Epoch(1), owner }
+    };
+    apply(&mut state, build_command("a")).unwrap();
+    apply(&mut state, build_command("b")).unwrap_err();
+    assert_eq!(state.iter_open_partitions().next().unwrap().1.unwrap().name, "a");
+}
+
+#[test]
+fn run_finishes_with_its_last_partition_and_keeps_its_end() {
+    let mut state = build_state_with_live_run();
+    change_run(&mut state, RunChange::Stop, 11);
+    for slots in SlotRange::ALL.split(2) {
+        assert!(state.runs[&RunId(1)].is_running());
+        apply(&mut state, Command::FinishPartition { run: RunId(1), slots }).unwrap();
+    }
+    change_run(&mut state, RunChange::Cancel, 12);
+    assert_eq!(state.runs[&RunId(1)].state, RunState::Finished);
+    assert_eq!(state.runs[&RunId(1)].end, Some(at_hour(11)));
+    change_run(&mut state, RunChange::Delete, 13);
+    assert_eq!(start_run(&mut state, 8, None, None), Ok(2));
+}
+
+#[test]
+fn generation_stays_while_a_session_may_be_on_it() {
+    let mut state = build_state_with_live_run();
+    add_generation(&mut state, 1, 20).unwrap();
+    let mut remove_at_cursor = |cursor| {
+        let cursors = BTreeMap::from([(RunId(1), cursor)]);
+        apply(&mut state, Command::RemoveGeneration { id: GenerationId(1), cursors })
+    };
+    assert!(remove_at_cursor(at_hour(21)).unwrap_err().contains("run 1 still needs"));
+    remove_at_cursor(at_hour(20) + ReplayConfig::default().max_age).unwrap();
+    assert_eq!(state.generations.len(), 1);
+}
+
+#[test]
+fn drop_history_counts_only_the_drops_of_a_range() {
+    let mut state = State::default();
+    for (hour, count) in [(1, 5), (3, 12), (5, 40)] {
+        let mut drops = DropCounts::default();
+        drops.add(DropReason::Late, count);
+        apply(&mut state, Command::RecordDrops { timestamp: at_hour(hour), drops }).unwrap();
+    }
+    let history = &state.drop_history;
+    assert_eq!(history.count_since(at_hour(2), &history.get_at(at_hour(4))).total(), 7);
+    assert_eq!(history.count_since(at_hour(0), &history.get_at(at_hour(9))).total(), 40);
+}
+
+#[test]
+fn newer_format_is_refused() {
+    let error = State::default().restore(b"\x02{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(2)"));
+}
