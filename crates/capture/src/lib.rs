@@ -20,8 +20,8 @@ pub use id::{
 };
 pub use ledger::{DropCounts, DropReason, IneligibleReason};
 pub use record::{
-    Capture, CaptureKind, FormatError, PayloadDecoder, PayloadEncoder, RawCapture, RawOrigin,
-    Record, RecordHeader,
+    Capture, CaptureKind, Dictionaries, DictionaryId, FormatError, PayloadDecoder, PayloadEncoder,
+    RawCapture, RawOrigin, Record, RecordHeader, get_dictionary_id,
 };
 pub use row::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};

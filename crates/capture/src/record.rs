@@ -3,16 +3,22 @@
 //! Each record is compressed alone and has an uncompressed header, so the log can filter, order
 //! and index records without decompressing any.
 
+use std::collections::HashMap;
+use std::num::NonZeroU32;
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zstd::dict::DecoderDictionary;
+use zstd::zstd_safe;
 
 use crate::{
     CallContext, CaptureId, Exchange, MonotonicTime, SessionHash, SessionId, Slot, Timestamp,
 };
 
-/// The first byte of a payload. Version 1 is a zstd frame of a postcard-encoded [`Payload`].
+/// The first byte of a payload. Version 1 is a zstd frame of a postcard-encoded [`Payload`]. The
+/// frame's header names its dictionary, if it has one.
 const PAYLOAD_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_PAYLOAD_BYTES: u64 = 256 << 20;
@@ -120,12 +126,53 @@ pub enum FormatError {
     /// The zstd frame declares no size, or one above the limit.
     #[error("payload size is unknown or exceeds {MAX_PAYLOAD_BYTES} bytes")]
     InvalidSize,
+    /// The decoder does not have the payload's dictionary.
+    #[error("compression dictionary {0} is not loaded")]
+    UnknownDictionary(DictionaryId),
     /// zstd failed.
     #[error("payload compression: {0}")]
     Compression(#[from] std::io::Error),
     /// postcard failed.
     #[error("payload encoding: {0}")]
     Encoding(#[from] postcard::Error),
+}
+
+/// Identifies a zstd dictionary. Training derives it from the dictionary's content.
+pub type DictionaryId = NonZeroU32;
+
+/// Returns the ID of `dictionary`, or `None` if it is not a zstd dictionary.
+pub fn get_dictionary_id(dictionary: &[u8]) -> Option<DictionaryId> {
+    zstd_safe::get_dict_id_from_dict(dictionary)
+}
+
+impl Record {
+    /// The dictionary that the payload was compressed with.
+    pub fn get_dictionary_id(&self) -> Option<DictionaryId> {
+        zstd_safe::get_dict_id_from_frame(self.payload.get(1..)?)
+    }
+}
+
+/// The dictionaries of a [`PayloadDecoder`]. Clones share them.
+#[derive(Clone, Default)]
+pub struct Dictionaries(Arc<RwLock<HashMap<DictionaryId, Arc<DecoderDictionary<'static>>>>>);
+
+impl Dictionaries {
+    /// Adds `dictionary`, unless it is not a zstd dictionary.
+    pub fn insert(&self, dictionary: &[u8]) {
+        if let Some(id) = get_dictionary_id(dictionary) {
+            let prepared = Arc::new(DecoderDictionary::copy(dictionary));
+            self.0.write().unwrap_or_else(PoisonError::into_inner).insert(id, prepared);
+        }
+    }
+
+    /// Whether the dictionary `id` was added.
+    pub fn contains(&self, id: DictionaryId) -> bool {
+        self.get(id).is_some()
+    }
+
+    fn get(&self, id: DictionaryId) -> Option<Arc<DecoderDictionary<'static>>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
+    }
 }
 
 /// Encodes captures, reusing one compression context and buffer.
@@ -138,6 +185,11 @@ impl PayloadEncoder {
     /// Allocates the compression context.
     pub fn new() -> Result<Self, FormatError> {
         Ok(Self { compressor: zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?, buffer: Vec::new() })
+    }
+
+    /// Compresses later records with `dictionary`, which the log must already store.
+    pub fn set_dictionary(&mut self, dictionary: &[u8]) -> Result<(), FormatError> {
+        Ok(self.compressor.set_dictionary(COMPRESSION_LEVEL, dictionary)?)
     }
 
     /// Encodes `capture` as a record.
@@ -155,29 +207,49 @@ impl PayloadEncoder {
 
 /// Decodes records, reusing one decompression context and buffer.
 pub struct PayloadDecoder {
-    decompressor: zstd::bulk::Decompressor<'static>,
+    context: zstd_safe::DCtx<'static>,
+    dictionaries: Dictionaries,
     buffer: Vec<u8>,
 }
 
 impl PayloadDecoder {
-    /// Allocates the decompression context.
+    /// Creates a decoder without dictionaries. Records from the log need the log client's decoder.
     pub fn new() -> Result<Self, FormatError> {
-        Ok(Self { decompressor: zstd::bulk::Decompressor::new()?, buffer: Vec::new() })
+        Self::with_dictionaries(Dictionaries::default())
     }
 
-    /// Decodes `record`.
-    pub fn decode(&mut self, record: &Record) -> Result<Capture, FormatError> {
+    /// Creates a decoder that uses `dictionaries`, including those that are added later.
+    pub fn with_dictionaries(dictionaries: Dictionaries) -> Result<Self, FormatError> {
+        let context = zstd_safe::DCtx::try_create()
+            .ok_or_else(|| std::io::Error::from(std::io::ErrorKind::OutOfMemory))?;
+        Ok(Self { context, dictionaries, buffer: Vec::new() })
+    }
+
+    /// Returns the decompressed but still encoded payload of `record`.
+    pub fn decompress(&mut self, record: &Record) -> Result<&[u8], FormatError> {
         let Some((&PAYLOAD_VERSION, frame)) = record.payload.split_first() else {
             return Err(FormatError::UnsupportedVersion(record.payload.first().copied()));
         };
-        let Ok(Some(size @ ..=MAX_PAYLOAD_BYTES)) = zstd::zstd_safe::get_frame_content_size(frame)
-        else {
+        let Ok(Some(size @ ..=MAX_PAYLOAD_BYTES)) = zstd_safe::get_frame_content_size(frame) else {
             return Err(FormatError::InvalidSize);
         };
         self.buffer.clear();
         self.buffer.reserve(size as usize);
-        self.decompressor.decompress_to_buffer(frame, &mut self.buffer)?;
-        let (route, latency, exchange) = postcard::from_bytes::<Payload>(&self.buffer)?;
+        let result = match record.get_dictionary_id() {
+            Some(id) => {
+                let dictionary =
+                    self.dictionaries.get(id).ok_or(FormatError::UnknownDictionary(id))?;
+                self.context.decompress_using_ddict(&mut self.buffer, frame, dictionary.as_ddict())
+            }
+            None => self.context.decompress(&mut self.buffer, frame),
+        };
+        result.map_err(|code| std::io::Error::other(zstd_safe::get_error_name(code)))?;
+        Ok(&self.buffer)
+    }
+
+    /// Decodes `record`.
+    pub fn decode(&mut self, record: &Record) -> Result<Capture, FormatError> {
+        let (route, latency, exchange) = postcard::from_bytes::<Payload>(self.decompress(record)?)?;
         Ok(Capture { header: record.header, route, latency, exchange })
     }
 }
@@ -213,6 +285,22 @@ mod tests {
     fn capture_survives_a_round_trip() {
         let record = PayloadEncoder::new().unwrap().encode(&build_capture()).unwrap();
         assert_eq!(PayloadDecoder::new().unwrap().decode(&record).unwrap(), build_capture());
+    }
+
+    #[test]
+    fn decodes_with_a_dictionary_only_after_it_was_added() {
+        let build_sample = |index| format!("POST /orders/{index} content-type application/json");
+        let samples: Vec<_> = (0..500).map(build_sample).collect();
+        let dictionary = zstd::dict::from_samples(&samples, 1024).unwrap();
+        let mut encoder = PayloadEncoder::new().unwrap();
+        encoder.set_dictionary(&dictionary).unwrap();
+        let record = encoder.encode(&build_capture()).unwrap();
+
+        let dictionaries = Dictionaries::default();
+        let mut decoder = PayloadDecoder::with_dictionaries(dictionaries.clone()).unwrap();
+        assert!(matches!(decoder.decode(&record), Err(FormatError::UnknownDictionary(_))));
+        dictionaries.insert(&dictionary);
+        assert_eq!(decoder.decode(&record).unwrap(), build_capture());
     }
 
     #[test]

@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Deserialize;
 
+use crate::InvalidValue;
+
 /// `[log.NAME]`
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +40,38 @@ pub struct StorageConfig {
     pub retention_age: Duration,
     /// The oldest captures of a shard are purged when one replica of it exceeds this size.
     pub retention_bytes: ByteSize,
+    /// A producer that no shard has heard from for this long, plus `closing_lag`, is fenced, and
+    /// the rest of its lease is written off as `gateway_lost`.
+    #[serde(with = "humantime_serde")]
+    pub producer_timeout: Duration,
+    /// An agent drops captures as `clock_unsynced` while its clock's error bound exceeds this.
+    #[serde(with = "humantime_serde")]
+    pub max_clock_error: Duration,
+}
+
+impl StorageConfig {
+    pub(crate) fn validate(&self) -> Result<(), InvalidValue> {
+        let durations = [
+            ("closing_lag", self.closing_lag, Duration::from_millis(500)),
+            ("retention_age", self.retention_age, self.closing_lag),
+            ("producer_timeout", self.producer_timeout, Duration::from_secs(1)),
+            ("max_clock_error", self.max_clock_error, Duration::from_micros(100)),
+        ];
+        for (key, value, minimum) in durations {
+            InvalidValue::check(
+                value >= minimum,
+                format_args!("storage.{key}"),
+                value,
+                format_args!("it must be at least {minimum:?}"),
+            )?;
+        }
+        InvalidValue::check(
+            self.retention_bytes >= ByteSize::mib(1),
+            "storage.retention_bytes",
+            self.retention_bytes,
+            "it must be at least 1 MiB",
+        )
+    }
 }
 
 impl Default for StorageConfig {
@@ -46,6 +80,8 @@ impl Default for StorageConfig {
             closing_lag: Duration::from_secs(10),
             retention_age: Duration::from_hours(8 * 24),
             retention_bytes: ByteSize::gib(100),
+            producer_timeout: Duration::from_secs(30),
+            max_clock_error: Duration::from_millis(50),
         }
     }
 }

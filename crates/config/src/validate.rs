@@ -24,6 +24,7 @@ impl Config {
         self.capture.validate()?;
         self.compare.validate()?;
         self.egress.validate()?;
+        self.storage.validate()?;
         if let Some(database) = &self.database {
             database.validate()?;
         }

@@ -3,20 +3,29 @@
 //! Each shard is one Raft group whose log is the capture store. This crate never sees unmasked
 //! data or the masking key.
 
+mod batch;
 mod client;
+mod clock;
+mod command;
+mod index;
 mod ledger;
 mod producer;
 mod protocol;
 mod run;
+mod server;
+mod state;
 mod status;
 
+pub use crate::batch::encode_record;
 pub use crate::client::{Chunk, LogClient, LogError, Lookup, Reader, VerdictPage};
+pub use crate::clock::ClockEstimate;
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RunLedger, sum_ledgers,
 };
 pub use crate::producer::{ProducerReport, ProducerStatus, ReceivedCounts};
-pub use crate::protocol::VerdictPageToken;
+pub use crate::protocol::{AppendHeader, AppendReply, Stamp, VerdictPageToken};
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };
+pub use crate::server::{LogServer, ServerError};
 pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus};

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
-    CaptureId, DropCounts, Epoch, RecordHeader, RunId, SessionId, ShardId, Slot, SlotRange,
-    Timestamp,
+    CaptureId, DictionaryId, DropCounts, Epoch, Fingerprint, ProducerId, RecordHeader, RunId,
+    SessionId, ShardId, Slot, SlotRange, Timestamp,
 };
 use shadowtee_rpc::{Method, Role, WithPayloads};
 use shadowtee_verdict::RunSummary;
 
 use crate::{
-    ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ShardStatus, TimeRange,
+    ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport, ShardStatus,
+    TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Admin];
@@ -23,6 +24,14 @@ pub(crate) type ShardMethod<Request, Response> = Method<(ShardId, Request), Resp
 /// Answered by any node that has cluster time.
 pub(crate) const GET_TIME: Method<(), TimeSample> =
     Method::new("log.get_time", &Role::ALL).idempotent();
+/// Answered by the leader of shard 0, whose clock defines cluster time.
+pub(crate) const GET_REFERENCE_TIME: Method<(), TimeSample> =
+    Method::new("log.get_reference_time", &Role::ALL).idempotent();
+/// The only payload is the batch.
+pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
+    Method::new("log.append", &[Role::Agent]).idempotent();
+pub(crate) const GET_DICTIONARY: ShardMethod<DictionaryId, Option<Bytes>> =
+    Method::new("log.get_dictionary", &[Role::Agent, Role::Worker, Role::Admin]).idempotent();
 pub(crate) const READ: ShardMethod<ReadRequest, RecordPage> =
     Method::new("log.read", READERS).idempotent();
 pub(crate) const LOOK_UP: ShardMethod<LookupRequest, RecordPage> =
@@ -40,6 +49,41 @@ pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.
 pub(crate) const READ_VERDICTS: ShardMethod<(RunId, u64), WithPayloads<Option<u64>>> =
     Method::new("log.read_verdicts", OBSERVERS).idempotent();
+
+/// The masking and the time scale under which records were built.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The masker's fingerprint.
+    pub fingerprint: Fingerprint,
+    /// The [timeline](crate::ClockEstimate::timeline) of the timestamps.
+    pub timeline: u64,
+}
+
+/// Describes a batch of consecutive records of one producer for one shard. It may be empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendHeader {
+    /// The tee process.
+    pub producer: ProducerId,
+    /// The stamp of every record.
+    pub stamp: Stamp,
+    /// The number of records that the producer queued for this shard before the batch.
+    pub first_sequence: u64,
+    /// The number of inbound requests that it queued for this shard, through the batch.
+    pub inbound_sequence: u64,
+    /// The producer's counters. A committed report grants the lease that it requests.
+    pub report: Option<ProducerReport>,
+}
+
+/// A shard's committed answer to an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendReply {
+    /// Every record before this sequence number is saved or counted as dropped.
+    pub next_sequence: u64,
+    /// The batch was ignored because the producer is fenced. It must be repeated with a report.
+    pub is_fenced: bool,
+    /// The compression dictionary for new records. Only shard 0 names one.
+    pub dictionary_id: Option<DictionaryId>,
+}
 
 /// One reading of a node's cluster clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The client of all shards.
 
+mod append;
 mod read;
 mod runs;
 
@@ -9,7 +10,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{FormatError, ShardId, ShardMap, SlotRange, Timestamp};
+use shadowtee_capture::{Dictionaries, FormatError, ShardId, ShardMap, SlotRange, Timestamp};
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
@@ -61,6 +62,7 @@ struct Shared {
     leaders: Vec<LeaderClient>,
     /// Finds any node that has cluster time.
     time_source: LeaderClient,
+    dictionaries: Dictionaries,
 }
 
 impl LogClient {
@@ -72,7 +74,12 @@ impl LogClient {
         };
         let shard_map = config.cluster.shard_map();
         let leaders = shard_map.shards().map(|_| create_client()).collect();
-        let shared = Shared { shard_map, leaders, time_source: create_client() };
+        let shared = Shared {
+            shard_map,
+            leaders,
+            time_source: create_client(),
+            dictionaries: Dictionaries::default(),
+        };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
     }
 

@@ -75,7 +75,7 @@ impl LogClient {
     /// Creates a decoder for the records that this client and its clones return. It shares their
     /// compression dictionaries, which a plain [`PayloadDecoder`] lacks.
     pub fn create_decoder(&self) -> Result<PayloadDecoder, FormatError> {
-        PayloadDecoder::new()
+        PayloadDecoder::with_dictionaries(self.shared.dictionaries.clone())
     }
 
     /// Creates a reader of `slots`, which must be inside one shard. To follow live traffic, end
@@ -168,6 +168,16 @@ impl LogClient {
     async fn open_page(&self, page: RecordPage) -> Result<(Vec<Record>, PageHeader), LogError> {
         let RecordPage { mut header, payloads } = page;
         let records = std::mem::take(&mut header.headers).into_iter().zip(payloads);
-        Ok((records.map(|(header, payload)| Record { header, payload }).collect(), header))
+        let records: Vec<_> = records.map(|(header, payload)| Record { header, payload }).collect();
+        let mut ids: Vec<_> = records.iter().filter_map(Record::get_dictionary_id).collect();
+        ids.dedup();
+        for id in ids {
+            if !self.shared.dictionaries.contains(id) {
+                // A record that names an unknown dictionary fails alone, when it is decoded.
+                let dictionary = self.get_dictionary(id).await?.unwrap_or_default();
+                self.shared.dictionaries.insert(&dictionary);
+            }
+        }
+        Ok((records, header))
     }
 }

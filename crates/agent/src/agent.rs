@@ -1,0 +1,337 @@
+//! The agent's main loop: one thread that polls the tees and drives the appends.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId};
+use shadowtee_cluster::{AgentHeartbeat, ControllerClient, Settings};
+use shadowtee_config::{Config, StorageConfig};
+use shadowtee_log::LogClient;
+use shadowtee_masking::{Key, KeyError, Policy};
+use shadowtee_rpc::{CredentialsError, Role, Transport};
+use shadowtee_tee::{ShedController, TeeListener, TeeReader, read_monotonic_clock};
+
+use crate::control::Control;
+use crate::encoder::Encoder;
+use crate::producer::{Append, AppendResult, Producer};
+
+/// A wake-up with cold caches costs as much as several captures, and nothing waits for a capture
+/// before the closing lag has passed. See `journal/agent-cpu.md`.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval after a poll that found a ring fuller than `BUSY_FILL_RATIO`.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const BUSY_FILL_RATIO: f64 = 0.02;
+/// Small queues are sent this often, or ten times per closing lag.
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// After this long, an append is rebuilt with the newest report.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An agent cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum AgentError {
+    /// The configuration has no such node.
+    #[error("the configuration has no [agent.{0}] section")]
+    UnknownNode(String),
+    /// The masking key is unusable.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// The agent's certificate is unusable.
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    /// The socket or the data directory is unusable.
+    #[error("cannot use {}: {error}", path.display())]
+    Path {
+        /// The socket or directory.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The control thread did not start, or panicked.
+    #[error("the agent's control thread failed: {0}")]
+    ControlThread(io::Error),
+}
+
+enum Event {
+    Append(ProducerId, AppendResult),
+    Dictionary(Option<Bytes>),
+}
+
+/// One host's agent.
+pub struct Agent {
+    name: String,
+    key: Key,
+    storage: StorageConfig,
+    log: LogClient,
+    control: Control,
+    listener: TeeListener,
+    producers: BTreeMap<ProducerId, Producer>,
+    /// Tees whose state this agent cannot continue, and why.
+    refused_tees: Vec<(TeeReader, String)>,
+    settings: Option<(u64, Arc<Settings>)>,
+    encoder: Option<Encoder>,
+    policy_error: Option<String>,
+    /// The dictionary that is in use or being fetched.
+    dictionary_id: Option<DictionaryId>,
+    shed_controller: ShedController,
+    events: FuturesUnordered<BoxFuture<'static, Event>>,
+    flushed_at: Instant,
+    host_warning: Option<String>,
+}
+
+impl Agent {
+    /// Loads the key and binds the socket of `[agent.NAME]`. `host_warning` appears in `status`.
+    pub fn start(
+        config: &Config,
+        name: &str,
+        host_warning: Option<String>,
+    ) -> Result<Self, AgentError> {
+        if !config.agents.contains_key(name) {
+            return Err(AgentError::UnknownNode(name.into()));
+        }
+        let key = Key::load(&config.masking.key_file)?;
+        let (path, directory) = (config.get_agent_socket(name), config.get_node_directory("agent", name));
+        let listener = TeeListener::bind(&path).map_err(|error| AgentError::Path { path, error })?;
+        let cache_path = directory.join("settings.json");
+        std::fs::create_dir_all(&directory).map_err(|error| AgentError::Path { path: directory, error })?;
+        let create_transport =
+            || Transport::new(Role::Agent, config.cluster.credentials_directory.as_deref());
+        let control_transport = create_transport()?;
+        let controller = ControllerClient::new(config, &control_transport);
+        let time_source = LogClient::new(&control_transport, config);
+        Ok(Self {
+            name: name.into(),
+            key,
+            storage: config.storage.clone(),
+            log: LogClient::new(&create_transport()?, config).with_timeout(APPEND_TIMEOUT),
+            control: Control::start(name, controller, time_source, cache_path)
+                .map_err(AgentError::ControlThread)?,
+            listener,
+            producers: BTreeMap::new(),
+            refused_tees: Vec::new(),
+            settings: None,
+            encoder: None,
+            policy_error: None,
+            dictionary_id: None,
+            shed_controller: ShedController::default(),
+            events: FuturesUnordered::new(),
+            flushed_at: Instant::now(),
+            host_warning,
+        })
+    }
+
+    /// Runs until `shutdown` completes, and then for up to 3 s while records or reports are unsent.
+    /// It needs a current-thread runtime and nothing else.
+    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), AgentError> {
+        tokio::select! {
+            result = self.serve(false) => return result,
+            () = shutdown => {}
+        }
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, self.serve(true)).await.unwrap_or(Ok(()))
+    }
+
+    async fn serve(&mut self, is_stopping: bool) -> Result<(), AgentError> {
+        loop {
+            self.apply_settings()?;
+            self.accept_tees();
+            let interval = self.drain_tees();
+            self.send_due_appends(is_stopping);
+            self.publish_heartbeat();
+            if is_stopping && !interval.is_zero() && self.producers.values().all(Producer::is_flushed) {
+                return Ok(());
+            }
+            if interval.is_zero() {
+                tokio::task::yield_now().await;
+                while let Some(Some(event)) = self.events.next().now_or_never() {
+                    self.handle_event(event);
+                }
+                continue;
+            }
+            let mut timer = std::pin::pin!(tokio::time::sleep(interval));
+            loop {
+                tokio::select! {
+                    Some(event) = self.events.next() => self.handle_event(event),
+                    () = &mut timer => break,
+                }
+            }
+        }
+    }
+
+    fn apply_settings(&mut self) -> Result<(), AgentError> {
+        let to_error = |error| AgentError::ControlThread(io::Error::other(error));
+        if !self.control.settings.has_changed().map_err(to_error)? {
+            return Ok(());
+        }
+        let received = self.control.settings.borrow_and_update().clone();
+        let Some((version, settings)) = received else { return Ok(()) };
+        match Policy::parse(&settings.policy.text) {
+            Ok(policy) => {
+                self.encoder = Some(Encoder::new(&self.key, &policy, self.storage.max_clock_error));
+                (self.policy_error, self.dictionary_id) = (None, None);
+            }
+            Err(error) => self.policy_error = Some(format!("cannot use the active policy: {error}")),
+        }
+        self.producers.values().for_each(|producer| producer.reader.set_config(&settings.capture));
+        tracing::info!(version, fingerprint = ?self.get_fingerprint(), "applied settings");
+        self.settings = Some((version, settings));
+        Ok(())
+    }
+
+    fn get_fingerprint(&self) -> Option<Fingerprint> {
+        self.encoder.as_ref().map(|encoder| encoder.masker().fingerprint())
+    }
+
+    fn accept_tees(&mut self) {
+        self.refused_tees.retain_mut(|(reader, _)| !reader.poll_exit());
+        let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(self.storage.producer_timeout / 4);
+        loop {
+            let reader = match self.listener.accept() {
+                Ok(Some(reader)) => reader,
+                Ok(None) => return,
+                Err(error) => return tracing::warn!(%error, "cannot accept a tee"),
+            };
+            let id = reader.producer();
+            tracing::info!(tee = reader.name(), producer = %id, "a tee connected");
+            if let Some((_, settings)) = &self.settings {
+                reader.set_config(&settings.capture);
+            }
+            self.producers.remove(&id);
+            match Producer::attach(reader, self.log.shard_map(), heartbeat_interval) {
+                Ok(producer) => drop(self.producers.insert(id, producer)),
+                Err(refused) => self.refused_tees.push(*refused),
+            }
+        }
+    }
+
+    /// Drains each tee once, and returns how long to wait before the next time.
+    fn drain_tees(&mut self) -> Duration {
+        let clock = *self.control.clock.borrow();
+        let is_synchronized = self.is_clock_synchronized();
+        let mut interval = POLL_INTERVAL;
+        for producer in self.producers.values_mut() {
+            producer.reader.poll_exit();
+            if producer.reader.get_fill_ratio() > BUSY_FILL_RATIO && is_synchronized {
+                interval = interval.min(BUSY_POLL_INTERVAL);
+            }
+            // Captures wait for a better clock estimate for as long as they can afford to.
+            let is_due =
+                is_synchronized || producer.reader.get_backlog_age() > self.storage.closing_lag / 4;
+            if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due)
+                && producer.drain(encoder, clock)
+            {
+                interval = Duration::ZERO;
+            }
+        }
+        let now = Instant::now();
+        let pressures =
+            self.producers.values().map(|producer| producer.get_pressure(now, self.storage.closing_lag));
+        let keep_ratio = self.shed_controller.update(now, pressures.fold(0.0, f64::max));
+        self.producers.values().for_each(|producer| producer.reader.set_keep_ratio(keep_ratio));
+        interval
+    }
+
+    fn is_clock_synchronized(&self) -> bool {
+        let error = self.control.clock.borrow().map(|clock| clock.get_error(read_monotonic_clock()));
+        error.is_some_and(|error| error <= self.storage.max_clock_error)
+    }
+
+    fn send_due_appends(&mut self, is_stopping: bool) {
+        let now = Instant::now();
+        let flush_interval = MAX_FLUSH_INTERVAL.min(self.storage.closing_lag / 10);
+        let is_flush = is_stopping || now.duration_since(self.flushed_at) >= flush_interval;
+        if is_flush {
+            self.flushed_at = now;
+        }
+        let fingerprint = self.get_fingerprint();
+        self.producers.retain(|_, producer| !producer.is_complete());
+        for producer in self.producers.values_mut() {
+            producer.update_report(&self.name, fingerprint, now, is_stopping);
+            let shards = self.log.shard_map().shards();
+            let appends = shards.filter_map(|shard| producer.start_append(shard, now, is_flush));
+            self.events.extend(appends.map(|append| send_append(&self.log, append)));
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Append(id, result) => {
+                let shard = result.shard;
+                if let (ShardId(0), Ok(reply)) = (shard, &result.reply) {
+                    self.fetch_dictionary(reply.dictionary_id);
+                }
+                let Some(producer) = self.producers.get_mut(&id) else { return };
+                let (now, has_succeeded) = (Instant::now(), result.reply.is_ok());
+                producer.finish_append(result, now);
+                if has_succeeded && let Some(append) = producer.start_append(shard, now, false) {
+                    self.events.push(send_append(&self.log, append));
+                }
+            }
+            Event::Dictionary(dictionary) => match (&mut self.encoder, dictionary) {
+                (Some(encoder), Some(dictionary)) => encoder.set_dictionary(&dictionary),
+                _ => self.dictionary_id = None,
+            },
+        }
+    }
+
+    fn fetch_dictionary(&mut self, id: Option<DictionaryId>) {
+        match (std::mem::replace(&mut self.dictionary_id, id), id) {
+            (previous, Some(id)) if previous != Some(id) => {
+                let log = self.log.clone();
+                let fetch = async move { Event::Dictionary(log.get_dictionary(id).await.ok().flatten()) };
+                self.events.push(fetch.boxed());
+            }
+            // The log was recreated, and does not have the dictionary in use.
+            (Some(_), None) => self.control.settings.mark_changed(),
+            _ => {}
+        }
+    }
+
+    fn publish_heartbeat(&self) {
+        let mut problems: Vec<_> = self.host_warning.iter().chain(&self.policy_error).cloned().collect();
+        if let (Some((_, settings)), Some(own)) = (&self.settings, self.get_fingerprint())
+            && own != settings.policy.fingerprint
+        {
+            problems.push(format!(
+                "its masking fingerprint is {own}, not the active {}, so the log refuses its \
+                 captures; give it the cluster's masking.key_file and release",
+                settings.policy.fingerprint
+            ));
+        }
+        if !self.is_clock_synchronized() {
+            problems.push("its clock is not synchronized with the leader of log shard 0".into());
+        }
+        problems.extend(self.producers.values().find_map(Producer::get_append_error).map(Into::into));
+        let refusals = self.refused_tees.iter();
+        problems.extend(refusals.map(|(reader, reason)| format!("tee {}: {reason}", reader.name())));
+        for problem in &problems {
+            if !self.control.heartbeat.borrow().problems.contains(problem) && self.settings.is_some() {
+                tracing::warn!("{problem}");
+            }
+        }
+        self.control.heartbeat.send_replace(AgentHeartbeat {
+            name: self.name.clone(),
+            settings_version: self.settings.as_ref().map_or(0, |(version, _)| *version),
+            fingerprint: self.get_fingerprint(),
+            tee_count: self.producers.values().filter(|producer| producer.is_copying()).count() as u32,
+            problems,
+        });
+    }
+}
+
+fn send_append(log: &LogClient, append: Append) -> BoxFuture<'static, Event> {
+    let (log, Append { shard, header, batch }) = (log.clone(), append);
+    let producer = header.producer;
+    let report = header.report.as_ref().map(|report| (report.version, report.lease_limit));
+    Box::pin(async move {
+        let reply = log.append(shard, header, batch).await;
+        Event::Append(producer, AppendResult { shard, report, reply })
+    })
+}

@@ -1,0 +1,125 @@
+//! The agent's second thread, which talks to the controller and measures the clock.
+//!
+//! A clock sample is only as precise as its round trip, so it must not wait behind masking.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
+use shadowtee_log::{ClockEstimate, LogClient};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A restarted agent waits this long for the controller before it uses its cached settings.
+const CACHE_DELAY: Duration = Duration::from_millis(500);
+
+/// Settings, with their version, or 0 if they come from the cache.
+pub(crate) type ReceivedSettings = Option<(u64, Arc<Settings>)>;
+
+/// The main thread's end. Dropping it stops the control thread.
+pub(crate) struct Control {
+    pub settings: watch::Receiver<ReceivedSettings>,
+    pub clock: watch::Receiver<Option<ClockEstimate>>,
+    pub heartbeat: watch::Sender<AgentHeartbeat>,
+}
+
+impl Control {
+    /// The clients must have their own transport, whose connections then run on the new thread.
+    pub fn start(
+        name: &str,
+        controller: ControllerClient,
+        log: LogClient,
+        cache_path: PathBuf,
+    ) -> io::Result<Self> {
+        let (settings_sender, settings) = watch::channel(None);
+        let (clock_sender, clock) = watch::channel(None);
+        let (heartbeat, heartbeat_receiver) =
+            watch::channel(AgentHeartbeat { name: name.into(), ..AgentHeartbeat::default() });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::Builder::new().name("control".into()).spawn(move || {
+            runtime.block_on(async {
+                let follow_settings = futures::future::join(
+                    send_heartbeats(&controller, heartbeat_receiver, &settings_sender, &cache_path),
+                    fall_back_to_cache(&settings_sender, &cache_path),
+                );
+                tokio::select! {
+                    _ = follow_settings => {}
+                    () = measure_clock(log.with_timeout(CLOCK_TIMEOUT), &clock_sender) => {}
+                    () = clock_sender.closed() => {}
+                }
+            });
+        })?;
+        Ok(Self { settings, clock, heartbeat })
+    }
+}
+
+async fn measure_clock(log: LogClient, clock: &watch::Sender<Option<ClockEstimate>>) {
+    loop {
+        let previous = *clock.borrow();
+        match log.measure_clock(previous).await {
+            Ok(estimate) => {
+                clock.send_replace(Some(estimate));
+                sleep(CLOCK_INTERVAL).await;
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot measure the clock");
+                sleep(CLOCK_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn send_heartbeats(
+    controller: &ControllerClient,
+    heartbeat: watch::Receiver<AgentHeartbeat>,
+    settings: &watch::Sender<ReceivedSettings>,
+    cache_path: &Path,
+) {
+    let mut has_failed = false;
+    loop {
+        let mut message = heartbeat.borrow().clone();
+        if has_failed {
+            // The cluster may have been recreated, with other settings under the same version.
+            message.settings_version = 0;
+        }
+        let result = controller.send_agent_heartbeat(message).await;
+        match &result {
+            Ok(Some(received)) => {
+                let received = (received.version, Arc::new(received.settings.clone()));
+                if settings.borrow().as_ref() != Some(&received) {
+                    if let Err(error) = write_cache(cache_path, &received.1) {
+                        tracing::warn!(path = %cache_path.display(), %error, "cannot cache settings");
+                    }
+                    settings.send_replace(Some(received));
+                }
+            }
+            Err(error) if !has_failed => tracing::warn!(%error, "continuing without the controller"),
+            Ok(None) | Err(_) => {}
+        }
+        has_failed = result.is_err();
+        sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+fn write_cache(path: &Path, settings: &Settings) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    std::fs::write(&temporary_path, serde_json::to_vec(settings)?)?;
+    std::fs::rename(temporary_path, path)
+}
+
+/// Outdated settings cannot cause a wrong token: the log refuses their fingerprint.
+async fn fall_back_to_cache(settings: &watch::Sender<ReceivedSettings>, path: &Path) {
+    sleep(CACHE_DELAY).await;
+    let cached = std::fs::read(path).ok().and_then(|json| serde_json::from_slice(&json).ok());
+    if let Some(cached) = cached
+        && settings.borrow().is_none()
+    {
+        tracing::info!(path = %path.display(), "using cached settings");
+        settings.send_replace(Some((0, Arc::new(cached))));
+    }
+}

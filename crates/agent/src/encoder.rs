@@ -1,0 +1,70 @@
+//! Stamps, masks and encodes captures.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shadowtee_capture::{DropReason, RawCapture, RecordHeader};
+use shadowtee_log::{ClockEstimate, Stamp, encode_record};
+use shadowtee_masking::{Key, Masker, Policy};
+
+/// Why a capture has no record.
+pub(crate) struct EncodeError {
+    pub reason: DropReason,
+    /// `METHOD template`, if the masker refused the capture.
+    pub route: Option<String>,
+}
+
+/// The active masker, and the buffer of its last record.
+pub(crate) struct Encoder {
+    masker: Masker,
+    /// An unused copy of `masker`, which replaces it after a panic.
+    spare_masker: Masker,
+    record: Vec<u8>,
+    max_clock_error: Duration,
+}
+
+impl Encoder {
+    pub fn new(key: &Key, policy: &Policy, max_clock_error: Duration) -> Self {
+        let masker = Masker::new(key, policy);
+        Self { spare_masker: masker.clone(), masker, record: Vec::new(), max_clock_error }
+    }
+
+    pub fn masker(&self) -> &Masker {
+        &self.masker
+    }
+
+    pub fn set_dictionary(&mut self, dictionary: &Bytes) {
+        if let Err(error) = self.masker.set_dictionary(dictionary) {
+            tracing::warn!(%error, "cannot use the compression dictionary");
+        }
+    }
+
+    pub fn get_stamp(&self, clock: &ClockEstimate) -> Stamp {
+        Stamp { fingerprint: self.masker.fingerprint(), timeline: clock.timeline() }
+    }
+
+    /// Returns the header and the encoding of the masked `capture`.
+    pub fn encode(
+        &mut self,
+        capture: &RawCapture,
+        clock: &ClockEstimate,
+    ) -> Result<(RecordHeader, &[u8]), EncodeError> {
+        if clock.get_error(capture.responded_at) > self.max_clock_error {
+            return Err(EncodeError { reason: DropReason::ClockUnsynced, route: None });
+        }
+        let timestamp = clock.convert(capture.responded_at);
+        // A restart would read the same capture again, so a panic must cost only that capture.
+        let result = catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
+        let masked = result
+            .map_err(|_| {
+                self.masker = self.spare_masker.clone();
+                EncodeError { reason: DropReason::Undecodable, route: None }
+            })?
+            .map_err(|error| EncodeError { reason: error.reason, route: Some(error.route) })?;
+        self.record.clear();
+        self.record.shrink_to(1 << 16);
+        encode_record(&masked, &mut self.record);
+        Ok((masked.record().header, &self.record))
+    }
+}

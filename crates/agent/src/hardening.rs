@@ -1,0 +1,46 @@
+//! Keeps the agent out of production's way, and its unmasked memory off every disk.
+
+use std::io;
+
+use rustix::mm::{MlockAllFlags, mlockall};
+use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
+use rustix::thread::{CapabilitySet, capabilities};
+
+/// A thread at this nice value gets about a tenth of the CPU time of a competing one at 0.
+const NICE_VALUE: i32 = 10;
+const OOM_SCORE_ADJUSTMENT: &str = "900";
+
+/// Lowers the process's priority, disables core dumps, locks its memory, and keeps panic messages,
+/// which can quote a capture, out of stderr. Call it before any other thread starts.
+///
+/// Returns a warning if unmasked data could still reach swap.
+pub fn harden_process() -> io::Result<Option<String>> {
+    process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    if let Err(error) = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT) {
+        tracing::warn!(%error, "cannot make the agent the first choice of the OOM killer");
+    }
+    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    process::setpriority_process(None, process::getpriority_process(None)?.max(NICE_VALUE))?;
+    std::panic::set_hook(Box::new(|panic| {
+        let location = panic.location().map(ToString::to_string);
+        tracing::error!(location, "panicked; the message is withheld, as it may quote a capture");
+    }));
+    Ok((!lock_memory() && has_swap()).then(|| {
+        "this host has swap and the agent cannot lock its memory, so unmasked data can reach the \
+         disk; give the agent CAP_IPC_LOCK or LimitMEMLOCK=infinity"
+            .into()
+    }))
+}
+
+/// Under a finite limit, locking future mappings would make later allocations fail.
+fn lock_memory() -> bool {
+    let unlimited = Rlimit { current: None, maximum: None };
+    let has_no_limit = process::setrlimit(Resource::Memlock, unlimited).is_ok()
+        || capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::IPC_LOCK));
+    let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
+    has_no_limit && mlockall(flags).is_ok()
+}
+
+fn has_swap() -> bool {
+    std::fs::read_to_string("/proc/swaps").is_ok_and(|swaps| swaps.lines().count() > 1)
+}

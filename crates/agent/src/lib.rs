@@ -1,0 +1,17 @@
+//! The process on a gateway host that drains the tees, masks their captures and appends them to the
+//! log. Killing, pausing or starving it cannot affect users.
+//!
+//! Everything that it must not forget is in each tee's shared memory, so a restarted agent accounts
+//! for every request exactly once.
+
+mod agent;
+mod control;
+mod encoder;
+mod hardening;
+mod outbox;
+mod producer;
+mod report;
+mod sender;
+
+pub use crate::agent::{Agent, AgentError};
+pub use crate::hardening::harden_process;

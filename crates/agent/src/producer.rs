@@ -1,0 +1,221 @@
+//! Everything that the agent does for one tee process.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use shadowtee_capture::{CaptureKind, DropReason, Fingerprint, RawOrigin, ShardId, ShardMap};
+use shadowtee_log::{AppendHeader, AppendReply, ClockEstimate, LogError, ProducerReport};
+use shadowtee_tee::{AgentRegion, TeeReader, read_monotonic_clock};
+
+use crate::encoder::{EncodeError, Encoder};
+use crate::outbox::Outbox;
+use crate::report::{Accounts, Reporter};
+use crate::sender::Sender;
+
+/// One drain ends after this many captures or record bytes, so that replies are not kept waiting.
+const MAX_DRAIN_COUNT: usize = 256;
+const MAX_DRAIN_BYTES: usize = 512 << 10;
+/// A queue with this many bytes is sent without waiting for the next flush.
+const FULL_BATCH_BYTES: usize = 128 << 10;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// An append to start.
+pub(crate) struct Append {
+    pub shard: ShardId,
+    pub header: AppendHeader,
+    pub batch: Bytes,
+}
+
+/// An append that ended.
+pub(crate) struct AppendResult {
+    pub shard: ShardId,
+    /// The version and the lease of the report that it carried.
+    pub report: Option<(u64, u64)>,
+    pub reply: Result<AppendReply, LogError>,
+}
+
+pub(crate) struct Producer {
+    // Dropped before `reader`, whose connection guarantees exclusive access to the region.
+    outbox: Outbox<AgentRegion, Accounts>,
+    pub reader: TeeReader,
+    shard_map: ShardMap,
+    reporter: Reporter,
+    senders: Vec<Sender>,
+    /// The highest lease that a shard has committed since this process started.
+    granted_lease_limit: u64,
+}
+
+impl Producer {
+    /// Continues from the state that an earlier agent committed, if there was one. On failure it
+    /// returns the reader, which must be kept or else the tee connects again.
+    pub fn attach(
+        mut reader: TeeReader,
+        shard_map: ShardMap,
+        heartbeat_interval: Duration,
+    ) -> Result<Self, Box<(TeeReader, String)>> {
+        let shard_count = shard_map.shard_count.into();
+        let outbox = reader.map_agent_region().map_err(|error| error.to_string()).and_then(|region| {
+            Outbox::<_, Accounts>::open(region, shard_count).map_err(|error| error.to_string())
+        });
+        let outbox = match outbox {
+            Ok(outbox) => outbox,
+            Err(reason) => return Err(Box::new((reader, reason))),
+        };
+        reader.seek(outbox.state.cursor);
+        reader.release(outbox.state.cursor);
+        Ok(Self {
+            outbox,
+            reader,
+            shard_map,
+            reporter: Reporter::new(Instant::now(), heartbeat_interval),
+            senders: vec![Sender::default(); shard_count],
+            granted_lease_limit: 0,
+        })
+    }
+
+    /// Masks and queues some captures in one commit. Returns whether more are waiting.
+    pub fn drain(&mut self, encoder: &mut Encoder, clock: &ClockEstimate) -> bool {
+        let (mut capture_count, mut byte_count) = (0, 0);
+        let has_more = loop {
+            if capture_count == MAX_DRAIN_COUNT || byte_count >= MAX_DRAIN_BYTES {
+                break true;
+            }
+            let Some(capture) = self.reader.read_next() else { break false };
+            capture_count += 1;
+            let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
+            let result = encoder.encode(&capture, clock).and_then(|(header, record)| {
+                byte_count += record.len();
+                let shards = match header.kind {
+                    CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
+                        let shard = usize::from(self.shard_map.get_shard(header.slot).0);
+                        shard..shard + 1
+                    }
+                    _ => 0..self.senders.len(),
+                };
+                // A call that goes to every shard is counted by its fate in shard 0.
+                let mut results = shards.map(|shard| self.outbox.stage(shard, record, is_inbound));
+                let is_staged = results.next() == Some(true);
+                results.for_each(drop);
+                let error = EncodeError { reason: DropReason::LogUnavailable, route: None };
+                is_staged.then_some(()).ok_or(error)
+            });
+            if let Err(error) = result {
+                self.outbox.state.count_drop(is_inbound, error);
+            }
+        };
+        let cursor = self.reader.cursor();
+        if cursor != self.outbox.state.cursor {
+            self.outbox.enqueue_staged(encoder.get_stamp(clock), read_monotonic_clock());
+            self.outbox.state.cursor = cursor;
+            self.outbox.commit();
+            self.reader.release(cursor);
+        }
+        has_more
+    }
+
+    /// Builds a new report if one is due. `is_urgent` makes any change due.
+    pub fn update_report(
+        &mut self,
+        node_name: &str,
+        fingerprint: Option<Fingerprint>,
+        now: Instant,
+        is_urgent: bool,
+    ) {
+        let current = ProducerReport {
+            node_name: node_name.into(),
+            tee_name: self.reader.name().into(),
+            fingerprint,
+            enqueued: self.outbox.get_inbound_counts(),
+            is_final: self.reader.is_finished() && self.outbox.is_empty(),
+            ..self.outbox.state.build_counters(self.reader.read_counters())
+        };
+        if self.reporter.update(current, &mut self.outbox.state, now, is_urgent) {
+            self.outbox.commit();
+        }
+    }
+
+    /// Returns the append that is due for `shard`. `is_flush` sends even a small queue.
+    pub fn start_append(&mut self, shard: ShardId, now: Instant, is_flush: bool) -> Option<Append> {
+        let shard_index = usize::from(shard.0);
+        let (sender, report) = (&mut self.senders[shard_index], self.reporter.latest());
+        let needs_report = sender.reported_version < report.version;
+        let min_bytes = if is_flush { 1 } else { FULL_BATCH_BYTES };
+        let is_due = needs_report || self.outbox.get_queued_bytes(shard_index) >= min_bytes;
+        if !is_due || !sender.is_ready(now) {
+            return None;
+        }
+        sender.is_in_flight = true;
+        let batch = self.outbox.read_batch(shard_index, MAX_BATCH_BYTES);
+        let header = AppendHeader {
+            producer: self.reader.producer(),
+            stamp: batch.stamp,
+            first_sequence: batch.first_sequence,
+            inbound_sequence: batch.inbound_sequence,
+            report: needs_report.then(|| report.clone()),
+        };
+        Some(Append { shard, header, batch: batch.records.into() })
+    }
+
+    pub fn finish_append(&mut self, result: AppendResult, now: Instant) {
+        let shard_index = usize::from(result.shard.0);
+        let sender = &mut self.senders[shard_index];
+        let reply = match result.reply {
+            Ok(reply) => reply,
+            Err(error) => {
+                if sender.error.is_none() {
+                    tracing::warn!(tee = self.reader.name(), %error, "append failed; retrying");
+                }
+                return sender.record_failure(now, error.to_string(), error.is_transient());
+            }
+        };
+        let mut delay = Duration::ZERO;
+        if let Some(enqueued_at) = self.outbox.acknowledge(shard_index, reply.next_sequence) {
+            self.outbox.commit();
+            delay = Duration::from_nanos(read_monotonic_clock().0.saturating_sub(enqueued_at.0));
+        }
+        sender.record_success(now, delay);
+        if reply.is_fenced {
+            sender.reported_version = 0;
+        } else if let Some((version, lease_limit)) = result.report {
+            sender.reported_version = version;
+            self.granted_lease_limit = self.granted_lease_limit.max(lease_limit);
+            self.reader.set_lease_limit(self.granted_lease_limit);
+        }
+    }
+
+    /// Returns how close the producer is to losing copies, from 0 to 1.
+    pub fn get_pressure(&self, now: Instant, closing_lag: Duration) -> f64 {
+        let (mut delay, mut queued_bytes) = (Duration::ZERO, 0);
+        for (shard_index, sender) in self.senders.iter().enumerate() {
+            if let Some(standing_delay) = sender.get_standing_delay(now) {
+                delay = delay.max(standing_delay);
+                queued_bytes += self.outbox.get_queued_bytes(shard_index);
+            }
+        }
+        let queue_fill = queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
+        let lateness = (delay + self.reader.get_backlog_age()).div_duration_f64(closing_lag);
+        self.reader.get_fill_ratio().max(queue_fill).max(lateness).min(1.0)
+    }
+
+    /// Whether the tee has its configuration and a lease.
+    pub fn is_copying(&self) -> bool {
+        self.granted_lease_limit > 0 && self.reader.is_configured() && !self.reader.is_finished()
+    }
+
+    /// Whether every shard has committed every queued record and the latest report.
+    pub fn is_flushed(&self) -> bool {
+        let version = self.reporter.latest().version;
+        self.outbox.is_empty()
+            && self.senders.iter().all(|sender| !sender.is_in_flight && sender.reported_version == version)
+    }
+
+    /// Whether the tee has exited and the log has its final counters.
+    pub fn is_complete(&self) -> bool {
+        self.reporter.latest().is_final && self.is_flushed()
+    }
+
+    /// Returns why an append failed, if the last one to any shard did.
+    pub fn get_append_error(&self) -> Option<&str> {
+        self.senders.iter().find_map(|sender| sender.error.as_deref())
+    }
+}

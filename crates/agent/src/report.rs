@@ -1,0 +1,125 @@
+//! The agent's counters for one producer, and the reports and leases that are built from them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{DropCounts, DropReason};
+use shadowtee_log::ProducerReport;
+use shadowtee_tee::{Cursor, TeeCounters};
+
+use crate::encoder::EncodeError;
+
+const MAX_ROUTE_COUNT: usize = 64;
+const MAX_ROUTE_BYTES: usize = 200;
+const OTHER_ROUTES: &str = "(other)";
+/// Changed counters are reported this often.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A lease covers this long at the current rate. It bounds `gateway_lost`, and how long a tee keeps
+/// copying without its agent or the log.
+const LEASE_DURATION: Duration = Duration::from_secs(10);
+/// Covers a burst from idle until the next renewal.
+const MIN_LEASE_SIZE: u64 = 16_384;
+/// A rate is measured over at least this long.
+const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What the agent commits together with a producer's queues.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Accounts {
+    /// Every capture before this position is queued or counted below.
+    pub cursor: Cursor,
+    inbound_dropped: DropCounts,
+    calls_dropped: DropCounts,
+    masking_drops: BTreeMap<String, DropCounts>,
+    /// The version and the lease of the last report. Neither may ever decrease.
+    report_version: u64,
+    lease_limit: u64,
+}
+
+impl Accounts {
+    pub fn count_drop(&mut self, is_inbound: bool, error: EncodeError) {
+        let drops = if is_inbound { &mut self.inbound_dropped } else { &mut self.calls_dropped };
+        drops.add(error.reason, 1);
+        if let Some(mut route) = error.route {
+            let has_room = self.masking_drops.len() < MAX_ROUTE_COUNT;
+            if route.len() > MAX_ROUTE_BYTES || !(has_room || self.masking_drops.contains_key(&route)) {
+                route = OTHER_ROUTES.into();
+            }
+            self.masking_drops.entry(route).or_default().add(error.reason, 1);
+        }
+    }
+
+    /// Returns the terms of a report that the tee and the agent count.
+    pub fn build_counters(&self, tee: TeeCounters) -> ProducerReport {
+        let TeeCounters { mut inbound, mut calls } = tee;
+        let in_tee = inbound.copied.saturating_sub(inbound.read + inbound.dropped.total());
+        inbound.dropped.merge(&self.inbound_dropped);
+        calls.dropped.merge(&self.calls_dropped);
+        ProducerReport {
+            version: self.report_version,
+            lease_limit: self.lease_limit,
+            copied: inbound.copied,
+            dropped: inbound.dropped,
+            in_tee,
+            ineligible: inbound.ineligible,
+            calls_copied: calls.copied,
+            calls_dropped: calls.dropped,
+            masking_drops: self.masking_drops.clone(),
+            ..ProducerReport::default()
+        }
+    }
+}
+
+/// Decides when a producer reports, and how large a lease it requests.
+pub(crate) struct Reporter {
+    /// Version 0 until the first report of this process.
+    latest: ProducerReport,
+    latest_at: Instant,
+    lease_size: u64,
+    /// Unchanged counters are reported this often, so that the producer is not fenced.
+    heartbeat_interval: Duration,
+}
+
+impl Reporter {
+    pub fn new(now: Instant, heartbeat_interval: Duration) -> Self {
+        let latest = ProducerReport::default();
+        Self { latest, latest_at: now, lease_size: MIN_LEASE_SIZE, heartbeat_interval }
+    }
+
+    pub fn latest(&self) -> &ProducerReport {
+        &self.latest
+    }
+
+    /// Makes `current` the latest report if one is due, and returns whether it did. `accounts` must
+    /// then be committed before the report is sent.
+    pub fn update(
+        &mut self,
+        mut current: ProducerReport,
+        accounts: &mut Accounts,
+        now: Instant,
+        is_urgent: bool,
+    ) -> bool {
+        let elapsed = now.duration_since(self.latest_at);
+        let leased_count = current.copied - current.dropped.get(DropReason::NoLease);
+        let is_lease_low = leased_count + self.lease_size / 2 > accounts.lease_limit;
+        let is_change_due = is_urgent || current.is_final || elapsed >= REPORT_INTERVAL;
+        let is_first = self.latest.version == 0;
+        let is_due = is_first
+            || is_lease_low
+            || elapsed >= self.heartbeat_interval
+            || (is_change_due && current != self.latest);
+        if !is_due {
+            return false;
+        }
+        if !is_first {
+            let new_count = current.copied.saturating_sub(self.latest.copied) as f64;
+            let rate = new_count / elapsed.max(MIN_RATE_INTERVAL).as_secs_f64();
+            self.lease_size = MIN_LEASE_SIZE.max((rate * LEASE_DURATION.as_secs_f64()) as u64);
+        }
+        accounts.report_version += 1;
+        accounts.lease_limit = accounts.lease_limit.max(leased_count + self.lease_size);
+        (current.version, current.lease_limit) = (accounts.report_version, accounts.lease_limit);
+        (self.latest, self.latest_at) = (current, now);
+        true
+    }
+}

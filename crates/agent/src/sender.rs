@@ -1,0 +1,79 @@
+//! The state of one producer's appends to one shard. At most one is in flight.
+
+use std::time::{Duration, Instant};
+
+/// After a refusal that a retry cannot fix by itself, the next attempt waits this long.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// The queueing delay is the minimum over a window of this length, as in CoDel. The backlog of an
+/// election drains within one window, so it is not mistaken for overload.
+const DELAY_WINDOW: Duration = Duration::from_secs(1);
+/// A shard that has not answered for this long is down, and shedding sessions would not help it.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sender {
+    pub is_in_flight: bool,
+    /// The newest report that the shard has committed.
+    pub reported_version: u64,
+    /// Why the last append failed.
+    pub error: Option<String>,
+    retry_at: Option<Instant>,
+    acknowledged_at: Option<Instant>,
+    /// The start of the current window, and the lowest delay in it.
+    window: Option<(Instant, Duration)>,
+    standing_delay: Duration,
+}
+
+impl Sender {
+    pub fn is_ready(&self, now: Instant) -> bool {
+        !self.is_in_flight && self.retry_at.is_none_or(|retry_at| now >= retry_at)
+    }
+
+    /// `delay` is how long the oldest acknowledged record was queued.
+    pub fn record_success(&mut self, now: Instant, delay: Duration) {
+        (self.is_in_flight, self.error, self.acknowledged_at) = (false, None, Some(now));
+        let (start, lowest_delay) = self.window.get_or_insert((now, delay));
+        *lowest_delay = delay.min(*lowest_delay);
+        if now.duration_since(*start) >= DELAY_WINDOW {
+            self.standing_delay = *lowest_delay;
+            self.window = Some((now, delay));
+        }
+    }
+
+    pub fn record_failure(&mut self, now: Instant, error: String, is_transient: bool) {
+        (self.is_in_flight, self.error) = (false, Some(error));
+        self.retry_at = (!is_transient).then_some(now + REFUSAL_DELAY);
+    }
+
+    /// Returns the delay that every recent record had, or `None` if the shard is down.
+    pub fn get_standing_delay(&self, now: Instant) -> Option<Duration> {
+        let is_up = self.acknowledged_at.is_some_and(|at| now.duration_since(at) < RESPONSE_TIMEOUT);
+        is_up.then_some(self.standing_delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the highest standing delay after acknowledgements at `(time, delay)` milliseconds.
+    fn get_peak_delay(acknowledgements: impl Iterator<Item = (u64, u64)>) -> Duration {
+        let (mut sender, start) = (Sender::default(), Instant::now());
+        let delays = acknowledgements.map(|(time, delay)| {
+            let now = start + Duration::from_millis(time);
+            sender.record_success(now, Duration::from_millis(delay));
+            sender.get_standing_delay(now).unwrap()
+        });
+        delays.max().unwrap()
+    }
+
+    #[test]
+    fn an_election_is_not_overload_but_a_growing_queue_is() {
+        let steady = |start: u64| (0..20).map(move |index| (start + index * 200, 200));
+        let backlog = [(6000, 2200), (6010, 1500), (6020, 700)];
+        let election = steady(0).chain(backlog).chain(steady(6200));
+        assert_eq!(get_peak_delay(election), Duration::from_millis(200));
+        let overload = (0..50).map(|index| (index * 200, index * 100));
+        assert!(get_peak_delay(overload) >= Duration::from_secs(4));
+    }
+}

@@ -1,0 +1,105 @@
+//! The content of a Raft log entry.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::Timestamp;
+
+use crate::protocol::{AppendHeader, EncodedCommit, Management};
+use crate::{PartitionId, TimeRange};
+
+/// The first byte of an entry. Version 1 is a postcard-encoded [`Command`], then a batch.
+const ENTRY_VERSION: u8 = 1;
+
+/// A change to a shard. It carries every time and setting that it depends on, so replicas with
+/// different clocks or configurations still agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// The entry continues with the records.
+    Append(Box<AppendHeader>),
+    Tick(Tick),
+    Commit(Box<EncodedCommit>),
+    Manage(Management),
+    Purge(Purge),
+    AddDictionary(Bytes),
+}
+
+/// Advances a shard's time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tick {
+    pub timeline: u64,
+    pub now: Timestamp,
+    pub closed: Timestamp,
+    pub producer_timeout: Duration,
+}
+
+/// Removes the captures at or before `through`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Purge {
+    pub through: Timestamp,
+    /// No earlier entry has a capture after `through`.
+    pub first_retained_index: u64,
+    /// The leader's counts for each range of `ShardState::get_purged_ranges`.
+    pub counts: Vec<(PurgedRanges, PurgedCounts)>,
+}
+
+/// The parts of one partition that a purge removes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PurgedRanges {
+    pub partition: PartitionId,
+    pub saved: TimeRange,
+    pub pending: TimeRange,
+}
+
+/// The inbound captures in [`PurgedRanges`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PurgedCounts {
+    pub saved: u64,
+    pub pending: u64,
+}
+
+/// An entry or a snapshot that this release cannot read.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DecodeError {
+    #[error("unsupported format version {0:?}; upgrade this node")]
+    UnsupportedVersion(Option<u8>),
+    #[error(transparent)]
+    Postcard(#[from] postcard::Error),
+}
+
+/// Encodes `value` after a version byte, with room for `extra_capacity` more bytes.
+pub(crate) fn encode_versioned(
+    version: u8,
+    value: &impl Serialize,
+    extra_capacity: usize,
+) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256 + extra_capacity);
+    bytes.push(version);
+    postcard::to_io(value, bytes).expect("writing to a Vec cannot fail")
+}
+
+/// Reverses [`encode_versioned`]. Also returns the bytes after the value.
+pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(
+    version: u8,
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    match bytes.split_first() {
+        Some((&found, rest)) if found == version => Ok(postcard::take_from_bytes(rest)?),
+        _ => Err(DecodeError::UnsupportedVersion(bytes.first().copied())),
+    }
+}
+
+impl Command {
+    /// Encodes an entry. `batch` is empty unless the command is an append.
+    pub fn encode(&self, batch: &[u8]) -> Bytes {
+        let mut entry = encode_versioned(ENTRY_VERSION, self, batch.len());
+        entry.extend_from_slice(batch);
+        entry.into()
+    }
+
+    /// Returns the command and the batch of `entry`.
+    pub fn decode(entry: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        decode_versioned(ENTRY_VERSION, entry)
+    }
+}

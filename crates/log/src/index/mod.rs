@@ -1,0 +1,254 @@
+//! One replica's index of its saved records, in timestamp order and by session or parent.
+//!
+//! The index is derived from applied entries, so it is never replicated and can always be rebuilt.
+//! A row waits in memory until its timestamp closes, joins the sorted tail, and is then written to
+//! a [`Span`] file. Memory depends on the capture rate and the closing lag, not on the number of
+//! sessions.
+
+mod query;
+mod row;
+mod span;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use shadowtee_capture::{RunId, Timestamp};
+
+pub(crate) use self::query::Selection;
+pub(crate) use self::row::{KeySet, Row};
+pub(crate) use self::span::{Extent, Span};
+use crate::TimeRange;
+use crate::batch::decode_batch;
+use crate::command::{Command, DecodeError};
+use crate::protocol::LookupKey;
+use crate::state::Exclusion;
+
+/// Open rows are grouped by `timestamp >> OPEN_BUCKET_SHIFT`, about 34 ms.
+const OPEN_BUCKET_SHIFT: u32 = 25;
+
+/// When the tail becomes a span. Retention purges whole spans.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SpanLimits {
+    pub row_count: usize,
+    pub entry_bytes: u64,
+    pub duration: Duration,
+}
+
+/// A span file that cannot be read. The index must be rebuilt from its start.
+#[derive(Debug, thiserror::Error)]
+#[error("index file {}: {error}", path.display())]
+pub(crate) struct SpanError {
+    pub after: Timestamp,
+    path: PathBuf,
+    error: io::Error,
+}
+
+pub(crate) struct Index {
+    directory: PathBuf,
+    /// Adjacent time ranges, oldest first.
+    spans: Vec<Span>,
+    tail: Tail,
+    /// The rows after the closed timestamp, with their key hashes.
+    open_rows: BTreeMap<u64, Vec<(Row, u32)>>,
+    /// The first entry that is not indexed yet.
+    next_index: u64,
+}
+
+/// The closed rows after the last span.
+#[derive(Default)]
+struct Tail {
+    after: Timestamp,
+    closed: Timestamp,
+    /// The first closed timestamp after `after`, from which the tail's age is measured.
+    first_closed: Option<Timestamp>,
+    /// Earlier entries are counted in a span already, and are read only for their open rows.
+    first_index: u64,
+    rows: Vec<(Row, u32)>,
+    commits: Vec<(RunId, u64)>,
+    entry_bytes: u64,
+}
+
+impl Index {
+    /// Loads the spans in `directory` up to the first damaged or missing one, and deletes the rest.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        let files = std::fs::read_dir(directory)?.map(|file| file.map(|file| file.path()));
+        let mut paths = files.collect::<io::Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|found| found == span::SPAN_EXTENSION));
+        paths.sort();
+        let mut spans: Vec<Span> = Vec::new();
+        for path in &paths {
+            let Ok(span) = Span::open(path.clone()) else { break };
+            let previous_end = spans.last().map(|previous| previous.extent().range.through);
+            if previous_end.is_some_and(|end| end != span.extent().range.after) {
+                break;
+            }
+            spans.push(span);
+        }
+        paths[spans.len()..].iter().try_for_each(std::fs::remove_file)?;
+        let mut index = Self {
+            directory: directory.into(),
+            spans,
+            tail: Tail::default(),
+            open_rows: BTreeMap::new(),
+            next_index: 0,
+        };
+        index.rewind_to_last_span();
+        Ok(index)
+    }
+
+    fn rewind_to_last_span(&mut self) {
+        let extent = self.spans.last().map(|span| span.extent());
+        self.tail = extent.map_or_else(Tail::default, Tail::follow);
+        self.open_rows.clear();
+        self.next_index = extent.map_or(0, |extent| extent.resume_index);
+    }
+
+    /// Discards everything after `after`, so that those entries are indexed again.
+    pub fn rewind(&mut self, after: Timestamp) {
+        let kept_count = self.spans.partition_point(|span| span.extent().range.through <= after);
+        self.spans.drain(kept_count..).rev().for_each(|span| remove_span_file(&span));
+        self.rewind_to_last_span();
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.next_index
+    }
+
+    pub fn closed(&self) -> Timestamp {
+        self.tail.closed
+    }
+
+    /// The index has every saved record after this timestamp.
+    pub fn start(&self) -> Timestamp {
+        self.spans.first().map_or(self.tail.after, |span| span.extent().range.after)
+    }
+
+    /// Records that no entry before `next_index` remains to be indexed.
+    pub fn skip_to(&mut self, next_index: u64) {
+        self.next_index = self.next_index.max(next_index);
+    }
+
+    /// Indexes the applied entry at `entry_index`.
+    pub fn add_entry(
+        &mut self,
+        entry_index: u64,
+        entry: &[u8],
+        exclusion: Option<Exclusion>,
+    ) -> Result<(), DecodeError> {
+        let (command, batch) = Command::decode(entry)?;
+        self.next_index = entry_index + 1;
+        let is_new = entry_index >= self.tail.first_index;
+        if is_new {
+            self.tail.entry_bytes += entry.len() as u64;
+        }
+        match command {
+            Command::Append(_) => {
+                let exclusion = exclusion.unwrap_or_default();
+                let mut offset = entry.len() - batch.len();
+                for (ordinal, (record, length)) in (0..).zip(decode_batch(batch).flatten()) {
+                    let timestamp = record.header.timestamp;
+                    let is_saved =
+                        record.refusal.is_none() && !exclusion.excludes(ordinal, timestamp);
+                    if is_saved && timestamp > self.tail.closed {
+                        let row = Row::new(&record.header, entry_index, offset, length);
+                        let hash = LookupKey::get_hash(LookupKey::from_header(&record.header));
+                        let bucket = self.open_rows.entry(timestamp.0 >> OPEN_BUCKET_SHIFT);
+                        bucket.or_default().push((row, hash));
+                    }
+                    offset += length;
+                }
+            }
+            Command::Tick(tick) if tick.closed > self.tail.closed => self.close(tick.closed),
+            Command::Commit(commit)
+                if is_new && exclusion.is_none() && commit.verdict_count > 0 =>
+            {
+                self.tail.commits.push((commit.partition.run, entry_index));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, closed: Timestamp) {
+        self.tail.closed = closed;
+        self.tail.first_closed.get_or_insert(closed);
+        while let Some(mut bucket) = self.open_rows.first_entry()
+            && *bucket.key() <= closed.0 >> OPEN_BUCKET_SHIFT
+        {
+            let rows = bucket.get_mut();
+            rows.sort_unstable_by_key(|(row, _)| row.timestamp);
+            let closed_count = rows.partition_point(|(row, _)| row.timestamp <= closed);
+            self.tail.rows.extend(rows.drain(..closed_count));
+            if !rows.is_empty() {
+                break;
+            }
+            bucket.remove();
+        }
+    }
+
+    pub fn is_tail_full(&self, limits: SpanLimits) -> bool {
+        let Tail { first_closed, closed, rows, entry_bytes, .. } = &self.tail;
+        first_closed.is_some_and(|first_closed| {
+            rows.len() >= limits.row_count
+                || *entry_bytes >= limits.entry_bytes
+                || closed.duration_since(first_closed) >= limits.duration
+        })
+    }
+
+    /// Writes the tail to a file. Queries can continue until [`Index::replace_tail`].
+    pub fn write_tail(&self) -> io::Result<Span> {
+        let open_indexes = self.open_rows.values().flatten().map(|(row, _)| row.entry_index);
+        let extent = Extent {
+            range: TimeRange { after: self.tail.after, through: self.tail.closed },
+            resume_index: open_indexes.min().unwrap_or(self.next_index),
+            next_index: self.next_index,
+            entry_bytes: self.tail.entry_bytes,
+        };
+        Span::create(&self.directory, extent, &self.tail.rows, &self.tail.commits)
+    }
+
+    /// Replaces the tail with `span` from [`Index::write_tail`], unless a rewind came between.
+    pub fn replace_tail(&mut self, span: Span) {
+        if span.extent().next_index != self.next_index {
+            return remove_span_file(&span);
+        }
+        self.tail = Tail::follow(span.extent());
+        self.spans.push(span);
+    }
+
+    /// Returns the newest span that retention must purge: one that ends at or before `cutoff`, or
+    /// whose removal is needed to bring the log down to `max_bytes`.
+    pub fn find_expired_span(&self, cutoff: Timestamp, max_bytes: u64) -> Option<Extent> {
+        let mut byte_count = self.tail.entry_bytes;
+        let expired = self.spans.iter().rev().find(|span| {
+            byte_count += span.get_stored_bytes();
+            byte_count > max_bytes || span.extent().range.through <= cutoff
+        });
+        expired.map(|span| span.extent())
+    }
+
+    /// Deletes the spans that end at or before `through`.
+    pub fn purge(&mut self, through: Timestamp) {
+        let purged_count =
+            self.spans.partition_point(|span| span.extent().range.through <= through);
+        self.spans.drain(..purged_count).for_each(|span| remove_span_file(&span));
+    }
+}
+
+impl Tail {
+    fn follow(extent: Extent) -> Self {
+        let closed = extent.range.through;
+        Self { after: closed, closed, first_index: extent.next_index, ..Self::default() }
+    }
+}
+
+fn remove_span_file(span: &Span) {
+    if let Err(error) = std::fs::remove_file(span.path()) {
+        tracing::warn!(path = %span.path().display(), %error, "cannot delete an index file");
+    }
+}

@@ -1,0 +1,130 @@
+//! The index's entry for one saved record, and the queries over rows.
+
+use shadowtee_capture::{CaptureKind, RecordHeader, Slot, SlotRange, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::protocol::LookupKey;
+
+pub(super) const ROW_SIZE: usize = 24;
+const SLOT_MASK: u16 = 0x0fff;
+const INBOUND_FLAG: u16 = 1 << 15;
+/// The record is a call without a parent, which every reader of the shard gets.
+const BROADCAST_FLAG: u16 = 1 << 14;
+
+/// Where a record is stored, and what is needed to select it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Row {
+    pub timestamp: Timestamp,
+    /// Below 2^48.
+    pub entry_index: u64,
+    /// The record's byte offset in its entry.
+    pub offset: u32,
+    pub length: u32,
+    slot_and_flags: u16,
+}
+
+impl Row {
+    pub fn new(header: &RecordHeader, entry_index: u64, offset: usize, length: usize) -> Self {
+        let flags = match header.kind {
+            CaptureKind::Inbound { .. } => INBOUND_FLAG,
+            CaptureKind::Call { .. } => 0,
+            CaptureKind::ContextFreeCall | CaptureKind::UncorrelatedCall => BROADCAST_FLAG,
+        };
+        Self {
+            timestamp: header.timestamp,
+            entry_index,
+            offset: offset as u32,
+            length: length as u32,
+            slot_and_flags: header.slot.index() | flags,
+        }
+    }
+
+    pub fn slot(self) -> Slot {
+        Slot::from_hash((self.slot_and_flags & SLOT_MASK).into())
+    }
+
+    pub fn is_inbound(self) -> bool {
+        self.slot_and_flags & INBOUND_FLAG != 0
+    }
+
+    pub fn is_inbound_in(self, slots: SlotRange) -> bool {
+        self.is_inbound() && slots.contains(self.slot())
+    }
+
+    pub fn is_read_by(self, slots: SlotRange) -> bool {
+        self.slot_and_flags & BROADCAST_FLAG != 0 || slots.contains(self.slot())
+    }
+
+    pub(super) fn encode(self) -> [u8; ROW_SIZE] {
+        let words = [
+            self.timestamp.0,
+            self.entry_index << 16 | u64::from(self.slot_and_flags),
+            u64::from(self.offset) << 32 | u64::from(self.length),
+        ];
+        let mut bytes = [0; ROW_SIZE];
+        bytes.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        bytes
+    }
+
+    pub(super) fn decode(bytes: &[u8; ROW_SIZE]) -> Self {
+        let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        Self {
+            timestamp: Timestamp(get_word(0)),
+            entry_index: get_word(1) >> 16,
+            slot_and_flags: get_word(1) as u16,
+            offset: (get_word(2) >> 32) as u32,
+            length: get_word(2) as u32,
+        }
+    }
+}
+
+impl LookupKey {
+    /// Returns the key that finds the record with `header`. An uncorrelated call has none.
+    pub(crate) fn from_header(header: &RecordHeader) -> Option<Self> {
+        match header.kind {
+            CaptureKind::Inbound { session, .. } => Some(Self::Session(header.slot, session)),
+            CaptureKind::Call { parent } => Some(Self::Parent(header.slot, parent)),
+            CaptureKind::ContextFreeCall => Some(Self::ContextFree),
+            CaptureKind::UncorrelatedCall => None,
+        }
+    }
+
+    /// The hash that the index stores. Matches are confirmed against the record's header.
+    pub(crate) fn get_hash(key: Option<Self>) -> u32 {
+        match key {
+            Some(Self::Session(_, session)) => xxh3_64_with_seed(&session.0, 0) as u32,
+            Some(Self::Parent(_, parent)) => xxh3_64_with_seed(&parent.0, 1) as u32,
+            Some(Self::ContextFree) => 1,
+            None => 0,
+        }
+    }
+}
+
+/// A set of key hashes that rejects most others with one bit test.
+pub(crate) struct KeySet {
+    sorted_hashes: Vec<u32>,
+    filter: Box<[u64; 1024]>,
+}
+
+impl KeySet {
+    pub fn new(keys: &[LookupKey]) -> Self {
+        let mut sorted_hashes: Vec<_> =
+            keys.iter().map(|&key| LookupKey::get_hash(Some(key))).collect();
+        sorted_hashes.sort_unstable();
+        sorted_hashes.dedup();
+        let mut filter = Box::new([0; 1024]);
+        for &hash in &sorted_hashes {
+            filter[usize::from(hash as u16 / 64)] |= 1 << (hash % 64);
+        }
+        Self { sorted_hashes, filter }
+    }
+
+    pub fn contains(&self, hash: u32) -> bool {
+        self.filter[usize::from(hash as u16 / 64)] & 1 << (hash % 64) != 0
+            && self.sorted_hashes.binary_search(&hash).is_ok()
+    }
+
+    pub fn hashes(&self) -> &[u32] {
+        &self.sorted_hashes
+    }
+}

@@ -1,0 +1,154 @@
+//! Keeps a replica's index up to date with its applied entries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shadowtee_capture::Timestamp;
+use shadowtee_replication::ReadError;
+use shadowtee_rpc::Status;
+use tokio::time::timeout;
+
+use super::RETENTION_STEP_COUNT;
+use super::shard::Shard;
+use crate::index::{Index, SpanError, SpanLimits};
+
+/// The indexer runs this often, and on demand. Running for every entry would cost a wake-up each.
+const INDEX_INTERVAL: Duration = Duration::from_millis(200);
+const READ_BYTES: usize = 1 << 20;
+/// These bound the tail's memory, and how much of the log a restart reads again.
+const MAX_SPAN_ROW_COUNT: usize = 1 << 18;
+const MAX_SPAN_ENTRY_BYTES: u64 = 256 << 20;
+const MAX_SPAN_DURATION: Duration = Duration::from_hours(1);
+/// A request waits at most this long for the index, so that it ends before the client's attempt.
+pub(super) const INDEX_WAIT: Duration = Duration::from_secs(1);
+
+/// How much of the log the index covers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct IndexProgress {
+    pub next_index: u64,
+    pub closed: Timestamp,
+}
+
+impl Shard {
+    pub async fn run_indexer(self: Arc<Self>) {
+        let mut has_failed = false;
+        loop {
+            let result = self.update_index().await;
+            if let Err(error) = &result
+                && !has_failed
+            {
+                tracing::warn!(shard = %self.id, %error, "indexing is stalled; retrying");
+            }
+            has_failed = result.is_err();
+            let _ = timeout(INDEX_INTERVAL, self.index_demand.notified()).await;
+        }
+    }
+
+    /// Indexes the entries that are applied now, and follows the state's purges.
+    async fn update_index(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+        let (end_index, purged_through, first_retained_index) = self.group.read_state(|state| {
+            (state.applied_index + 1, state.purged_through, state.first_retained_index)
+        });
+        self.group.purge_before(first_retained_index);
+        let mut index = self.index.write().await;
+        index.purge(purged_through);
+        index.skip_to(first_retained_index);
+        let mut first_index = index.next_index();
+        self.publish_progress(&index);
+        drop(index);
+
+        let mut write_result = Ok(());
+        while first_index < end_index {
+            let entries = match self.group.read_entries(first_index..end_index, READ_BYTES).await {
+                // The state will apply the purge before the next update.
+                Err(ReadError::Purged { .. }) => break,
+                result => result?,
+            };
+            let exclusions = self.group.read_state(|state| {
+                let get_exclusion = |index| state.exclusions.get(&index).copied();
+                let exclusions = entries.iter().map(|entry| get_exclusion(entry.index));
+                // A purge removes exclusions, so they may be incomplete for these entries.
+                (state.first_retained_index <= first_index).then(|| exclusions.collect::<Vec<_>>())
+            });
+            let mut index = self.index.clone().write_owned().await;
+            let Some(exclusions) = exclusions.filter(|_| index.next_index() == first_index) else {
+                break;
+            };
+            if entries.is_empty() {
+                break;
+            }
+            for (entry, exclusion) in entries.iter().zip(exclusions) {
+                index.add_entry(entry.index, &entry.command, exclusion)?;
+            }
+            first_index = index.next_index();
+            self.publish_progress(&index);
+            // Without disk space the tail stays in memory, and remains readable.
+            if write_result.is_ok() && index.is_tail_full(self.get_span_limits()) {
+                let index = index.downgrade();
+                let result = tokio::task::spawn_blocking(move || index.write_tail()).await?;
+                let mut index = self.index.write().await;
+                write_result = result.map(|span| index.replace_tail(span));
+            }
+        }
+        Ok(write_result?)
+    }
+
+    fn publish_progress(&self, index: &Index) {
+        let progress = IndexProgress { next_index: index.next_index(), closed: index.closed() };
+        self.index_progress.send_replace(progress);
+    }
+
+    fn get_span_limits(&self) -> SpanLimits {
+        let retention_step =
+            self.storage.retention_bytes.as_u64() / u64::from(RETENTION_STEP_COUNT);
+        SpanLimits {
+            row_count: MAX_SPAN_ROW_COUNT,
+            entry_bytes: MAX_SPAN_ENTRY_BYTES.min(retention_step),
+            duration: MAX_SPAN_DURATION.min(self.storage.retention_age / RETENTION_STEP_COUNT),
+        }
+    }
+
+    /// Waits up to [`INDEX_WAIT`] for `condition`, and returns whether it holds.
+    pub async fn wait_for_index(&self, condition: impl Fn(&IndexProgress) -> bool) -> bool {
+        let mut progress = self.index_progress.subscribe();
+        timeout(INDEX_WAIT, progress.wait_for(condition)).await.is_ok()
+    }
+
+    /// Waits until the index covers the entry at `applied_index`.
+    pub async fn catch_up_index(&self, applied_index: u64) -> Result<(), Status> {
+        self.index_demand.notify_one();
+        if applied_index == 0 || self.wait_for_index(|found| found.next_index > applied_index).await
+        {
+            return Ok(());
+        }
+        Err(Status::Unavailable("the shard's index is catching up".into()))
+    }
+
+    /// Runs `query` on a blocking thread. It may read only timestamps after `purged_through`, which
+    /// the caller took from the leader's state. A damaged index is rebuilt in the background.
+    pub async fn query_index<T: Send + 'static>(
+        &self,
+        purged_through: Timestamp,
+        query: impl FnOnce(&Index) -> Result<T, SpanError> + Send + 'static,
+    ) -> Result<T, Status> {
+        let index = self.index.clone().read_owned().await;
+        let (rebuild_after, reason) = if index.start() <= purged_through {
+            match tokio::task::spawn_blocking(move || query(&index)).await {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(error)) => (error.after, error.to_string()),
+                Err(error) => return Err(Status::Unavailable(error.to_string())),
+            }
+        } else if index.start() <= self.group.read_state(|state| state.purged_through) {
+            return Err(Status::Unavailable("retention advanced during the request".into()));
+        } else {
+            drop(index);
+            (Timestamp(0), "the oldest index file is missing".into())
+        };
+        tracing::warn!(shard = %self.id, reason, "rebuilding the index from the log");
+        let mut index = self.index.write().await;
+        index.rewind(rebuild_after);
+        self.publish_progress(&index);
+        self.index_demand.notify_one();
+        Err(Status::Unavailable(reason))
+    }
+}

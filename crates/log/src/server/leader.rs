@@ -1,0 +1,73 @@
+//! What a shard's leader proposes by itself: ticks and purges.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shadowtee_rpc::Status;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::shard::Shard;
+use crate::command::Command;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const RETENTION_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Shard {
+    pub async fn wait_for_leadership(&self) {
+        if self.leadership.clone().wait_for(|leadership| leadership.is_leader).await.is_err() {
+            // The group has stopped.
+            std::future::pending().await
+        }
+    }
+
+    pub async fn run_ticks(self: Arc<Self>) {
+        let mut ticks = interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.wait_for_leadership().await;
+            ticks.tick().await;
+            if let Err(error) = self.propose_tick().await {
+                tracing::debug!(shard = %self.id, %error, "skipped a tick");
+            }
+        }
+    }
+
+    async fn propose_tick(&self) -> Result<(), Status> {
+        let clock = self.clock.take_sample()?;
+        let (closing_lag, producer_timeout) =
+            (self.storage.closing_lag, self.storage.producer_timeout);
+        let tick = self.group.read_state(|state| {
+            state.build_tick(clock.timeline, clock.time, closing_lag, producer_timeout)
+        });
+        self.propose(Command::Tick(tick)).await?;
+        self.index_demand.notify_one();
+        Ok(())
+    }
+
+    pub async fn run_retention(self: Arc<Self>) {
+        loop {
+            self.wait_for_leadership().await;
+            sleep(RETENTION_INTERVAL).await;
+            if let Err(error) = self.propose_purge().await {
+                tracing::debug!(shard = %self.id, %error, "postponed a purge");
+            }
+        }
+    }
+
+    async fn propose_purge(&self) -> Result<(), Status> {
+        self.check_leader()?;
+        let (now, purged_through) =
+            self.group.read_state(|state| (state.now, state.purged_through));
+        let cutoff = now - self.storage.retention_age;
+        let max_bytes = self.storage.retention_bytes.as_u64();
+        let expired = self.index.read().await.find_expired_span(cutoff, max_bytes);
+        let Some(extent) = expired.filter(|extent| extent.range.through > purged_through) else {
+            return Ok(());
+        };
+        let ranges = self.group.read_state(|state| state.get_purged_ranges(extent.range.through));
+        let purge = self
+            .query_index(purged_through, move |index| index.build_purge(extent, ranges))
+            .await?;
+        self.propose(Command::Purge(purge)).await
+    }
+}

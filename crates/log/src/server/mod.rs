@@ -1,0 +1,220 @@
+//! A log node: one replica of each shard that it is a member of, behind one RPC server.
+
+mod dictionary;
+mod indexer;
+mod leader;
+mod node_clock;
+mod read;
+mod shard;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shadowtee_capture::ShardId;
+use shadowtee_config::Config;
+use shadowtee_replication::{GroupOptions, Member, Node, StartError};
+use shadowtee_rpc::{
+    BindError, CredentialsError, Message, Role, Router, Server, Status, Transport, WithPayloads,
+};
+use tokio::task::JoinSet;
+
+use self::node_clock::NodeClock;
+use self::shard::Shard;
+use crate::LogClient;
+use crate::index::Index;
+use crate::protocol::{self, ShardMethod};
+use crate::state::ShardState;
+
+const REPLICA_COUNT: usize = 3;
+/// Retention frees whole segments and whole index spans, so each is at most this share of it.
+const RETENTION_STEP_COUNT: u32 = 16;
+
+/// A log node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The configuration has no such node.
+    #[error("the configuration has no [log.{0}] section")]
+    UnknownNode(String),
+    /// The data directory belongs to a cluster with another number of shards.
+    #[error(
+        "{} holds data of {stored} shards, but cluster.shard_count is {configured}; restore the \
+         setting, or remove all data with `shadowtee teardown`",
+        path.display()
+    )]
+    ShardCountChanged {
+        /// The node's directory.
+        path: PathBuf,
+        /// The number of shards with which the directory was created.
+        stored: String,
+        /// The setting.
+        configured: u16,
+    },
+    /// A file of the node is unusable.
+    #[error("cannot use {}: {error}", path.display())]
+    Storage {
+        /// The file or directory.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The node's certificate is unusable.
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    /// The node's address is unusable.
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    /// A replica cannot start.
+    #[error(transparent)]
+    Start(#[from] StartError),
+}
+
+/// A running log node.
+pub struct LogServer {
+    node: Node,
+    server: Server,
+    tasks: JoinSet<()>,
+}
+
+impl LogServer {
+    /// Starts the node `[log.NAME]`. It does not wait for its peers.
+    pub async fn start(config: &Config, name: &str) -> Result<Self, ServerError> {
+        let node_config =
+            config.log_nodes.get(name).ok_or_else(|| ServerError::UnknownNode(name.into()))?;
+        let transport = Transport::new(Role::Log, config.cluster.credentials_directory.as_deref())?;
+        let address = node_config.listen.map_or(node_config.address.clone(), |a| a.to_string());
+        let listener = transport.bind(&address).await?;
+        let directory = config.get_node_directory("log", name);
+        let node = Node::open(name, &directory, &transport)?;
+        check_shard_count(&directory, config.cluster.shard_count)?;
+
+        let clock = Arc::new(NodeClock::load(directory.join("clock")));
+        let mut shards = Vec::new();
+        for id in config.cluster.shard_map().shards() {
+            let options = build_group_options(config, id);
+            let path = directory.join(format!("{}-index", options.name));
+            let index = Index::open(&path).map_err(|error| ServerError::Storage { path, error })?;
+            let group = node.start_group(options, ShardState::new(id)).await?;
+            shards.push(Arc::new(Shard::new(id, config, group, index, clock.clone())));
+        }
+        let shards: Arc<[Arc<Shard>]> = shards.into();
+
+        let mut tasks = JoinSet::new();
+        for shard in shards.iter() {
+            tasks.spawn(shard.clone().run_indexer());
+            tasks.spawn(shard.clone().run_ticks());
+            tasks.spawn(shard.clone().run_retention());
+        }
+        tasks.spawn(shards[0].clone().run_dictionary_training());
+        let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
+        let peers = peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
+        let client = LogClient::new(&transport, config);
+        tasks.spawn(clock.clone().synchronize(shards.clone(), client, peers));
+
+        let mut router = build_router(&shards, &clock);
+        node.add_methods(&mut router);
+        Ok(Self { node, server: listener.serve(router), tasks })
+    }
+
+    /// Returns only if a background task has panicked. The node must then exit.
+    pub async fn wait_for_failure(&mut self) -> tokio::task::JoinError {
+        loop {
+            match self.tasks.join_next().await {
+                Some(Err(error)) => return error,
+                Some(Ok(())) => {}
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Hands over the node's leaderships and stops it.
+    pub async fn shutdown(mut self) {
+        self.node.shutdown().await;
+        self.tasks.shutdown().await;
+        self.server.shutdown().await;
+    }
+}
+
+/// Slots map to shards by the shard count, so another count would misplace every session.
+fn check_shard_count(directory: &std::path::Path, configured: u16) -> Result<(), ServerError> {
+    let path = directory.join("shard-count");
+    match std::fs::read_to_string(&path).unwrap_or_default().trim() {
+        stored if stored == configured.to_string() => Ok(()),
+        stored if stored.parse::<u16>().is_ok() => {
+            let (path, stored) = (directory.into(), stored.into());
+            Err(ServerError::ShardCountChanged { path, stored, configured })
+        }
+        _ => std::fs::write(&path, format!("{configured}\n"))
+            .map_err(|error| ServerError::Storage { path, error }),
+    }
+}
+
+/// Places consecutive shards on consecutive triples of the nodes, which are ordered by name.
+fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
+    let nodes = config.log_nodes.iter().cycle().skip(usize::from(shard.0) * REPLICA_COUNT);
+    let members = nodes
+        .take(REPLICA_COUNT.min(config.log_nodes.len()))
+        .map(|(name, node)| Member { name: name.clone(), address: node.address.clone() });
+    let mut options = GroupOptions::new(format!("shard-{shard}"), members.collect());
+    let retention_step = config.storage.retention_bytes.as_u64() / u64::from(RETENTION_STEP_COUNT);
+    options.segment_bytes = options.segment_bytes.min(retention_step);
+    options
+}
+
+fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
+    let mut routes = ShardRoutes { router: Router::new(), shards: shards.clone() };
+    routes.add(protocol::READ, Shard::read);
+    routes.add(protocol::LOOK_UP, Shard::look_up);
+    routes.add(protocol::READ_VERDICTS, Shard::read_verdicts);
+    routes.add(protocol::GET_STATUS, Shard::get_status);
+    routes.add(protocol::GET_SUMMARY, Shard::get_summary);
+    routes.add(protocol::GET_PARTITION, Shard::get_partition);
+    routes.add(protocol::GET_DICTIONARY, Shard::get_dictionary);
+    routes.add(protocol::COMMIT, Shard::commit);
+    routes.add(protocol::MANAGE, Shard::manage);
+    let ShardRoutes { mut router, shards } = routes;
+
+    let (reference, clock) = (shards[0].clone(), clock.clone());
+    router.add(protocol::GET_TIME, move |(), _| std::future::ready(clock.take_sample()));
+    router.add(protocol::GET_REFERENCE_TIME, move |(), _| {
+        std::future::ready(reference.check_leader().and_then(|()| reference.clock.take_sample()))
+    });
+    router.add(protocol::APPEND, move |request, _| {
+        let WithPayloads { header: (id, header), mut payloads } = request;
+        let shard = find_shard(&shards, id);
+        async move { shard?.append(header, payloads.pop().unwrap_or_default()).await }
+    });
+    router
+}
+
+fn find_shard(shards: &[Arc<Shard>], id: ShardId) -> Result<Arc<Shard>, Status> {
+    shards.get(usize::from(id.0)).cloned().ok_or_else(|| {
+        let shard_count = shards.len();
+        Status::Rejected(format!("no shard {id}: the log has cluster.shard_count = {shard_count}"))
+    })
+}
+
+struct ShardRoutes {
+    router: Router,
+    shards: Arc<[Arc<Shard>]>,
+}
+
+impl ShardRoutes {
+    fn add<Request, Response, F>(
+        &mut self,
+        method: ShardMethod<Request, Response>,
+        handler: fn(Arc<Shard>, Request) -> F,
+    ) where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Message,
+        F: Future<Output = Result<Response, Status>> + Send + 'static,
+    {
+        let shards = self.shards.clone();
+        self.router.add(method, move |(id, request), _| {
+            let response = find_shard(&shards, id).map(|shard| handler(shard, request));
+            async move { response?.await }
+        });
+    }
+}

@@ -1,0 +1,127 @@
+//! A log node's cluster clock.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shadowtee_capture::Timestamp;
+use shadowtee_rpc::{Client, Status};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::shard::Shard;
+use crate::clock::read_monotonic_clock;
+use crate::command::{decode_versioned, encode_versioned};
+use crate::protocol::{self, TimeSample};
+use crate::{ClockEstimate, LogClient};
+
+const FILE_VERSION: u8 = 1;
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+const FIRST_SYNC_INTERVAL: Duration = Duration::from_millis(20);
+const SYNC_TIMEOUT: Duration = Duration::from_millis(500);
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A new timeline starts at least this long after the last tick that this node knows of.
+const TIMELINE_MARGIN: Duration = Duration::from_secs(1);
+
+pub(super) struct NodeClock {
+    /// Holds the estimate across restarts of the process within one boot.
+    path: PathBuf,
+    estimate: Mutex<Option<ClockEstimate>>,
+}
+
+/// Identifies the origin of `CLOCK_MONOTONIC`: the boot, and the time namespace's offsets.
+fn read_clock_identity() -> Option<String> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(boot_id + &std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
+}
+
+fn decode_clock_file(bytes: &[u8]) -> Option<ClockEstimate> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    let ((identity, estimate), _): ((String, _), _) =
+        decode_versioned(FILE_VERSION, content).ok()?;
+    let is_valid = xxh3_64(content).to_le_bytes() == *checksum;
+    (is_valid && Some(identity) == read_clock_identity()).then_some(estimate)
+}
+
+impl NodeClock {
+    pub fn load(path: PathBuf) -> Self {
+        let estimate = std::fs::read(&path).ok().and_then(|bytes| decode_clock_file(&bytes));
+        Self { path, estimate: Mutex::new(estimate) }
+    }
+
+    async fn save(&self, estimate: ClockEstimate) -> std::io::Result<()> {
+        let Some(identity) = read_clock_identity() else { return Ok(()) };
+        let mut bytes = encode_versioned(FILE_VERSION, &(identity, estimate), 8);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let temporary_path = self.path.with_extension("new");
+        tokio::fs::write(&temporary_path, bytes).await?;
+        tokio::fs::rename(&temporary_path, &self.path).await
+    }
+
+    pub fn take_sample(&self) -> Result<TimeSample, Status> {
+        let estimate = *self.estimate.lock();
+        let sample = estimate.map(|estimate| estimate.take_sample(read_monotonic_clock()));
+        sample.ok_or_else(|| Status::Unavailable("this log node has no cluster time yet".into()))
+    }
+
+    /// Follows the leader of shard 0, or defines cluster time while this node is that leader.
+    pub async fn synchronize(
+        self: Arc<Self>,
+        shards: Arc<[Arc<Shard>]>,
+        client: LogClient,
+        peers: Vec<Client>,
+    ) {
+        let client = client.with_timeout(SYNC_TIMEOUT);
+        let mut last_save: Option<(u64, Instant)> = None;
+        loop {
+            let previous = *self.estimate.lock();
+            let estimate = if shards[0].check_leader().is_ok() {
+                Some(define_time(previous, &shards, &peers).await)
+            } else {
+                client.measure_clock(previous).await.ok().or(previous)
+            };
+            *self.estimate.lock() = estimate;
+            let Some(estimate) = estimate else {
+                sleep(FIRST_SYNC_INTERVAL).await;
+                continue;
+            };
+            if last_save.is_none_or(|(timeline, saved_at)| {
+                timeline != estimate.timeline() || saved_at.elapsed() >= SAVE_INTERVAL
+            }) {
+                last_save = Some((estimate.timeline(), Instant::now()));
+                if let Err(error) = self.save(estimate).await {
+                    tracing::warn!(path = %self.path.display(), %error, "cannot save the clock");
+                }
+            }
+            sleep(SYNC_INTERVAL).await;
+        }
+    }
+}
+
+/// Continues the newest timeline that this node or a peer has a clock for, or starts one.
+async fn define_time(
+    previous: Option<ClockEstimate>,
+    shards: &[Arc<Shard>],
+    peers: &[Client],
+) -> ClockEstimate {
+    let samples = join_all(peers.iter().map(|peer| async move {
+        let sent_at = read_monotonic_clock();
+        let sample = peer.call(protocol::GET_TIME, &(), SYNC_TIMEOUT).await.ok()?;
+        Some((sample, sent_at, read_monotonic_clock()))
+    }));
+    let mut samples: Vec<_> = samples.await.into_iter().flatten().collect();
+    samples.retain(|(sample, ..)| previous.is_none_or(|own| own.timeline() < sample.timeline));
+    let estimate = ClockEstimate::refine(previous, &samples);
+
+    let ticks = shards.iter().map(|shard| shard.group.read_state(|s| (s.timeline, s.now)));
+    let (last_timeline, last_time) = ticks.max().unwrap_or_default();
+    let now = read_monotonic_clock();
+    if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
+        return ClockEstimate::define(estimate.timeline(), estimate.convert(now), now);
+    }
+    let time = Timestamp::from(SystemTime::now()).max(last_time + TIMELINE_MARGIN);
+    tracing::info!(%time, "no log node has cluster time; starting a timeline");
+    ClockEstimate::define(time.0.max(last_timeline + 1), time, now)
+}

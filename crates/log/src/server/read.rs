@@ -1,0 +1,192 @@
+//! Requests that go through the index.
+//!
+//! Closed records never change, so reading them needs no quorum.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use shadowtee_capture::{Record, RunId, Timestamp};
+use shadowtee_replication::LogEntry;
+use shadowtee_rpc::{Status, WithPayloads};
+
+use super::shard::Shard;
+use crate::batch::BatchRecord;
+use crate::command::Command;
+use crate::index::{Index, KeySet, Row, Selection, SpanError};
+use crate::protocol::{LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
+use crate::{ReplicaStatus, ShardHealth, ShardStatus, TimeRange};
+
+const PAGE_BYTES: usize = 4 << 20;
+const ENTRY_READ_BYTES: usize = 1 << 20;
+/// Entries this close together are read in one call, with those between them.
+const MAX_ENTRY_GAP: u64 = 3;
+const MAX_COMMITS_PER_PAGE: usize = 64;
+/// Verdicts compress well, so a page of them is smaller than a page of records.
+const VERDICT_PAGE_BYTES: usize = 512 << 10;
+
+fn report_damage(entry_index: u64) -> Status {
+    Status::Unavailable(format!("entry {entry_index} does not match the index"))
+}
+
+impl Shard {
+    pub async fn read(self: Arc<Self>, request: ReadRequest) -> Result<RecordPage, Status> {
+        let ReadRequest { slots, range } = request;
+        let first_timestamp = Timestamp(range.after.0.saturating_add(1)).min(range.through);
+        self.wait_until_closed(first_timestamp).await?;
+        let selection = Selection::Slots(slots);
+        self.read_page(
+            range,
+            |_| true,
+            move |index, range| index.select(&selection, range, PAGE_BYTES),
+        )
+        .await
+    }
+
+    pub async fn look_up(self: Arc<Self>, request: LookupRequest) -> Result<RecordPage, Status> {
+        let LookupRequest { keys, range, newest_count } = request;
+        self.wait_until_closed(range.through).await?;
+        let key_set = KeySet::new(&keys);
+        let keys: HashSet<_> = keys.into_iter().collect();
+        let is_match = |record: &Record| {
+            LookupKey::from_header(&record.header).is_some_and(|key| keys.contains(&key))
+        };
+        self.read_page(range, is_match, move |index, range| match newest_count {
+            None => index.select(&Selection::Keys(key_set), range, PAGE_BYTES),
+            Some(_) if index.closed() < range.through => Ok((Vec::new(), range.after)),
+            Some(count) => {
+                Ok((index.select_newest(Some(&key_set), range, count as usize)?, range.through))
+            }
+        })
+        .await
+    }
+
+    /// Waits briefly for `timestamp` to close. If it does not, confirms that this is still the
+    /// leader, so that a client never polls a replica that is cut off.
+    async fn wait_until_closed(&self, timestamp: Timestamp) -> Result<(), Status> {
+        self.check_leader()?;
+        if !self.wait_for_index(|progress| progress.closed >= timestamp).await {
+            self.group.wait_for_read_barrier().await?;
+        }
+        Ok(())
+    }
+
+    async fn read_page(
+        &self,
+        range: TimeRange,
+        is_match: impl Fn(&Record) -> bool,
+        select: impl FnOnce(&Index, TimeRange) -> Result<(Vec<Row>, Timestamp), SpanError>
+        + Send
+        + 'static,
+    ) -> Result<RecordPage, Status> {
+        let purged_through = self.group.read_state(|state| state.purged_through);
+        let retained = TimeRange { after: range.after.max(purged_through), ..range };
+        let (rows, through) =
+            self.query_index(purged_through, move |index| select(index, retained)).await?;
+        let mut records = self.read_records(rows).await?;
+        records.retain(is_match);
+        records.sort_unstable_by_key(|record| (record.header.timestamp, record.header.id));
+        let (closed, now) = self.group.read_state(|state| (state.closed, state.now));
+        let (headers, payloads) =
+            records.into_iter().map(|record| (record.header, record.payload)).unzip();
+        let through = through.min(range.through).max(range.after);
+        let header = PageHeader { headers, through, closed, now, purged_through };
+        Ok(RecordPage { header, payloads })
+    }
+
+    /// Reads the records of `rows`, in log order. Their payloads share one allocation.
+    pub async fn read_records(&self, mut rows: Vec<Row>) -> Result<Vec<Record>, Status> {
+        rows.sort_unstable_by_key(|row| (row.entry_index, row.offset));
+        let mut buffer = BytesMut::with_capacity(rows.iter().map(|row| row.length as usize).sum());
+        let mut records = Vec::with_capacity(rows.len());
+        for mut group in rows.chunk_by(|a, b| b.entry_index - a.entry_index <= MAX_ENTRY_GAP) {
+            while let [first, ..] = group {
+                let last_index = group[group.len() - 1].entry_index;
+                for entry in self.read_entries(first.entry_index, last_index).await? {
+                    let row_count = group.partition_point(|row| row.entry_index <= entry.index);
+                    for row in group.split_off(..row_count).unwrap_or_default() {
+                        let bytes = entry.command.get(row.offset as usize..).unwrap_or_default();
+                        let record = BatchRecord::decode(bytes).ok().map(|(record, _)| record);
+                        let record =
+                            record.filter(|record| record.header.timestamp == row.timestamp);
+                        let record = record.ok_or_else(|| report_damage(row.entry_index))?;
+                        buffer.extend_from_slice(record.payload);
+                        let payload = buffer.split().freeze();
+                        records.push(Record { header: record.header, payload });
+                    }
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    /// Reads the entry at `first_index`, and some of those through `last_index`.
+    async fn read_entries(
+        &self,
+        first_index: u64,
+        last_index: u64,
+    ) -> Result<Vec<LogEntry>, Status> {
+        let result = self.group.read_entries(first_index..last_index + 1, ENTRY_READ_BYTES).await;
+        // After a purge, a retry starts from the new retention boundary.
+        let entries = result.map_err(|error| Status::Unavailable(error.to_string()))?;
+        let is_first = entries.first().is_some_and(|entry| entry.index == first_index);
+        if is_first { Ok(entries) } else { Err(report_damage(first_index)) }
+    }
+
+    pub async fn read_verdicts(
+        self: Arc<Self>,
+        (run, first_index): (RunId, u64),
+    ) -> Result<WithPayloads<Option<u64>>, Status> {
+        let state = self.read_latest(|state| {
+            let bounds = (state.applied_index, state.purged_through, state.first_retained_index);
+            state.runs.contains_key(&run).then_some(bounds)
+        });
+        let Some((applied_index, purged_through, first_retained_index)) = state.await? else {
+            return Ok(WithPayloads::default());
+        };
+        self.catch_up_index(applied_index).await?;
+        let first_index = first_index.max(first_retained_index);
+        let find = move |index: &Index| index.find_commits(run, first_index, MAX_COMMITS_PER_PAGE);
+        let mut page = WithPayloads::<Option<u64>>::default();
+        for entry_index in self.query_index(purged_through, find).await? {
+            let entries = self.read_entries(entry_index, entry_index).await?;
+            let Ok((Command::Commit(commit), _)) = Command::decode(&entries[0].command) else {
+                return Err(report_damage(entry_index));
+            };
+            page.header = Some(entry_index + 1);
+            page.payloads.push(commit.verdicts);
+            if page.payloads.iter().map(Bytes::len).sum::<usize>() >= VERDICT_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    pub async fn get_status(self: Arc<Self>, (): ()) -> Result<ShardStatus, Status> {
+        let health = self.get_replication_health();
+        let (mut status, applied_index) = self
+            .read_latest(|state| (state.get_partial_status(health), state.applied_index))
+            .await?;
+        self.catch_up_index(applied_index).await?;
+        self.query_index(status.health.purged_through, move |index| {
+            index.complete_status(&mut status)?;
+            Ok(status)
+        })
+        .await
+    }
+
+    fn get_replication_health(&self) -> ShardHealth {
+        let status = self.group.get_status();
+        let replicas = status.members.into_iter().map(|replica| ReplicaStatus {
+            node_name: replica.member.name,
+            lag_entry_count: replica.lag_entry_count,
+        });
+        ShardHealth {
+            leader: status.leadership.leader.map(|leader| leader.name).unwrap_or_default(),
+            stored_bytes: status.stored_bytes,
+            is_full: status.is_disk_full,
+            replicas: replicas.collect(),
+            ..ShardHealth::default()
+        }
+    }
+}

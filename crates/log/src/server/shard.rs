@@ -1,0 +1,182 @@
+//! One replica of a shard, and the requests that go to its replicated state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shadowtee_capture::{DictionaryId, RunId, ShardId, SlotRange, get_dictionary_id};
+use shadowtee_config::{Config, StorageConfig};
+use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
+use shadowtee_rpc::Status;
+use shadowtee_verdict::RunSummary;
+use tokio::sync::{Notify, RwLock, watch};
+
+use super::indexer::IndexProgress;
+use super::node_clock::NodeClock;
+use crate::command::Command;
+use crate::index::Index;
+use crate::protocol::{EncodedCommit, Management};
+use crate::state::{Applied, Screening, ShardState};
+use crate::{AppendHeader, AppendReply, CommitOutcome, PartitionId, PartitionState};
+
+pub(super) struct Shard {
+    pub id: ShardId,
+    pub slots: SlotRange,
+    pub storage: StorageConfig,
+    pub group: Group<ShardState>,
+    pub leadership: watch::Receiver<Leadership>,
+    pub clock: Arc<NodeClock>,
+    pub index: Arc<RwLock<Index>>,
+    pub index_progress: watch::Sender<IndexProgress>,
+    /// Makes the indexer run before its next interval.
+    pub index_demand: Notify,
+}
+
+impl StateMachine for ShardState {
+    type Reply = Applied;
+
+    fn apply(&mut self, index: u64, entry: Bytes) -> Applied {
+        // Only a leader encodes entries, so this fails only if the leader runs a newer release.
+        // Skipping the entry would make this replica diverge.
+        let (command, batch) = Command::decode(&entry)
+            .unwrap_or_else(|error| panic!("entry {index} of shard {}: {error}", self.shard));
+        ShardState::apply(self, index, command, batch)
+    }
+
+    fn snapshot(&self) -> Bytes {
+        self.encode_snapshot()
+    }
+
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError> {
+        *self = Self::decode_snapshot(&snapshot)?;
+        Ok(())
+    }
+}
+
+/// The error for a reply other than the one that the command yields when it succeeds.
+fn reject(applied: Applied) -> Status {
+    match applied {
+        Applied::Rejected(reason) => Status::Rejected(reason),
+        other => Status::Rejected(format!("unexpected reply {other:?}")),
+    }
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        config: &Config,
+        group: Group<ShardState>,
+        index: Index,
+        clock: Arc<NodeClock>,
+    ) -> Self {
+        Self {
+            id,
+            slots: config.cluster.shard_map().get_slots(id),
+            storage: config.storage.clone(),
+            leadership: group.watch_leadership(),
+            group,
+            clock,
+            index: Arc::new(RwLock::new(index)),
+            index_progress: watch::Sender::default(),
+            index_demand: Notify::new(),
+        }
+    }
+
+    /// Fails unless this replica believes that it leads. It does not contact a quorum.
+    pub fn check_leader(&self) -> Result<(), Status> {
+        let leadership = self.leadership.borrow();
+        if leadership.is_leader {
+            return Ok(());
+        }
+        Err(ProposeError::NotLeader { leader: leadership.leader.clone() }.into())
+    }
+
+    /// Proposes a command whose only reply is success.
+    pub async fn propose(&self, command: Command) -> Result<(), Status> {
+        match self.group.propose(command.encode(&[])).await? {
+            Applied::Done => Ok(()),
+            other => Err(reject(other)),
+        }
+    }
+
+    pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
+        self.check_leader()?;
+        let screening = if batch.is_empty() { None } else { Some(self.build_screening(&header)?) };
+        let command = Command::Append(Box::new(header));
+        let encode = |screening: Option<Screening>| match screening {
+            Some(screening) => screening.screen(&batch).map(|screened| command.encode(&screened)),
+            None => Ok(command.encode(&[])),
+        };
+        let mut result = self.group.propose(encode(screening).map_err(Status::Rejected)?).await;
+        if result == Err(ProposeError::DiskFull) {
+            let entry = encode(screening.map(Screening::with_full_disk));
+            result = self.group.propose(entry.map_err(Status::Rejected)?).await;
+        }
+        match result? {
+            Applied::Append(reply) => Ok(reply),
+            other => Err(reject(other)),
+        }
+    }
+
+    fn build_screening(&self, header: &AppendHeader) -> Result<Screening, Status> {
+        let clock = self.clock.take_sample()?;
+        let screening = self.group.read_state(|state| {
+            state.build_screening(header.stamp, self.slots, clock.timeline, clock.time)
+        });
+        screening.map_err(|reason| Status::Unavailable(reason.into()))
+    }
+
+    pub async fn commit(self: Arc<Self>, commit: EncodedCommit) -> Result<CommitOutcome, Status> {
+        match self.group.propose(Command::Commit(Box::new(commit)).encode(&[])).await? {
+            Applied::Commit(outcome) => Ok(outcome),
+            other => Err(reject(other)),
+        }
+    }
+
+    pub async fn manage(self: Arc<Self>, change: Management) -> Result<(), Status> {
+        if let Management::OpenRun { partitions, .. } = &change {
+            let mut partitions = partitions.clone();
+            partitions.sort();
+            let end = partitions.iter().try_fold(self.slots.start, |start, slots| {
+                (slots.start == start && slots.end > start).then_some(slots.end)
+            });
+            if end != Some(self.slots.end) {
+                return Err(Status::Rejected(format!(
+                    "the partitions {partitions:?} do not cover the slots {} exactly once",
+                    self.slots
+                )));
+            }
+        }
+        self.propose(Command::Manage(change)).await
+    }
+
+    pub async fn get_partition(
+        self: Arc<Self>,
+        id: PartitionId,
+    ) -> Result<Option<PartitionState>, Status> {
+        self.read_latest(|state| state.get_partition(id)).await
+    }
+
+    pub async fn get_summary(self: Arc<Self>, run: RunId) -> Result<Option<RunSummary>, Status> {
+        self.read_latest(|state| state.runs.get(&run).map(|run| run.summary.clone())).await
+    }
+
+    /// Any replica that has the dictionary answers, because a dictionary never changes.
+    pub async fn get_dictionary(
+        self: Arc<Self>,
+        id: DictionaryId,
+    ) -> Result<Option<Bytes>, Status> {
+        let find = |state: &ShardState| {
+            state.dictionaries.iter().find(|bytes| get_dictionary_id(bytes) == Some(id)).cloned()
+        };
+        match self.group.read_state(find) {
+            Some(dictionary) => Ok(Some(dictionary)),
+            None => self.read_latest(find).await,
+        }
+    }
+
+    /// Reads the state linearizably.
+    pub async fn read_latest<T>(&self, read: impl FnOnce(&ShardState) -> T) -> Result<T, Status> {
+        self.group.wait_for_read_barrier().await?;
+        Ok(self.group.read_state(read))
+    }
+}

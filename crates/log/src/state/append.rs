@@ -1,0 +1,178 @@
+//! Decides whether each appended record is saved, dropped or a duplicate.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{
+    CaptureKind, DropReason, RecordHeader, ShardId, SlotRange, Timestamp, get_dictionary_id,
+};
+
+use super::ShardState;
+use crate::batch::{BatchRecord, decode_batch};
+use crate::protocol::{AppendHeader, AppendReply, Stamp};
+
+/// How far a timestamp may be ahead of the leader's clock.
+const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
+
+/// The records of one entry that are on disk but not saved. This happens only to a retry, or when
+/// a tick or an activation is committed between the leader's screening and the append.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Exclusion {
+    /// This many records at the start of the batch are duplicates.
+    pub duplicate_count: u64,
+    /// Records at or before this timestamp were dropped.
+    pub dropped_through: Timestamp,
+}
+
+impl Exclusion {
+    pub fn excludes(self, ordinal: u64, timestamp: Timestamp) -> bool {
+        ordinal < self.duplicate_count || timestamp <= self.dropped_through
+    }
+}
+
+/// The leader's check of a batch before it is replicated.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Screening {
+    batch_refusal: Option<DropReason>,
+    late_through: Timestamp,
+    future_after: Timestamp,
+    slots: SlotRange,
+}
+
+impl Screening {
+    /// Also refuses every record that would otherwise be saved.
+    pub fn with_full_disk(self) -> Self {
+        Self { batch_refusal: self.batch_refusal.or(Some(DropReason::LogFull)), ..self }
+    }
+
+    /// Returns `batch` with each refused record reduced to its header and the reason.
+    pub fn screen<'a>(&self, batch: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
+        let mut has_refusal = false;
+        for result in decode_batch(batch) {
+            let (record, _) = result.map_err(|error| format!("malformed batch: {error}"))?;
+            let RecordHeader { slot, kind, .. } = record.header;
+            if has_slot(kind) && !self.slots.contains(slot) {
+                return Err(format!(
+                    "slot {} is not in this shard's slots {}; the agent and the log must have the \
+                     same cluster.shard_count",
+                    slot.index(),
+                    self.slots
+                ));
+            }
+            has_refusal |= self.get_refusal(&record).is_some();
+        }
+        if !has_refusal {
+            return Ok(Cow::Borrowed(batch));
+        }
+        let mut screened = Vec::new();
+        for (record, _) in decode_batch(batch).flatten() {
+            let refusal = self.get_refusal(&record);
+            let payload = if refusal.is_some() { &[] } else { record.payload };
+            BatchRecord { refusal, payload, ..record }.append_to(&mut screened);
+        }
+        Ok(Cow::Owned(screened))
+    }
+
+    fn get_refusal(&self, record: &BatchRecord<'_>) -> Option<DropReason> {
+        let timestamp = record.header.timestamp;
+        self.batch_refusal
+            .or((timestamp <= self.late_through).then_some(DropReason::Late))
+            .or((timestamp > self.future_after).then_some(DropReason::ClockUnsynced))
+    }
+}
+
+fn has_slot(kind: CaptureKind) -> bool {
+    matches!(kind, CaptureKind::Inbound { .. } | CaptureKind::Call { .. })
+}
+
+impl ShardState {
+    /// Returns the check for a batch with `stamp`, given the leader's clock, or the reason why the
+    /// shard cannot decide yet.
+    pub fn build_screening(
+        &self,
+        stamp: Stamp,
+        slots: SlotRange,
+        timeline: u64,
+        now: Timestamp,
+    ) -> Result<Screening, &'static str> {
+        if self.active_fingerprint.is_none() {
+            return Err("no masking policy is active; run `shadowtee apply`");
+        }
+        if stamp.timeline > self.timeline || timeline != self.timeline {
+            return Err("the shard is changing to a new timeline");
+        }
+        Ok(Screening {
+            batch_refusal: self.check_stamp(stamp),
+            late_through: self.get_late_through(),
+            future_after: now + FUTURE_TOLERANCE,
+            slots,
+        })
+    }
+
+    fn check_stamp(&self, stamp: Stamp) -> Option<DropReason> {
+        if self.active_fingerprint.is_none_or(|active| active.fingerprint != stamp.fingerprint) {
+            return Some(DropReason::MaskingMismatch);
+        }
+        (stamp.timeline != self.timeline).then_some(DropReason::ClockUnsynced)
+    }
+
+    fn get_late_through(&self) -> Timestamp {
+        self.closed.max(self.timeline_floor)
+    }
+
+    /// A gap in the sequence is accepted. An agent discards only acknowledged records, so a gap
+    /// means that the log lost them, and the ledger then fails to balance.
+    pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
+        let batch_refusal = self.check_stamp(header.stamp);
+        let late_through = self.get_late_through();
+        let dictionary_id = self.dictionaries.last().and_then(|bytes| get_dictionary_id(bytes));
+        let producer = self.producers.entry(header.producer).or_default();
+        if let Some(report) = header.report {
+            producer.is_fenced = false;
+            if report.version > producer.report.version {
+                producer.report = report;
+            }
+        }
+        if producer.is_fenced {
+            let exclusion = Exclusion { duplicate_count: 0, dropped_through: Timestamp::MAX };
+            self.exclusions.insert(self.applied_index, exclusion);
+            let next_sequence = producer.next_sequence;
+            return AppendReply { next_sequence, is_fenced: true, dictionary_id };
+        }
+        producer.last_seen = self.now;
+
+        let mut exclusion = Exclusion::default();
+        for (sequence, (record, _)) in (header.first_sequence..).zip(decode_batch(batch).flatten())
+        {
+            if sequence < producer.next_sequence {
+                exclusion.duplicate_count += 1;
+                continue;
+            }
+            producer.next_sequence = sequence + 1;
+            let RecordHeader { timestamp, kind, .. } = record.header;
+            let refusal = batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
+            if refusal.is_some() && record.refusal.is_none() {
+                exclusion.dropped_through = exclusion.dropped_through.max(timestamp);
+            }
+            let refusal = record.refusal.or(refusal);
+            if refusal.is_none() {
+                self.newest = self.newest.max(timestamp);
+            }
+            let counts = match kind {
+                CaptureKind::Inbound { .. } => &mut producer.inbound,
+                _ if has_slot(kind) || self.shard == ShardId(0) => &mut producer.calls,
+                _ => continue,
+            };
+            match refusal {
+                Some(reason) => counts.dropped.add(reason, 1),
+                None => counts.saved += 1,
+            }
+        }
+        producer.inbound_sequence = producer.inbound_sequence.max(header.inbound_sequence);
+        if exclusion != Exclusion::default() {
+            self.exclusions.insert(self.applied_index, exclusion);
+        }
+        AppendReply { next_sequence: producer.next_sequence, is_fenced: false, dictionary_id }
+    }
+}

@@ -1,0 +1,141 @@
+//! A shard's replicated state. It does no I/O, reads no clock and holds no capture.
+
+mod append;
+mod closing;
+mod runs;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
+
+pub(crate) use self::append::{Exclusion, Screening};
+use self::closing::ClosingWindow;
+use self::runs::Run;
+use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versioned};
+use crate::protocol::AppendReply;
+use crate::{ActiveFingerprint, CommitOutcome, ProducerStatus, ShardHealth, ShardStatus};
+
+const SNAPSHOT_VERSION: u8 = 1;
+
+/// The result of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Applied {
+    Done,
+    Append(AppendReply),
+    Commit(CommitOutcome),
+    /// The command changed nothing, for this reason.
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardState {
+    pub shard: ShardId,
+    /// The index of the last applied command.
+    pub applied_index: u64,
+    pub timeline: u64,
+    pub now: Timestamp,
+    pub closed: Timestamp,
+    closing_window: ClosingWindow,
+    /// The newest saved timestamp.
+    newest: Timestamp,
+    /// `newest` when the timeline began. Later captures must sort after it.
+    timeline_floor: Timestamp,
+    pub purged_through: Timestamp,
+    pub first_retained_index: u64,
+    pub active_fingerprint: Option<ActiveFingerprint>,
+    pub producers: BTreeMap<ProducerId, ProducerStatus>,
+    /// The retained entries that the index must filter: appends with records that
+    /// were not saved, and commits that were not applied.
+    pub exclusions: BTreeMap<u64, Exclusion>,
+    pub runs: BTreeMap<RunId, Run>,
+    deleted_runs: BTreeSet<RunId>,
+    /// The compression dictionaries, oldest first. Only shard 0 has any.
+    pub dictionaries: Vec<Bytes>,
+}
+
+impl ShardState {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            applied_index: 0,
+            timeline: 0,
+            now: Timestamp(0),
+            closed: Timestamp(0),
+            closing_window: ClosingWindow::default(),
+            newest: Timestamp(0),
+            timeline_floor: Timestamp(0),
+            purged_through: Timestamp(0),
+            first_retained_index: 0,
+            active_fingerprint: None,
+            producers: BTreeMap::new(),
+            exclusions: BTreeMap::new(),
+            runs: BTreeMap::new(),
+            deleted_runs: BTreeSet::new(),
+            dictionaries: Vec::new(),
+        }
+    }
+
+    /// Applies the command in the entry at `index`.
+    pub fn apply(&mut self, index: u64, command: Command, batch: &[u8]) -> Applied {
+        self.applied_index = index;
+        let result = match command {
+            Command::Append(header) => Ok(Applied::Append(self.apply_append(*header, batch))),
+            Command::Tick(tick) => {
+                self.apply_tick(tick);
+                Ok(Applied::Done)
+            }
+            Command::Commit(commit) => self.apply_commit(&commit).map(Applied::Commit),
+            Command::Manage(change) => self.apply_management(change).map(|()| Applied::Done),
+            Command::Purge(purge) => self.apply_purge(purge).map(|()| Applied::Done),
+            Command::AddDictionary(dictionary) => {
+                if !self.dictionaries.contains(&dictionary) {
+                    self.dictionaries.push(dictionary);
+                }
+                Ok(Applied::Done)
+            }
+        };
+        result.unwrap_or_else(Applied::Rejected)
+    }
+
+    fn apply_tick(&mut self, tick: Tick) {
+        if tick.timeline > self.timeline {
+            self.timeline = tick.timeline;
+            self.timeline_floor = self.newest;
+            self.now = tick.now;
+            self.closing_window = ClosingWindow::default();
+        }
+        self.closed = self.closed.max(tick.closed);
+        if tick.timeline == self.timeline {
+            self.now = self.now.max(tick.now);
+            self.closing_window.add_tick(self.now, self.closed);
+        }
+        // The closed timestamp stands still during an outage, so an outage fences no producer.
+        for producer in self.producers.values_mut() {
+            producer.is_fenced |= producer.last_seen + tick.producer_timeout < self.closed;
+        }
+    }
+
+    /// Returns the status without the retained captures, which `Index::complete_status` adds.
+    pub fn get_partial_status(&self, health: ShardHealth) -> ShardStatus {
+        let Self { now, closed, purged_through, .. } = *self;
+        ShardStatus {
+            shard: self.shard,
+            health: ShardHealth { now, closed, purged_through, ..health },
+            active_fingerprint: self.active_fingerprint,
+            producers: self.producers.clone(),
+            runs: self.runs.iter().map(|(&id, run)| (id, run.get_partial_status())).collect(),
+        }
+    }
+
+    pub fn encode_snapshot(&self) -> Bytes {
+        encode_versioned(SNAPSHOT_VERSION, self, 0).into()
+    }
+
+    pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        Ok(decode_versioned(SNAPSHOT_VERSION, snapshot)?.0)
+    }
+}
