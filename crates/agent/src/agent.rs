@@ -98,10 +98,13 @@ impl Agent {
             return Err(AgentError::UnknownNode(name.into()));
         }
         let key = Key::load(&config.masking.key_file)?;
-        let (path, directory) = (config.get_agent_socket(name), config.get_node_directory("agent", name));
-        let listener = TeeListener::bind(&path).map_err(|error| AgentError::Path { path, error })?;
+        let (path, directory) =
+            (config.get_agent_socket(name), config.get_node_directory("agent", name));
+        let listener =
+            TeeListener::bind(&path).map_err(|error| AgentError::Path { path, error })?;
         let cache_path = directory.join("settings.json");
-        std::fs::create_dir_all(&directory).map_err(|error| AgentError::Path { path: directory, error })?;
+        std::fs::create_dir_all(&directory)
+            .map_err(|error| AgentError::Path { path: directory, error })?;
         let create_transport =
             || Transport::new(Role::Agent, config.cluster.credentials_directory.as_deref());
         let control_transport = create_transport()?;
@@ -145,7 +148,10 @@ impl Agent {
             let interval = self.drain_tees();
             self.send_due_appends(is_stopping);
             self.publish_heartbeat();
-            if is_stopping && !interval.is_zero() && self.producers.values().all(Producer::is_flushed) {
+            if is_stopping
+                && !interval.is_zero()
+                && self.producers.values().all(Producer::is_flushed)
+            {
                 return Ok(());
             }
             if interval.is_zero() {
@@ -177,7 +183,9 @@ impl Agent {
                 self.encoder = Some(Encoder::new(&self.key, &policy, self.storage.max_clock_error));
                 (self.policy_error, self.dictionary_id) = (None, None);
             }
-            Err(error) => self.policy_error = Some(format!("cannot use the active policy: {error}")),
+            Err(error) => {
+                self.policy_error = Some(format!("cannot use the active policy: {error}"))
+            }
         }
         self.producers.values().for_each(|producer| producer.reader.set_config(&settings.capture));
         tracing::info!(version, fingerprint = ?self.get_fingerprint(), "applied settings");
@@ -231,15 +239,18 @@ impl Agent {
             }
         }
         let now = Instant::now();
-        let pressures =
-            self.producers.values().map(|producer| producer.get_pressure(now, self.storage.closing_lag));
+        let pressures = self
+            .producers
+            .values()
+            .map(|producer| producer.get_pressure(now, self.storage.closing_lag));
         let keep_ratio = self.shed_controller.update(now, pressures.fold(0.0, f64::max));
         self.producers.values().for_each(|producer| producer.reader.set_keep_ratio(keep_ratio));
         interval
     }
 
     fn is_clock_synchronized(&self) -> bool {
-        let error = self.control.clock.borrow().map(|clock| clock.get_error(read_monotonic_clock()));
+        let error =
+            self.control.clock.borrow().map(|clock| clock.get_error(read_monotonic_clock()));
         error.is_some_and(|error| error <= self.storage.max_clock_error)
     }
 
@@ -275,7 +286,7 @@ impl Agent {
                 }
             }
             Event::Dictionary(dictionary) => match (&mut self.encoder, dictionary) {
-                (Some(encoder), Some(dictionary)) => encoder.set_dictionary(&dictionary),
+                (Some(encoder), Some(dictionary)) => encoder.set_dictionary(dictionary),
                 _ => self.dictionary_id = None,
             },
         }
@@ -285,7 +296,8 @@ impl Agent {
         match (std::mem::replace(&mut self.dictionary_id, id), id) {
             (previous, Some(id)) if previous != Some(id) => {
                 let log = self.log.clone();
-                let fetch = async move { Event::Dictionary(log.get_dictionary(id).await.ok().flatten()) };
+                let fetch =
+                    async move { Event::Dictionary(log.get_dictionary(id).await.ok().flatten()) };
                 self.events.push(fetch.boxed());
             }
             // The log was recreated, and does not have the dictionary in use.
@@ -295,7 +307,8 @@ impl Agent {
     }
 
     fn publish_heartbeat(&self) {
-        let mut problems: Vec<_> = self.host_warning.iter().chain(&self.policy_error).cloned().collect();
+        let mut problems: Vec<_> =
+            self.host_warning.iter().chain(&self.policy_error).cloned().collect();
         if let (Some((_, settings)), Some(own)) = (&self.settings, self.get_fingerprint())
             && own != settings.policy.fingerprint
         {
@@ -308,11 +321,15 @@ impl Agent {
         if !self.is_clock_synchronized() {
             problems.push("its clock is not synchronized with the leader of log shard 0".into());
         }
-        problems.extend(self.producers.values().find_map(Producer::get_append_error).map(Into::into));
+        problems
+            .extend(self.producers.values().find_map(Producer::get_append_error).map(Into::into));
         let refusals = self.refused_tees.iter();
-        problems.extend(refusals.map(|(reader, reason)| format!("tee {}: {reason}", reader.name())));
+        problems
+            .extend(refusals.map(|(reader, reason)| format!("tee {}: {reason}", reader.name())));
         for problem in &problems {
-            if !self.control.heartbeat.borrow().problems.contains(problem) && self.settings.is_some() {
+            if !self.control.heartbeat.borrow().problems.contains(problem)
+                && self.settings.is_some()
+            {
                 tracing::warn!("{problem}");
             }
         }
@@ -320,7 +337,8 @@ impl Agent {
             name: self.name.clone(),
             settings_version: self.settings.as_ref().map_or(0, |(version, _)| *version),
             fingerprint: self.get_fingerprint(),
-            tee_count: self.producers.values().filter(|producer| producer.is_copying()).count() as u32,
+            tee_count: self.producers.values().filter(|producer| producer.is_copying()).count()
+                as u32,
             problems,
         });
     }

@@ -98,7 +98,9 @@ async fn send_heartbeats(
                     settings.send_replace(Some(received));
                 }
             }
-            Err(error) if !has_failed => tracing::warn!(%error, "continuing without the controller"),
+            Err(error) if !has_failed => {
+                tracing::warn!(%error, "continuing without the controller")
+            }
             Ok(None) | Err(_) => {}
         }
         has_failed = result.is_err();

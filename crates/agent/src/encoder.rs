@@ -18,25 +18,37 @@ pub(crate) struct EncodeError {
 /// The active masker, and the buffer of its last record.
 pub(crate) struct Encoder {
     masker: Masker,
-    /// An unused copy of `masker`, which replaces it after a panic.
-    spare_masker: Masker,
+    dictionary: Option<Bytes>,
     record: Vec<u8>,
     max_clock_error: Duration,
 }
 
 impl Encoder {
     pub fn new(key: &Key, policy: &Policy, max_clock_error: Duration) -> Self {
-        let masker = Masker::new(key, policy);
-        Self { spare_masker: masker.clone(), masker, record: Vec::new(), max_clock_error }
+        Self {
+            masker: Masker::new(key, policy),
+            dictionary: None,
+            record: Vec::new(),
+            max_clock_error,
+        }
     }
 
     pub fn masker(&self) -> &Masker {
         &self.masker
     }
 
-    pub fn set_dictionary(&mut self, dictionary: &Bytes) {
-        if let Err(error) = self.masker.set_dictionary(dictionary) {
+    pub fn set_dictionary(&mut self, dictionary: Bytes) {
+        if let Err(error) = self.masker.set_dictionary(&dictionary) {
             tracing::warn!(%error, "cannot use the compression dictionary");
+        }
+        self.dictionary = Some(dictionary);
+    }
+
+    /// Replaces the masker, whose buffers a panic may have left in any state, with a fresh clone.
+    fn reset_masker(&mut self) {
+        self.masker = self.masker.clone();
+        if let Some(dictionary) = self.dictionary.take() {
+            self.set_dictionary(dictionary);
         }
     }
 
@@ -55,10 +67,11 @@ impl Encoder {
         }
         let timestamp = clock.convert(capture.responded_at);
         // A restart would read the same capture again, so a panic must cost only that capture.
-        let result = catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
+        let result =
+            catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
         let masked = result
             .map_err(|_| {
-                self.masker = self.spare_masker.clone();
+                self.reset_masker();
                 EncodeError { reason: DropReason::Undecodable, route: None }
             })?
             .map_err(|error| EncodeError { reason: error.reason, route: Some(error.route) })?;

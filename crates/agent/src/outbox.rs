@@ -112,7 +112,8 @@ where
         let (generation, (queues, state)): (_, (Vec<Queue>, _)) = match slots.max() {
             None => (0, (vec![Queue::default(); shard_count], State::default())),
             Some(((generation, version), content)) => {
-                let content = postcard::from_bytes(content).ok().filter(|_| version == FORMAT_VERSION);
+                let content =
+                    postcard::from_bytes(content).ok().filter(|_| version == FORMAT_VERSION);
                 let reason = || format!("cannot read agent state of version {version}");
                 (generation, content.ok_or_else(|| IncompatibleRegion(reason()))?)
             }
@@ -136,7 +137,8 @@ where
         for queue in &outbox.queues {
             outbox.walk(queue.head, queue.byte_count, |page, _| is_free[page as usize] = false);
         }
-        outbox.free_pages = (0..page_count as u32).rev().filter(|&page| is_free[page as usize]).collect();
+        outbox.free_pages =
+            (0..page_count as u32).rev().filter(|&page| is_free[page as usize]).collect();
         Ok(outbox)
     }
 
@@ -148,7 +150,9 @@ where
         let Some(remaining_bytes) = free_bytes.checked_sub(record.len() + overhead) else {
             return false;
         };
-        if self.queues[shard].byte_count + staged.bytes.len() > remaining_bytes * QUEUE_TO_FREE_RATIO {
+        if self.queues[shard].byte_count + staged.bytes.len()
+            > remaining_bytes * QUEUE_TO_FREE_RATIO
+        {
             return false;
         }
         self.reserved_bytes += record.len() + overhead;
@@ -210,8 +214,8 @@ where
         let mut batch = Batch { first_sequence, records, ..Batch::default() };
         while byte_count > 0 {
             let (header, records_position) = self.read_segment_header(position);
-            let is_continuation = header.stamp == batch.stamp
-                && batch.records.len() + header.byte_count <= max_bytes;
+            let is_continuation =
+                header.stamp == batch.stamp && batch.records.len() + header.byte_count <= max_bytes;
             if !batch.records.is_empty() && !is_continuation {
                 break;
             }

@@ -54,9 +54,10 @@ impl Producer {
         heartbeat_interval: Duration,
     ) -> Result<Self, Box<(TeeReader, String)>> {
         let shard_count = shard_map.shard_count.into();
-        let outbox = reader.map_agent_region().map_err(|error| error.to_string()).and_then(|region| {
-            Outbox::<_, Accounts>::open(region, shard_count).map_err(|error| error.to_string())
-        });
+        let outbox =
+            reader.map_agent_region().map_err(|error| error.to_string()).and_then(|region| {
+                Outbox::<_, Accounts>::open(region, shard_count).map_err(|error| error.to_string())
+            });
         let outbox = match outbox {
             Ok(outbox) => outbox,
             Err(reason) => return Err(Box::new((reader, reason))),
@@ -192,7 +193,8 @@ impl Producer {
                 queued_bytes += self.outbox.get_queued_bytes(shard_index);
             }
         }
-        let queue_fill = queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
+        let queue_fill =
+            queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
         let lateness = (delay + self.reader.get_backlog_age()).div_duration_f64(closing_lag);
         self.reader.get_fill_ratio().max(queue_fill).max(lateness).min(1.0)
     }
@@ -206,7 +208,10 @@ impl Producer {
     pub fn is_flushed(&self) -> bool {
         let version = self.reporter.latest().version;
         self.outbox.is_empty()
-            && self.senders.iter().all(|sender| !sender.is_in_flight && sender.reported_version == version)
+            && self
+                .senders
+                .iter()
+                .all(|sender| !sender.is_in_flight && sender.reported_version == version)
     }
 
     /// Whether the tee has exited and the log has its final counters.

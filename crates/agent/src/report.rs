@@ -42,7 +42,9 @@ impl Accounts {
         drops.add(error.reason, 1);
         if let Some(mut route) = error.route {
             let has_room = self.masking_drops.len() < MAX_ROUTE_COUNT;
-            if route.len() > MAX_ROUTE_BYTES || !(has_room || self.masking_drops.contains_key(&route)) {
+            if route.len() > MAX_ROUTE_BYTES
+                || !(has_room || self.masking_drops.contains_key(&route))
+            {
                 route = OTHER_ROUTES.into();
             }
             self.masking_drops.entry(route).or_default().add(error.reason, 1);

@@ -47,7 +47,8 @@ impl Sender {
 
     /// Returns the delay that every recent record had, or `None` if the shard is down.
     pub fn get_standing_delay(&self, now: Instant) -> Option<Duration> {
-        let is_up = self.acknowledged_at.is_some_and(|at| now.duration_since(at) < RESPONSE_TIMEOUT);
+        let is_up =
+            self.acknowledged_at.is_some_and(|at| now.duration_since(at) < RESPONSE_TIMEOUT);
         is_up.then_some(self.standing_delay)
     }
 }

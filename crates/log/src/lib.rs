@@ -17,7 +17,7 @@ mod state;
 mod status;
 
 pub use crate::batch::encode_record;
-pub use crate::client::{Chunk, LogClient, LogError, Lookup, Reader, VerdictPage};
+pub use crate::client::{Chunk, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage};
 pub use crate::clock::ClockEstimate;
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RunLedger, sum_ledgers,

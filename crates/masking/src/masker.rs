@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shadowtee_capture::{
-    Capture, CaptureKind, DropReason, Exchange, Fingerprint, Headers, Outcome, PayloadEncoder,
-    RawCapture, RawOrigin, Record, RecordHeader, Request, Response, SessionHash, SessionId, Slot,
-    Timestamp,
+    Capture, CaptureKind, DropReason, Exchange, Fingerprint, FormatError, Headers, Outcome,
+    PayloadEncoder, RawCapture, RawOrigin, Record, RecordHeader, Request, Response, SessionHash,
+    SessionId, Slot, Timestamp,
 };
 
 use crate::error::Result;
@@ -157,6 +157,14 @@ impl Masker {
         let record =
             record.map_err(|error| MaskError { route: self.log.route.clone(), ..*error })?;
         Ok(MaskedCapture { record, fingerprint: self.fingerprint, is_route_declared })
+    }
+
+    /// Compresses later records with `dictionary`. A clone starts without one.
+    pub fn set_dictionary(&mut self, dictionary: &[u8]) -> std::result::Result<(), FormatError> {
+        let mut encoder = PayloadEncoder::new()?;
+        encoder.set_dictionary(dictionary)?;
+        self.encoder = Some(encoder);
+        Ok(())
     }
 
     fn encode_capture(&mut self, capture: &Capture) -> Result<Record> {

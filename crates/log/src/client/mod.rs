@@ -1,6 +1,7 @@
 //! The client of all shards.
 
 mod append;
+mod merge;
 mod read;
 mod runs;
 
@@ -14,6 +15,7 @@ use shadowtee_capture::{Dictionaries, FormatError, ShardId, ShardMap, SlotRange,
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
+pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;
 use crate::protocol::{self, ShardMethod};

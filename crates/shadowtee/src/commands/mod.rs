@@ -4,6 +4,7 @@
 //! its own runtime, and the sandbox's helpers can enter namespaces.
 
 pub mod options;
+pub mod shutdown;
 
 use std::process::ExitCode;
 
@@ -25,19 +26,25 @@ macro_rules! define_commands {
     };
 }
 
+mod agent;
+mod capture;
 mod demo;
 mod diff;
 mod doctor;
 mod key;
+mod log;
 mod mask;
 mod report;
 mod sandbox;
 
 define_commands! {
+    Agent => agent,
+    Capture => capture,
     Demo => demo,
     Diff => diff,
     Doctor => doctor,
     Key => key,
+    Log => log,
     Mask => mask,
     Report => report,
     Sandbox => sandbox,

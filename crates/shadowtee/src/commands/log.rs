@@ -1,0 +1,40 @@
+//! `shadowtee log`
+
+use std::process::ExitCode;
+
+use anyhow::bail;
+use shadowtee_log::LogServer;
+
+use super::options::ConfigOption;
+use super::shutdown::listen_for_shutdown;
+
+/// Runs one log node, which stores replicas of the capture log's shards.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  shadowtee log --config shadowtee.toml --name log-1")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// The node's [log.NAME] section.
+    #[arg(long)]
+    name: String,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = arguments.config.load()?;
+    // More threads than shards would only steal work from each other.
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(config.cluster.shard_count.into()).max(2))
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        let mut server = LogServer::start(&config, &arguments.name).await?;
+        tokio::select! {
+            () = shutdown => {}
+            error = server.wait_for_failure() => bail!("a task of the log node failed: {error}"),
+        }
+        server.shutdown().await;
+        Ok(ExitCode::SUCCESS)
+    })
+}
