@@ -96,6 +96,22 @@ impl Config {
         self.cluster.data_directory.join(role).join(name)
     }
 
+    /// Iterates over the role and name of every node. A node comes after those that it depends on.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        fn list_role<'a, T>(
+            role: &'static str,
+            nodes: &'a BTreeMap<String, T>,
+        ) -> impl Iterator<Item = (&'static str, &'a str)> {
+            nodes.keys().map(move |name| (role, name.as_str()))
+        }
+        list_role("log", &self.log_nodes)
+            .chain(list_role("controller", &self.controllers))
+            .chain(list_role("agent", &self.agents))
+            .chain(list_role("worker", &self.workers))
+            .chain(list_role("recorder", &self.recorders))
+            .chain(list_role("gateway", &self.gateways))
+    }
+
     /// Returns the unix socket on which the agent called `name` accepts tees.
     pub fn get_agent_socket(&self, name: &str) -> PathBuf {
         let configured_socket = self.agents.get(name).and_then(|agent| agent.socket.clone());

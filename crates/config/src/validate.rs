@@ -21,6 +21,14 @@ impl Config {
             self.replay.sandboxes_per_shard,
             format_args!("it must be from 1 to {max_sandbox_count}"),
         )?;
+        for (role, name) in self.list_nodes() {
+            // A name becomes a directory, a command argument and a metric label.
+            let is_valid = name.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+            let requirement =
+                "a node's name must start with a letter or digit, and contain only those and - _ .";
+            InvalidValue::check(is_valid, role, name, requirement)?;
+        }
         self.capture.validate()?;
         self.compare.validate()?;
         self.egress.validate()?;

@@ -4,6 +4,7 @@
 //! its own runtime, and the sandbox's helpers can enter namespaces.
 
 pub mod options;
+mod output;
 pub mod shutdown;
 
 use std::process::ExitCode;
@@ -27,25 +28,39 @@ macro_rules! define_commands {
 }
 
 mod agent;
+mod apply;
 mod capture;
+mod controller;
 mod demo;
 mod diff;
 mod doctor;
+mod init;
 mod key;
+mod ledger;
 mod log;
 mod mask;
 mod report;
+mod run;
 mod sandbox;
+mod status;
+mod up;
 
 define_commands! {
     Agent => agent,
+    Apply => apply,
     Capture => capture,
+    Controller => controller,
     Demo => demo,
     Diff => diff,
     Doctor => doctor,
+    Init => init,
     Key => key,
+    Ledger => ledger,
     Log => log,
     Mask => mask,
     Report => report,
+    Run => run,
     Sandbox => sandbox,
+    Status => status,
+    Up => up,
 }

@@ -97,7 +97,7 @@ fn render_config(production: &Production, ports: &mut Ports) -> anyhow::Result<S
     let program = std::env::current_exe()?;
     let mut service = format!(
         "mounts = [{}]\nport = {}\nreadiness_path = \"/health\"",
-        quote(program.parent().context("the executable has no directory")?)?,
+        quote(&program)?,
         ports.get("checkout"),
     );
     for (name, value) in

@@ -1,0 +1,81 @@
+//! `shadowtee apply`
+
+use std::process::ExitCode;
+
+use serde_json::json;
+use shadowtee_cluster::{ActivePolicy, Settings};
+use shadowtee_config::Config;
+use shadowtee_masking::{Key, Masker, Policy};
+
+use super::options::{Admin, ConfigOption};
+use super::output::print_json;
+
+/// Activates the masking policy and the [capture] section on every node, without a restart.
+///
+/// A changed key or policy is refused while a run needs the old one. After such a change, create a
+/// new snapshot and start a new run.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  shadowtee apply
+  shadowtee apply --sample-ratio 0.05
+  shadowtee apply --disable")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// Changes only the share of sessions to copy. Needs no key.
+    #[arg(long, value_name = "RATIO", value_parser = parse_ratio)]
+    sample_ratio: Option<f64>,
+    /// Changes only the kill switch: stops all copying. Needs no key.
+    #[arg(long)]
+    disable: bool,
+    /// Changes only the kill switch: resumes copying. Needs no key.
+    #[arg(long, conflicts_with = "disable")]
+    enable: bool,
+    /// Prints the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_ratio(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|ratio| (0.0..=1.0).contains(ratio))
+        .ok_or("expected a number from 0 to 1")
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Admin { config, controller, .. } = Admin::connect(&arguments.config)?;
+    let settings = if arguments.sample_ratio.is_some() || arguments.disable || arguments.enable {
+        let Some(mut settings) = controller.get_settings().await? else {
+            anyhow::bail!("no settings are active yet: use `shadowtee apply` without options");
+        };
+        let capture = &mut settings.capture;
+        capture.sample_ratio = arguments.sample_ratio.unwrap_or(capture.sample_ratio);
+        capture.enabled = (capture.enabled || arguments.enable) && !arguments.disable;
+        settings
+    } else {
+        load_settings(&config)?
+    };
+    let version = controller.apply_settings(settings.clone()).await?;
+    let Settings { policy: ActivePolicy { fingerprint, .. }, capture } = settings;
+    if arguments.json {
+        print_json(&json!({ "version": version, "fingerprint": fingerprint, "capture": capture }))?;
+    } else {
+        let percentage = if capture.enabled { capture.sample_ratio * 100.0 } else { 0.0 };
+        println!(
+            "Settings version {version} is active: fingerprint {fingerprint}, copying {percentage:.2}% of sessions."
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Reads the key and the policy that `config` names.
+pub fn load_settings(config: &Config) -> anyhow::Result<Settings> {
+    let policy = Policy::load(&config.masking.policy_file)?;
+    let fingerprint = Masker::new(&Key::load(&config.masking.key_file)?, &policy).fingerprint();
+    Ok(Settings {
+        policy: ActivePolicy { text: policy.text().into(), fingerprint },
+        capture: config.capture.clone(),
+    })
+}

@@ -1,0 +1,60 @@
+//! `shadowtee init`
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use shadowtee_config::Config;
+use shadowtee_masking::Key;
+
+const CONFIG_FILE_NAME: &str = "shadowtee.toml";
+const TEMPLATES: [(&str, &str); 2] = [
+    (CONFIG_FILE_NAME, include_str!("../../templates/shadowtee.toml")),
+    ("policy.toml", include_str!("../../templates/policy.toml")),
+];
+
+/// Writes a starter configuration, a masking policy, a masking key and the nodes' credentials.
+///
+/// It never overwrites a file. With an existing shadowtee.toml, it writes what that file names and
+/// is missing.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  shadowtee init shadow && cd shadow && shadowtee doctor")]
+pub struct Arguments {
+    /// The directory to write to.
+    #[arg(default_value = ".")]
+    directory: PathBuf,
+}
+
+pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
+    std::fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let mut created_paths = Vec::new();
+    for (name, template) in TEMPLATES {
+        let path = directory.join(name);
+        if !path.exists() {
+            std::fs::File::create_new(&path)
+                .and_then(|mut file| file.write_all(template.as_bytes()))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+            created_paths.push(path);
+        }
+    }
+    let config = Config::load(&directory.join(CONFIG_FILE_NAME))?;
+    if !config.masking.key_file.exists() {
+        Key::generate().save(&config.masking.key_file)?;
+        created_paths.push(config.masking.key_file);
+    }
+    if let Some(path) = config.cluster.credentials_directory.filter(|path| !path.exists()) {
+        shadowtee_rpc::write_credentials_directory(&path)?;
+        created_paths.push(path);
+    }
+    ensure!(!created_paths.is_empty(), "{} is already initialized", directory.display());
+    for path in created_paths {
+        println!("Wrote {}", std::path::absolute(path)?.display());
+    }
+    println!("Keep the key and the credentials out of version control.");
+    println!(
+        "Next: edit {CONFIG_FILE_NAME} and policy.toml, then use `shadowtee doctor` and `shadowtee up`."
+    );
+    Ok(ExitCode::SUCCESS)
+}

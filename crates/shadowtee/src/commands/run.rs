@@ -1,0 +1,258 @@
+//! `shadowtee run`
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::{Value, json};
+use shadowtee_capture::{RunId, SessionId, Timestamp};
+use shadowtee_cluster::{
+    ControllerClient, ControllerError, NamedService, Pace, Run, RunChange, RunRequest, RunSpec,
+};
+use shadowtee_config::Config;
+
+use super::options::{Admin, ConfigOption};
+use super::output::{print_json, print_table};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// `--wait` gives up when a partition has failed this many times in a row.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+
+/// Starts, stops and lists runs. A run replays a time range of captures against one candidate.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  shadowtee run start
+  shadowtee run start --replace 1 --candidate v2-fixed
+  shadowtee run stop --wait
+  shadowtee run start --range-of 1 --candidate v2-fixed --wait
+  shadowtee run start --from 2027-01-07T12:00:00Z --to 2027-01-07T13:00:00Z --speed 2")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    config: ConfigOption,
+    /// Prints the result as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Starts a live run, or a replay of a saved time range.
+    Start(StartArguments),
+    /// Ends a run's time range now. Its pending captures are still replayed.
+    Stop {
+        /// The run. Default: the newest.
+        id: Option<RunId>,
+        /// Waits until every capture is settled.
+        #[arg(long)]
+        wait: bool,
+        /// Stops replaying at once, and leaves the rest pending.
+        #[arg(long, conflicts_with = "wait")]
+        cancel: bool,
+    },
+    /// Removes a run and its verdicts. Its captures stay.
+    Delete {
+        /// The run.
+        id: RunId,
+    },
+    /// Lists the runs.
+    List,
+}
+
+#[derive(Default, clap::Args)]
+pub struct StartArguments {
+    /// The [service.NAME] under test. Default: replay.candidate.
+    #[arg(long, value_name = "NAME")]
+    candidate: Option<String>,
+    /// The [service.NAME] that production runs. Default: replay.control.
+    #[arg(long, value_name = "NAME")]
+    control: Option<String>,
+    /// Runs without a control: rows are not compared, and only rules separate noise.
+    #[arg(long, conflicts_with = "control")]
+    no_control: bool,
+    /// Replays the captures after this RFC 3339 time in UTC. Default: the newest snapshot's time.
+    #[arg(long, value_name = "TIME")]
+    from: Option<Timestamp>,
+    /// Replays the captures through this time. Without it, the run is live.
+    #[arg(long, value_name = "TIME", requires = "from")]
+    to: Option<Timestamp>,
+    /// Replays the same captures as this run. If it is live, its captures until now.
+    #[arg(long, value_name = "RUN", conflicts_with = "from")]
+    range_of: Option<RunId>,
+    /// Stops this live run, and continues from its end. Each candidate keeps its own results.
+    #[arg(long, value_name = "RUN", conflicts_with_all = ["from", "range_of"])]
+    replace: Option<RunId>,
+    /// A multiple of the recorded pace. Default: as fast as the candidate allows.
+    #[arg(long, value_name = "MULTIPLE", value_parser = parse_speed)]
+    speed: Option<f64>,
+    /// Replays one request at a time in each sandbox, so that no row or call is ambiguous.
+    #[arg(long)]
+    serial: bool,
+    /// Replays only this session.
+    #[arg(long, value_name = "ID")]
+    session: Option<SessionId>,
+    /// Waits until the run has finished.
+    #[arg(long)]
+    wait: bool,
+}
+
+fn parse_speed(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|speed| (0.001..=1e6).contains(speed))
+        .ok_or("expected a number from 0.001 to 1000000")
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let admin = Admin::connect(&arguments.config)?;
+    let controller = &admin.controller;
+    let (id, should_wait) = match arguments.command {
+        Command::Start(start) => (start_run(&admin, &start).await?.id, start.wait),
+        Command::Stop { id, wait, cancel } => {
+            let id = controller.get_run(id).await?.id;
+            controller
+                .change_run(id, if cancel { RunChange::Cancel } else { RunChange::Stop })
+                .await?;
+            (id, wait)
+        }
+        Command::Delete { id } => {
+            controller.change_run(id, RunChange::Delete).await?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::List => {
+            let runs = controller.list_runs().await?;
+            if arguments.json {
+                print_json(&runs.iter().map(describe_run).collect::<Vec<_>>())
+            } else {
+                print_runs(&runs)
+            }?;
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
+    if should_wait {
+        wait_for_run(controller, id).await?;
+    }
+    let run = controller.get_run(Some(id)).await?;
+    if arguments.json { print_json(&describe_run(&run)) } else { print_runs(&[run]) }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Result<Run> {
+    let Admin { config, controller, log } = admin;
+    let mut request = RunRequest {
+        spec: build_spec(config, arguments)?,
+        start: arguments.from,
+        end: arguments.to,
+    };
+    if let Some(id) = arguments.range_of {
+        let run = controller.get_run(Some(id)).await?;
+        request.start = Some(run.start);
+        request.end = Some(run.end.unwrap_or(Timestamp::MAX).min(log.get_cluster_time().await?));
+    }
+    if let Some(id) = arguments.replace {
+        ensure!(
+            controller.get_run(Some(id)).await?.end.is_none(),
+            "run {id} is not live, so it cannot be replaced"
+        );
+        controller.change_run(id, RunChange::Stop).await?;
+        request.start = controller.get_run(Some(id)).await?.end;
+    }
+    Ok(controller.start_run(request).await?)
+}
+
+fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<RunSpec> {
+    let find_service = |name: &String| {
+        let config = config.services.get(name).cloned();
+        let config =
+            config.with_context(|| format!("the configuration has no [service.{name}] section"))?;
+        anyhow::Ok(NamedService { name: name.clone(), config })
+    };
+    let candidate = arguments.candidate.as_ref().or(config.replay.candidate.as_ref());
+    let candidate =
+        candidate.context("no candidate is named: set replay.candidate or pass --candidate")?;
+    let control = arguments
+        .control
+        .as_ref()
+        .or(config.replay.control.as_ref())
+        .filter(|_| !arguments.no_control);
+    ensure!(
+        control.is_some() || arguments.no_control,
+        "no control is named: set replay.control to the version that production runs, or pass --no-control"
+    );
+    let mut replay = config.replay.clone();
+    if arguments.serial {
+        replay.concurrency = 1;
+    }
+    Ok(RunSpec {
+        candidate: find_service(candidate)?,
+        control: control.map(find_service).transpose()?,
+        pace: arguments.speed.map_or(Pace::Maximum, Pace::Multiple),
+        session: arguments.session,
+        replay,
+        egress: config.egress.clone(),
+        database: config.database.clone(),
+        compare: config.compare.clone(),
+    })
+}
+
+/// Shows progress until the run ends. It outlasts an outage of the controller or the log.
+async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Result<()> {
+    let style = ProgressStyle::with_template(
+        "{bar:30} {human_pos} of {human_len} requests, {eta} left {msg}",
+    )?;
+    let progress = ProgressBar::new(0).with_style(style);
+    loop {
+        match tokio::try_join!(controller.get_report(Some(id)), controller.get_status()) {
+            Ok((report, _)) if !report.run.is_running() => break,
+            Ok((report, status)) => {
+                let mut failures =
+                    status.failures.iter().filter(|failure| failure.assignment.run == id);
+                if let Some(failure) =
+                    failures.find(|failure| failure.attempt_count >= MAX_ATTEMPT_COUNT)
+                {
+                    bail!(
+                        "run {id} failed {} times, and is retried until `shadowtee run stop {id} --cancel`: {}",
+                        failure.attempt_count,
+                        failure.reason
+                    );
+                }
+                progress.set_length(report.ledger.saved);
+                progress.set_position(report.ledger.saved.saturating_sub(report.ledger.pending));
+                progress.set_message(status.problems.first().cloned().unwrap_or_default());
+            }
+            Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
+            Err(error) => progress.suspend(|| eprintln!("still waiting: {error}")),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    progress.finish_and_clear();
+    Ok(())
+}
+
+fn describe_run(run: &Run) -> Value {
+    json!({
+        "id": run.id,
+        "state": run.state,
+        "candidate": run.spec.candidate.name,
+        "control": run.spec.control.as_ref().map(|control| &control.name),
+        "start": run.start.to_string(),
+        "end": run.end.map(|end| end.to_string()),
+    })
+}
+
+pub fn print_runs(runs: &[Run]) -> anyhow::Result<()> {
+    let rows = runs.iter().map(|run| {
+        [
+            run.id.to_string(),
+            format!("{:?}", run.state).to_lowercase(),
+            run.spec.candidate.name.clone(),
+            run.spec.control.as_ref().map_or("none", |control| &control.name).into(),
+            run.start.to_string(),
+            run.end.map_or("live".into(), |end| end.to_string()),
+        ]
+    });
+    print_table(["Run", "State", "Candidate", "Control", "From", "To"], rows)
+}

@@ -1,0 +1,97 @@
+//! `shadowtee status`
+
+use std::process::ExitCode;
+
+use bytesize::ByteSize;
+use shadowtee_cluster::{ClusterStatus, PartitionPhase, PartitionStatus, Run};
+
+use super::options::{Admin, ConfigOption};
+use super::output::{print_json, print_table};
+use super::run::print_runs;
+
+/// Shows the health of every node. Exits with 1 if there is a problem.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  shadowtee status\n  shadowtee status --json | jq .problems")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// Prints the status as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let controller = Admin::connect(&arguments.config)?.controller;
+    let status = controller.get_status().await?;
+    if arguments.json {
+        print_json(&status)?;
+    } else {
+        let mut runs = controller.list_runs().await?;
+        runs.retain(Run::is_running);
+        print_status(&status, &runs)?;
+    }
+    Ok(if status.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
+    let describe_fingerprint =
+        |fingerprint: Option<_>| fingerprint.as_ref().map_or("none".into(), ToString::to_string);
+    let describe_liveness = |is_alive| if is_alive { "up" } else { "silent" }.to_owned();
+    print_table(
+        ["Controller", "Settings", "Fingerprint", "Copying"],
+        [[
+            status.controller.clone(),
+            status.settings_version.to_string(),
+            describe_fingerprint(status.fingerprint),
+            if status.is_capture_enabled { "on" } else { "off" }.into(),
+        ]],
+    )?;
+    let shard_rows = status.shards.iter().enumerate().map(|(index, shard)| match shard {
+        Some(health) => [
+            index.to_string(),
+            health.leader.clone(),
+            health.closed.to_string(),
+            ByteSize(health.stored_bytes).to_string(),
+        ],
+        None => [index.to_string(), "none".into(), String::new(), String::new()],
+    });
+    print_table(["Shard", "Leader", "Closed through", "Size"], shard_rows)?;
+    let agent_rows = status.agents.iter().map(|agent| {
+        let heartbeat = &agent.heartbeat;
+        [
+            heartbeat.name.clone(),
+            describe_liveness(agent.is_alive),
+            heartbeat.tee_count.to_string(),
+            describe_fingerprint(heartbeat.fingerprint),
+        ]
+    });
+    print_table(["Agent", "State", "Tees", "Fingerprint"], agent_rows)?;
+    let worker_rows = status.workers.iter().map(|worker| {
+        let partitions: Vec<_> =
+            worker.heartbeat.partitions.iter().map(describe_partition).collect();
+        [
+            worker.heartbeat.worker.name.clone(),
+            describe_liveness(worker.is_alive),
+            partitions.join("\n"),
+        ]
+    });
+    print_table(["Worker", "State", "Partitions"], worker_rows)?;
+    print_runs(runs)?;
+    print_table(["Problems"], status.problems.iter().map(|problem| [problem.clone()]))
+}
+
+fn describe_partition(status: &PartitionStatus) -> String {
+    let phase = match status.phase {
+        PartitionPhase::Starting => "starting",
+        PartitionPhase::Replaying => "replaying",
+        PartitionPhase::Finished => "finished",
+        PartitionPhase::Failed(_) => "failed",
+    };
+    let overlay = status
+        .overlay_backend
+        .as_ref()
+        .map(|backend| format!(" on a {backend} overlay"))
+        .unwrap_or_default();
+    format!("run {}, slots {}: {phase}{overlay}", status.assignment.run, status.assignment.slots)
+}

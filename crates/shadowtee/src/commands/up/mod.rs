@@ -1,0 +1,136 @@
+//! `shadowtee up`
+
+mod nodes;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use serde_json::json;
+use shadowtee_capture::RunId;
+use shadowtee_cluster::{ControllerError, Settings};
+use tokio::time::{Instant, sleep};
+
+use self::nodes::{Nodes, build_own_command};
+use super::apply::load_settings;
+use super::options::{Admin, ConfigOption};
+use super::output::print_json;
+use super::run::{StartArguments, start_run};
+use super::shutdown::listen_for_shutdown;
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Starts every configured node on this machine, and keeps them running until Ctrl-C.
+///
+/// It activates the policy. If replay.candidate is set and no run is live, it also creates a
+/// snapshot and starts a live run. The nodes, gateways included, end with this command, so run each
+/// under a service manager where real users depend on them.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  shadowtee up\n  shadowtee up --no-run")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// Only captures: creates no snapshot and starts no run.
+    #[arg(long)]
+    no_run: bool,
+    /// When the cluster is ready, prints one line of JSON with the run and each node's process ID.
+    #[arg(long)]
+    json: bool,
+}
+
+// One thread, because the nodes' lives are tied to the thread that spawns them.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let admin = Admin::connect(&arguments.config)?;
+    let config_path = std::path::absolute(&arguments.config.config)?;
+    for (role, is_missing) in [
+        ("log", admin.config.log_nodes.is_empty()),
+        ("controller", admin.config.controllers.is_empty()),
+    ] {
+        ensure!(!is_missing, "{} has no [{role}.NAME] section", config_path.display());
+    }
+    let settings = load_settings(&admin.config)?;
+    let shutdown = listen_for_shutdown()?;
+    let mut nodes = Nodes::spawn(&admin.config, &config_path)?;
+    let supervise = async {
+        let run = tokio::select! {
+            result = prepare_cluster(&admin, settings, &config_path, arguments.no_run) => result?,
+            result = nodes.watch_startup() => result?,
+        };
+        if arguments.json {
+            print_json(&json!({ "run": run, "nodes": nodes.describe() }))?;
+        }
+        match run {
+            Some(run) => eprintln!(
+                "Ready. Run {run} is live: see `shadowtee report`. Ctrl-C stops every node."
+            ),
+            None => eprintln!("Ready, capturing without a run. Ctrl-C stops every node."),
+        }
+        nodes.restart_forever().await
+    };
+    let result = tokio::select! {
+        result = supervise => result,
+        () = shutdown => Ok(()),
+    };
+    nodes.stop().await;
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+/// Returns the live run, if there is one.
+async fn prepare_cluster(
+    admin: &Admin,
+    settings: Settings,
+    config_path: &Path,
+    no_run: bool,
+) -> anyhow::Result<Option<RunId>> {
+    let Admin { config, controller, .. } = admin;
+    eprintln!(
+        "Starting {} nodes; their output is in {}/output",
+        config.list_nodes().count(),
+        config.cluster.data_directory.display()
+    );
+    wait_until_healthy(admin, settings).await?;
+    let live_run = controller
+        .list_runs()
+        .await?
+        .into_iter()
+        .rfind(|run| run.is_running() && run.end.is_none());
+    if no_run || live_run.is_some() || config.replay.candidate.is_none() {
+        return Ok(live_run.map(|run| run.id));
+    }
+    if config.database.is_some() {
+        eprintln!("Creating a masked snapshot");
+        let status = build_own_command(&["snapshot", "create"], config_path)?
+            .stdout(std::io::stderr())
+            .status()
+            .await?;
+        ensure!(status.success(), "`shadowtee snapshot create` ended with {status}");
+    }
+    Ok(Some(start_run(admin, &StartArguments::default()).await?.id))
+}
+
+async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
+    let find_problems = async || {
+        admin.controller.apply_settings(settings.clone()).await?;
+        let status = admin.controller.get_status().await?;
+        // An earlier run whose candidate fails must not keep the cluster from starting.
+        Ok(status.problems.into_iter().filter(|problem| !problem.starts_with("run ")).collect())
+    };
+    loop {
+        let problems: Vec<String> = match find_problems().await {
+            Ok(problems) => problems,
+            Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
+            Err(error) => vec![error.to_string()],
+        };
+        if problems.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            bail!("the cluster is not healthy after {STARTUP_TIMEOUT:?}:\n{}", problems.join("\n"));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

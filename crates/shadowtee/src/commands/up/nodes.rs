@@ -1,0 +1,137 @@
+//! Every configured node as a child process, restarted when it exits.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rustix::process::{Pid, Signal};
+use serde_json::{Value, json};
+use shadowtee_config::Config;
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+const LOG_TAIL_BYTES: u64 = 2000;
+
+struct Node {
+    role: &'static str,
+    name: String,
+    log_path: PathBuf,
+    child: Child,
+}
+
+/// The nodes in the order of their start. Dropping it kills them.
+pub struct Nodes {
+    config_path: PathBuf,
+    nodes: Vec<Node>,
+}
+
+impl Nodes {
+    pub fn spawn(config: &Config, config_path: &Path) -> anyhow::Result<Self> {
+        let log_directory = config.cluster.data_directory.join("output");
+        std::fs::create_dir_all(&log_directory)
+            .with_context(|| format!("cannot create {}", log_directory.display()))?;
+        let mut nodes = Vec::new();
+        for (role, name) in config.list_nodes() {
+            let log_path = log_directory.join(format!("{role}.{name}.log"));
+            let child = spawn_node(role, name, config_path, &log_path)?;
+            nodes.push(Node { role, name: name.into(), log_path, child });
+        }
+        Ok(Self { config_path: config_path.into(), nodes })
+    }
+
+    pub fn describe(&self) -> Vec<Value> {
+        let describe_node = |node: &Node| json!({ "role": node.role, "name": node.name, "pid": node.child.id(), "output": node.log_path });
+        self.nodes.iter().map(describe_node).collect()
+    }
+
+    /// Fails, with the end of the node's output, as soon as a node has exited.
+    pub async fn watch_startup<T>(&mut self) -> anyhow::Result<T> {
+        loop {
+            for Node { role, name, log_path, child } in &mut self.nodes {
+                if let Some(status) = child.try_wait()? {
+                    bail!(
+                        "{role} {name} ended with {status}. From {}:\n{}",
+                        log_path.display(),
+                        read_tail(log_path)?
+                    );
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn restart_forever(&mut self) -> anyhow::Result<()> {
+        loop {
+            sleep(RESTART_INTERVAL).await;
+            for Node { role, name, log_path, child } in &mut self.nodes {
+                if let Some(status) = child.try_wait()? {
+                    *child = spawn_node(role, name, &self.config_path, log_path)?;
+                    eprintln!(
+                        "Restarted {role} {name}, which ended with {status}: see {}",
+                        log_path.display()
+                    );
+                }
+            }
+        }
+    }
+
+    /// Stops the roles in reverse order, so that the log outlives the nodes that write to it.
+    pub async fn stop(mut self) {
+        for nodes in self.nodes.chunk_by_mut(|left, right| left.role == right.role).rev() {
+            for pid in nodes.iter().filter_map(|node| Pid::from_raw(node.child.id()? as i32)) {
+                // It fails only if the node has already exited.
+                let _ = rustix::process::kill_process(pid, Signal::TERM);
+            }
+            for node in nodes {
+                if timeout(SHUTDOWN_TIMEOUT, node.child.wait()).await.is_err() {
+                    eprintln!("Killing {} {}, which did not stop", node.role, node.name);
+                    let _ = node.child.kill().await;
+                }
+            }
+        }
+    }
+}
+
+fn spawn_node(
+    role: &str,
+    name: &str,
+    config_path: &Path,
+    log_path: &Path,
+) -> anyhow::Result<Child> {
+    let output = File::options().create(true).append(true).open(log_path);
+    let output = output.with_context(|| format!("cannot open {}", log_path.display()))?;
+    let mut command = build_own_command(&[role, "--name", name], config_path)?;
+    command.stdout(output.try_clone()?).stderr(output);
+    command.spawn().with_context(|| format!("cannot start {role} {name}"))
+}
+
+/// Builds a `shadowtee` command that the kernel kills when the calling thread ends. It has its own
+/// process group, so that Ctrl-C reaches only `up`.
+#[allow(unsafe_code)]
+pub fn build_own_command(arguments: &[&str], config_path: &Path) -> anyhow::Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(arguments).arg("--config").arg(config_path);
+    command.stdin(Stdio::null()).process_group(0).kill_on_drop(true);
+    let parent = rustix::process::getpid();
+    let die_with_parent = move || {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        let is_orphan = rustix::process::getppid() != Some(parent);
+        if is_orphan { Err(std::io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+    };
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(die_with_parent) };
+    Ok(command)
+}
+
+fn read_tail(path: &Path) -> std::io::Result<String> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
