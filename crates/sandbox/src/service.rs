@@ -58,27 +58,18 @@ impl Service {
         Self::start_in(sandbox.namespace.clone(), config, files).await
     }
 
+    /// Runs only the migration.
+    pub async fn migrate(sandbox: &Sandbox, config: &ServiceConfig) -> Result<()> {
+        Supervisor::migrate(sandbox.namespace.clone(), config, Vec::new()).await.map(drop)
+    }
+
     pub(crate) async fn start_in(
         namespace: Arc<Namespace>,
         config: &ServiceConfig,
         files: Vec<GeneratedFile>,
     ) -> Result<Self> {
-        let spec = ProcessSpec { files, ..config.into() };
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, config.port));
-        let logs = LogBuffer::default();
-        let supervisor = Supervisor {
-            launch: Launch::prepare(namespace.clone(), spec.clone()).await?,
-            namespace: namespace.clone(),
-            address,
-            readiness_path: config.readiness_path.clone(),
-            startup_timeout: config.startup_timeout,
-            logs: logs.clone(),
-        };
-        if !config.migration_command.is_empty() {
-            supervisor
-                .run_migration(ProcessSpec { command: config.migration_command.clone(), ..spec })
-                .await?;
-        }
+        let supervisor = Supervisor::migrate(namespace.clone(), config, files).await?;
+        let (address, logs) = (supervisor.address, supervisor.logs.clone());
         let mut instance = supervisor.spawn_instance(&supervisor.launch).await?;
         supervisor.wait_until_ready(&mut instance).await?;
         let (status_sender, status) =
@@ -154,6 +145,29 @@ impl Instance {
 }
 
 impl Supervisor {
+    /// Prepares the launch of the service, and runs its migration if it has one.
+    async fn migrate(
+        namespace: Arc<Namespace>,
+        config: &ServiceConfig,
+        files: Vec<GeneratedFile>,
+    ) -> Result<Self> {
+        let spec = ProcessSpec { files, ..config.into() };
+        let supervisor = Self {
+            launch: Launch::prepare(namespace.clone(), spec.clone()).await?,
+            namespace,
+            address: SocketAddr::from((Ipv4Addr::LOCALHOST, config.port)),
+            readiness_path: config.readiness_path.clone(),
+            startup_timeout: config.startup_timeout,
+            logs: LogBuffer::default(),
+        };
+        if !config.migration_command.is_empty() {
+            supervisor
+                .run_migration(ProcessSpec { command: config.migration_command.clone(), ..spec })
+                .await?;
+        }
+        Ok(supervisor)
+    }
+
     async fn spawn_instance(&self, launch: &Launch) -> Result<Instance> {
         let mut process = launch.spawn(None).await?;
         let (logs, stdout, stderr) =

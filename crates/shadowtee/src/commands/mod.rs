@@ -44,6 +44,7 @@ mod run;
 mod sandbox;
 mod status;
 mod up;
+mod worker;
 
 define_commands! {
     Agent => agent,
@@ -63,4 +64,5 @@ define_commands! {
     Sandbox => sandbox,
     Status => status,
     Up => up,
+    Worker => worker,
 }

@@ -1,0 +1,176 @@
+//! What all tasks of one partition share. It lives on the partition's thread.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use shadowtee_capture::{Capture, FormatError, PayloadDecoder, Record, Timestamp};
+use shadowtee_cluster::{NamedService, Run};
+use shadowtee_diff::{Comparator, Production, TextMasker};
+use shadowtee_interceptor::SharedRecordings;
+use shadowtee_masking::{Masker, Policy, redact_text};
+use shadowtee_verdict::{RunSummary, Side};
+use tokio::sync::Notify;
+
+use crate::credentials::TokenSigner;
+use crate::intake::RecordedRequest;
+use crate::stall::StallDetector;
+use crate::{Host, ReplayError};
+
+struct ComparisonMasker(Masker);
+
+impl TextMasker for ComparisonMasker {
+    fn mask_text(&self, text: &str) -> String {
+        self.0.tokenize_text(text)
+    }
+
+    fn scrub_text(&self, text: &str) -> String {
+        self.0.scrub_text(text)
+    }
+
+    fn is_redacted(&self, text: &str) -> bool {
+        redact_text(text) == text
+    }
+}
+
+pub(crate) struct RunContext {
+    pub host: Arc<Host>,
+    pub run: Run,
+    /// The start of the names of the service logs.
+    pub name: String,
+    masker: Masker,
+    pub comparator: Comparator,
+    pub signer: Option<TokenSigner>,
+    pub shared_recordings: RefCell<SharedRecordings>,
+    /// The timestamp of the newest request that has started.
+    pub replay_position: Cell<Timestamp>,
+    /// What was observed outside any request since the last commit.
+    pub summary: RefCell<RunSummary>,
+    pub stalls: RefCell<StallDetector>,
+    decoder: RefCell<PayloadDecoder>,
+    failure: RefCell<Option<ReplayError>>,
+    failure_signal: Notify,
+}
+
+impl RunContext {
+    /// Fails if the host's key is not the one that masked the run's captures.
+    pub fn create(
+        host: Arc<Host>,
+        run: Run,
+        name: &str,
+        keeps_all_evidence: bool,
+    ) -> Result<Rc<Self>, ReplayError> {
+        let masker = Masker::new(&host.key, &Policy::parse(&run.policy.text)?);
+        if masker.fingerprint() != run.policy.fingerprint {
+            return Err(ReplayError::FingerprintMismatch {
+                key_file: host.key_file.clone(),
+                actual: masker.fingerprint(),
+                expected: run.policy.fingerprint,
+            });
+        }
+        let comparator =
+            Comparator::new(&run.spec.compare, Arc::new(ComparisonMasker(masker.clone())));
+        Ok(Rc::new(Self {
+            name: name.into(),
+            decoder: RefCell::new(host.log.create_decoder()?),
+            host,
+            masker,
+            comparator: if keeps_all_evidence {
+                comparator.with_full_evidence()
+            } else {
+                comparator
+            },
+            signer: TokenSigner::create(&run.spec.replay.jwt)?,
+            shared_recordings: RefCell::default(),
+            replay_position: Cell::new(run.start),
+            summary: RefCell::default(),
+            stalls: RefCell::new(StallDetector::new(Instant::now())),
+            failure: RefCell::default(),
+            failure_signal: Notify::new(),
+            run,
+        }))
+    }
+
+    pub fn get_service(&self, side: Side) -> Option<&NamedService> {
+        match side {
+            Side::Candidate => Some(&self.run.spec.candidate),
+            Side::Control => self.run.spec.control.as_ref(),
+        }
+    }
+
+    pub fn decode_record(&self, record: &Record) -> Result<Capture, FormatError> {
+        self.decoder.borrow_mut().decode(record)
+    }
+
+    /// Decodes a request and its calls. A call that cannot be decoded is left out.
+    pub fn decode_request(&self, request: &RecordedRequest) -> Result<Production, FormatError> {
+        let capture = self.decode_record(&request.record)?;
+        let calls: Vec<_> =
+            request.calls.iter().filter_map(|call| self.decode_record(call).ok()).collect();
+        Ok(Production { capture, calls })
+    }
+
+    /// Adds a context-free or uncorrelated call. One that cannot be decoded answers nothing.
+    pub fn add_shared_recording(&self, record: &Record) {
+        if let Ok(recording) = self.decode_record(record) {
+            self.shared_recordings.borrow_mut().add(Arc::new(recording));
+        }
+    }
+
+    /// Makes text that a sandboxed process chose safe to store.
+    pub fn scrub_text(&self, text: &str) -> String {
+        self.masker.scrub_text(text)
+    }
+
+    /// Counts refusals that belong to no request.
+    pub fn count_refusals(&self, side: Side, destination: &str, refusal_count: u64) {
+        let destination = self.scrub_text(destination);
+        let mut summary = self.summary.borrow_mut();
+        for _ in 0..refusal_count {
+            summary.add_refusal(side, &destination, None, self.replay_position.get());
+        }
+    }
+
+    /// Reports a failure of shadowtee's own parts. Nothing is committed after it.
+    pub fn fail(&self, error: ReplayError) {
+        self.failure.borrow_mut().get_or_insert(error);
+        self.failure_signal.notify_one();
+    }
+
+    /// Runs `task` until it ends or anything fails. It is not polled again after a failure.
+    pub async fn supervise<T>(
+        &self,
+        task: impl Future<Output = Result<T, ReplayError>>,
+    ) -> Result<T, ReplayError> {
+        tokio::select! {
+            biased;
+            error = self.wait_for_failure() => Err(error),
+            result = task => result,
+        }
+    }
+
+    async fn wait_for_failure(&self) -> ReplayError {
+        loop {
+            if let Some(error) = self.failure.take() {
+                return error;
+            }
+            self.failure_signal.notified().await;
+        }
+    }
+
+    /// Runs `task` in the background. Its error or panic is a failure.
+    pub fn spawn(
+        self: &Rc<Self>,
+        task: impl Future<Output = Result<(), ReplayError>> + 'static,
+    ) -> tokio::task::JoinHandle<()> {
+        let context = self.clone();
+        tokio::task::spawn_local(async move {
+            match futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(task)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => context.fail(error),
+                Err(_) => context.fail(ReplayError::Panicked),
+            }
+        })
+    }
+}

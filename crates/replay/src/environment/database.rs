@@ -1,0 +1,137 @@
+//! The shadow database of one side, and the migrated images that a worker's partitions share.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_cluster::Generation;
+use shadowtee_config::{DatabaseConfig, OverlayBackend};
+use shadowtee_database::{ChangeBatch, ChangeStream, DatabaseError, DatabaseImage, ShadowDatabase};
+use shadowtee_sandbox::{Sandbox, Service};
+use tokio::sync::{Mutex, OnceCell};
+
+use super::instance::Launcher;
+use crate::ReplayError;
+
+/// After its change stream has failed, how long to wait for the server's own account of why.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A run, a generation, and the service whose migration has been applied, if any.
+type ImageKey = (RunId, GenerationId, Option<String>);
+type ImageCell = OnceCell<DatabaseImage>;
+
+/// The images that some database of this worker uses.
+#[derive(Default)]
+pub(crate) struct ImageCache(parking_lot::Mutex<HashMap<ImageKey, Weak<ImageCell>>>);
+
+impl ImageCache {
+    fn get_cell(&self, key: ImageKey) -> Arc<ImageCell> {
+        let mut cells = self.0.lock();
+        cells.retain(|_, cell| cell.strong_count() > 0);
+        cells.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let cell = Arc::default();
+            cells.insert(key, Arc::downgrade(&cell));
+            cell
+        })
+    }
+}
+
+pub(crate) struct InstanceDatabase {
+    changes: Mutex<ChangeStream>,
+    /// Is `None` only while this is dropped.
+    database: Option<Mutex<ShadowDatabase>>,
+    _images: [Arc<ImageCell>; 2],
+    overlay_backend: OverlayBackend,
+    /// The size at which the overlay has grown by its quota.
+    max_size: u64,
+    size: Cell<u64>,
+}
+
+impl InstanceDatabase {
+    pub(super) async fn start(
+        launcher: &Launcher<'_>,
+        sandbox: &Sandbox,
+        config: &DatabaseConfig,
+        generation: &Generation,
+    ) -> Result<Self, ReplayError> {
+        let (host, run) = (&launcher.context.host, launcher.context.run.id);
+        let to_error = |error: DatabaseError| launcher.to_startup_error(&error);
+        let base_cell = host.images.get_cell((run, generation.id, None));
+        let open_image = async || {
+            let snapshot = host.snapshots.get_snapshot(generation).await?;
+            DatabaseImage::open(&snapshot, config, &host.get_overlay_root()).await
+        };
+        let mut image = base_cell.get_or_try_init(open_image).await.map_err(to_error)?;
+        let service = launcher.service;
+        let migrated_cell = host.images.get_cell((run, generation.id, Some(service.name.clone())));
+        if !service.config.migration_command.is_empty() {
+            image = migrated_cell.get_or_try_init(|| migrate_image(launcher, image)).await?;
+        }
+        let directory = host.allocate_overlay_directory();
+        let database = ShadowDatabase::start(sandbox, image, &directory).await.map_err(to_error)?;
+        let size = database.get_size().await.map_err(to_error)?;
+        Ok(Self {
+            changes: Mutex::new(database.open_change_stream().await.map_err(to_error)?),
+            database: Some(Mutex::new(database)),
+            overlay_backend: image.overlay_backend(),
+            _images: [migrated_cell, base_cell],
+            max_size: size.saturating_add(config.overlay_quota.as_u64()),
+            size: Cell::new(size),
+        })
+    }
+
+    pub(super) async fn read_committed(&self) -> Result<ChangeBatch, DatabaseError> {
+        match self.changes.lock().await.read_committed().await {
+            Ok(batch) => Ok(batch),
+            Err(error) => {
+                let wait_for_exit =
+                    async { self.get_database().lock().await.wait_for_exit().await };
+                Err(tokio::time::timeout(EXIT_TIMEOUT, wait_for_exit).await.unwrap_or(error))
+            }
+        }
+    }
+
+    /// Measures the overlay, and returns the number of connections since the last call.
+    pub(super) async fn update_statistics(&self) -> Result<u64, DatabaseError> {
+        let database = self.get_database().lock().await;
+        self.size.set(database.get_size().await?);
+        Ok(database.take_connection_counts().iter().map(|connections| connections.count).sum())
+    }
+
+    pub fn get_overlay_backend(&self) -> String {
+        format!("{:?}", self.overlay_backend).to_ascii_lowercase()
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        self.size.get() > self.max_size
+    }
+
+    fn get_database(&self) -> &Mutex<ShadowDatabase> {
+        self.database.as_ref().expect("the database is taken only on drop")
+    }
+}
+
+impl Drop for InstanceDatabase {
+    /// Deleting a large overlay must not block the requests of the other generations.
+    fn drop(&mut self) {
+        let database = self.database.take();
+        tokio::task::spawn_blocking(move || drop(database));
+    }
+}
+
+/// Runs the service's migration on a copy of `image`, in a sandbox of its own.
+async fn migrate_image(
+    launcher: &Launcher<'_>,
+    image: &DatabaseImage,
+) -> Result<DatabaseImage, ReplayError> {
+    let to_error = |error: DatabaseError| launcher.to_startup_error(&error);
+    let served = launcher.create_sandbox().await?;
+    let directory = launcher.context.host.allocate_overlay_directory();
+    let database =
+        ShadowDatabase::start(&served.sandbox, image, &directory).await.map_err(to_error)?;
+    let result = Service::migrate(&served.sandbox, &launcher.build_service_config()).await;
+    result.map_err(|error| launcher.to_startup_error(&error))?;
+    database.freeze().await.map_err(to_error)
+}

@@ -1,0 +1,193 @@
+//! Sends one request to both sides.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Instant;
+
+use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Request};
+use shadowtee_diff::{Caveats, Production, Reply, Sides};
+use shadowtee_verdict::Side;
+
+use super::instance::TimedOutcome;
+use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
+use crate::ReplayError;
+use crate::attribution::{RouteKey, WindowId, WindowSpec};
+use crate::content_coding::decode_body;
+use crate::http_client::{WireRequest, build_wire_request};
+use crate::intake::RecordedRequest;
+use crate::scheduler::Sequence;
+use crate::session::Session;
+
+/// A request to execute.
+pub(crate) struct Execution {
+    pub production: Production,
+    pub session: Rc<Session>,
+    pub caveats: Caveats,
+    /// Identifies the verdict. `None` for a request that only rebuilds its session's state.
+    pub sequence: Option<Sequence>,
+}
+
+impl Execution {
+    /// `production` is the decoded form of `request`.
+    pub fn new(
+        request: &RecordedRequest,
+        production: Production,
+        session: Rc<Session>,
+        sequence: Option<Sequence>,
+    ) -> Self {
+        let started_at = request.timestamp() - production.capture.latency;
+        let incomplete_recording =
+            production.calls.len() < request.calls.len() || request.purged_through > started_at;
+        let caveats = Caveats { incomplete_recording, ..session.get_caveats() };
+        Self { production, session, caveats, sequence }
+    }
+
+    pub fn get_route_key(&self) -> RouteKey {
+        let capture = &self.production.capture;
+        let seed = xxhash_rust::xxh3::xxh3_64(capture.exchange.request.method.as_bytes());
+        xxhash_rust::xxh3::xxh3_64_with_seed(capture.route.as_bytes(), seed)
+    }
+}
+
+impl Environment {
+    /// Sends the request to each side, once, and waits for the responses. Returns the memory that
+    /// it holds until `finalize_requests` yields its verdict, or the reason why it was not sent.
+    pub async fn execute(
+        &self,
+        execution: Execution,
+    ) -> Result<Result<usize, DropReason>, ReplayError> {
+        let instances = self.get_instances();
+        let prepared = catch_unwind(AssertUnwindSafe(|| self.prepare_requests(&execution)));
+        let Ok(Ok(requests)) = prepared else { return Ok(Err(DropReason::Unreplayable)) };
+        for instance in instances {
+            instance.wait_until_ready().await?;
+        }
+
+        let sent_at = Instant::now();
+        let window = self.open_window(&execution, &requests, sent_at);
+        let Execution { production, session, caveats, sequence } = execution;
+        let capture_id = production.capture.header.id;
+        let open_request = OpenRequest {
+            session: session.clone(),
+            recordings: production.calls.clone(),
+            effects: Default::default(),
+            window,
+        };
+        self.open_requests.borrow_mut().insert(capture_id, open_request);
+
+        let mut wire_requests = instances
+            .iter()
+            .zip(requests)
+            .map(|(instance, request)| self.send_request(instance, request.1, window));
+        let (candidate, control) = (wire_requests.next(), wire_requests.next());
+        let (candidate, control) = futures::join!(
+            futures::future::OptionFuture::from(candidate),
+            futures::future::OptionFuture::from(control)
+        );
+        let (candidate, control) = (candidate.transpose()?, control.transpose()?);
+
+        let mut byte_count = size_of::<OpenRequest>() + size_of::<AnsweredRequest>();
+        let open_requests = self.open_requests.borrow();
+        let open_request = &open_requests[&capture_id];
+        // The recordings, and the calls that the sides make in their place.
+        byte_count += open_request.recordings.iter().map(estimate_size).sum::<usize>() * 2;
+        let mut to_reply = |side: Side, (answer, window_byte_count): (TimedOutcome, usize)| {
+            byte_count += window_byte_count;
+            let calls = &open_request.effects[side as usize].calls;
+            Reply { outcome: answer.outcome, latency: answer.latency, calls }
+        };
+        let candidate = candidate.map(|answer| to_reply(Side::Candidate, answer));
+        let control = control.map(|answer| to_reply(Side::Control, answer));
+        let pending = catch_unwind(AssertUnwindSafe(|| {
+            let state = &mut session.comparison_state.borrow_mut();
+            Some(self.context.comparator.compare_responses(state, production, candidate?, control))
+        }));
+        let pending = pending.ok().flatten().filter(|_| sequence.is_some());
+        byte_count += pending.as_ref().map_or(0, |pending| pending.byte_count());
+        self.answered_requests.borrow_mut().push_back(AnsweredRequest {
+            capture_id,
+            sequence,
+            pending,
+            caveats,
+            sent_at,
+            answered_at: Instant::now(),
+        });
+        Ok(Ok(byte_count))
+    }
+
+    /// Returns the request of each side, with that side's identifiers and valid tokens.
+    fn prepare_requests(
+        &self,
+        execution: &Execution,
+    ) -> Result<Vec<(Request, WireRequest)>, http::Error> {
+        let capture = &execution.production.capture;
+        let state = &mut execution.session.comparison_state.borrow_mut();
+        let Sides { candidate, control } = self.context.comparator.rewrite_request(state, capture);
+        let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
+        let prepare_request = |mut request: Request| {
+            if let Some(signer) = &self.context.signer {
+                signer.sign_request(&mut request, get_replay_time(capture));
+            }
+            build_wire_request(&request, call_context).map(|wire_request| (request, wire_request))
+        };
+        [candidate, control]
+            .into_iter()
+            .take(self.get_instances().len())
+            .map(prepare_request)
+            .collect()
+    }
+
+    fn open_window(
+        &self,
+        execution: &Execution,
+        requests: &[(Request, WireRequest)],
+        sent_at: Instant,
+    ) -> Option<WindowId> {
+        self.context.run.spec.database.as_ref()?;
+        let mut attribution = self.attribution.borrow_mut();
+        let window = attribution.open_window(WindowSpec {
+            sent_at,
+            route: execution.get_route_key(),
+            is_safe_method: requests[0].1.method().is_safe(),
+            session: execution.session.clone(),
+        });
+        for (&side, (request, _)) in Side::ALL.iter().zip(requests) {
+            attribution.add_request(window, side, request);
+        }
+        Some(window)
+    }
+
+    /// Returns the outcome, and the memory that attribution holds for it.
+    async fn send_request(
+        &self,
+        instance: &Instance,
+        request: WireRequest,
+        window: Option<WindowId>,
+    ) -> Result<(TimedOutcome, usize), ReplayError> {
+        let timeout = self.context.run.spec.replay.request_timeout;
+        let mut answer = instance.send_request(request, timeout).await?;
+        if let Outcome::Response(response) = &mut answer.outcome {
+            decode_body(&mut response.headers, &mut response.body);
+        }
+        let byte_count = window.map_or(0, |window| {
+            let response = answer.outcome.response();
+            self.attribution.borrow_mut().end_request(
+                window,
+                instance.side,
+                response,
+                answer.ended_at,
+            )
+        });
+        Ok((answer, byte_count))
+    }
+}
+
+fn estimate_size(capture: &Capture) -> usize {
+    let request = &capture.exchange.request;
+    let response = capture.exchange.outcome.response();
+    size_of::<Capture>()
+        + request.target.len()
+        + request.headers.as_bytes().len()
+        + request.body.len()
+        + response.map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
+}

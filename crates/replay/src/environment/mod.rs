@@ -1,0 +1,167 @@
+//! The candidate and the control on one generation, and the requests that they have in common.
+
+mod calls;
+mod database;
+mod execute;
+mod finalize;
+mod instance;
+mod service_log;
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::{Instant, SystemTime};
+
+use foldhash::HashMap;
+use shadowtee_capture::{Capture, CaptureId, DropReason};
+use shadowtee_cluster::Generation;
+use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
+use shadowtee_verdict::{Comparison, RunSummary, Side};
+
+pub(crate) use self::database::{ImageCache, InstanceDatabase};
+pub(crate) use self::execute::Execution;
+use self::instance::{Instance, Launcher};
+use crate::ReplayError;
+use crate::attribution::{RowAttribution, WindowId};
+use crate::context::RunContext;
+use crate::credentials::ReplayTime;
+use crate::scheduler::Sequence;
+use crate::session::Session;
+
+/// One request's calls and refusals beyond this count are not kept. It already differs.
+const MAX_EFFECT_COUNT: usize = 1024;
+
+/// Estimates of the memory of a short string in a list, and of a request's evidence.
+const ITEM_SIZE: usize = 80;
+const EVIDENCE_SIZE: usize = 16 << 10;
+
+/// What becomes of one inbound capture.
+pub(crate) enum Settlement {
+    Compared(Box<ComparedRequest>),
+    Dropped(DropReason),
+}
+
+impl Settlement {
+    pub fn estimate_size(&self) -> usize {
+        let Self::Compared(request) = self else { return 0 };
+        let comparison = &request.comparison;
+        let item_count = comparison.verdict.differences.len() * 4
+            + comparison.noise.len()
+            + request.refusals.len()
+            + 1;
+        size_of::<ComparedRequest>()
+            + item_count * ITEM_SIZE
+            + comparison.evidence.as_ref().map_or(0, |_| EVIDENCE_SIZE)
+    }
+}
+
+pub(crate) struct ComparedRequest {
+    pub comparison: Comparison,
+    pub refusals: Vec<(Side, String)>,
+}
+
+impl ComparedRequest {
+    pub fn add_to_summary(&self, summary: &mut RunSummary) {
+        summary.add(&self.comparison);
+        let verdict = &self.comparison.verdict;
+        for (side, destination) in &self.refusals {
+            summary.add_refusal(*side, destination, Some(&verdict.route), verdict.timestamp);
+        }
+    }
+}
+
+/// A request from just before it is sent until its call window closes.
+struct OpenRequest {
+    session: Rc<Session>,
+    recordings: Vec<Capture>,
+    /// Indexed by side.
+    effects: [Effects; 2],
+    window: Option<WindowId>,
+}
+
+impl OpenRequest {
+    fn add_call(&mut self, side: Side, call: ObservedCall) {
+        let calls = &mut self.effects[side as usize].calls;
+        if calls.len() < self.recordings.len() + MAX_EFFECT_COUNT {
+            calls.push(call);
+        }
+    }
+
+    fn add_refusal(&mut self, side: Side, destination: String) {
+        let refusals = &mut self.effects[side as usize].refusals;
+        if refusals.len() < MAX_EFFECT_COUNT {
+            refusals.push(destination);
+        }
+    }
+}
+
+/// A request that both sides have answered, and whose call window is still open.
+struct AnsweredRequest {
+    capture_id: CaptureId,
+    /// `None` for a request that only rebuilds its session's state.
+    sequence: Option<Sequence>,
+    pending: Option<PendingComparison>,
+    caveats: Caveats,
+    sent_at: Instant,
+    answered_at: Instant,
+}
+
+pub(crate) struct Environment {
+    context: Rc<RunContext>,
+    /// The candidate, then the control if the run has one. Empty while they start.
+    instances: OnceCell<Vec<Instance>>,
+    open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
+    /// In order of `answered_at`, which is also session order.
+    answered_requests: RefCell<VecDeque<AnsweredRequest>>,
+    attribution: RefCell<RowAttribution>,
+}
+
+impl Environment {
+    /// Starts both sides and waits until they are ready.
+    pub async fn start(
+        context: Rc<RunContext>,
+        generation: Option<&Generation>,
+    ) -> Result<Rc<Self>, ReplayError> {
+        let environment = Rc::new(Self {
+            attribution: RefCell::new(RowAttribution::new(context.run.spec.replay.call_window)),
+            context: context.clone(),
+            instances: OnceCell::new(),
+            open_requests: RefCell::default(),
+            answered_requests: RefCell::default(),
+        });
+        let startups = Side::ALL.iter().filter_map(|&side| {
+            let service = context.get_service(side)?;
+            let environment = Rc::downgrade(&environment);
+            Some(Instance::start(
+                Launcher { context: &context, environment, side, service },
+                generation,
+            ))
+        });
+        let instances = futures::future::try_join_all(startups).await?;
+        environment.instances.get_or_init(|| instances);
+        Ok(environment)
+    }
+
+    pub fn get_databases(&self) -> impl Iterator<Item = &InstanceDatabase> {
+        self.get_instances().iter().filter_map(Instance::get_database)
+    }
+
+    /// Stores the services' output. Call it several times a second.
+    pub fn run_maintenance(&self) {
+        self.get_instances().iter().for_each(Instance::run_maintenance);
+    }
+
+    /// Updates the summary and the overlay sizes. Call it every few seconds.
+    pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
+        let collections = self.get_instances().iter().map(Instance::collect_statistics);
+        futures::future::try_join_all(collections).await.map(drop)
+    }
+
+    fn get_instances(&self) -> &[Instance] {
+        self.instances.get().map_or(&[], Vec::as_slice)
+    }
+}
+
+fn get_replay_time(capture: &Capture) -> ReplayTime {
+    ReplayTime { captured_at: capture.header.timestamp, wall_clock: SystemTime::now().into() }
+}

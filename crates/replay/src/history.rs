@@ -1,0 +1,83 @@
+//! Finds the requests that a session made before a cursor, through the log's per-session index.
+
+use foldhash::HashMap;
+use shadowtee_capture::{SessionId, Timestamp};
+use shadowtee_log::TimeRange;
+
+use crate::ReplayError;
+use crate::intake::RecordedRequest;
+use crate::run_log::RunLog;
+use crate::session_table::SessionLimits;
+
+/// A session with more history than this is not rebuilt.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(crate) struct SessionHistory {
+    /// The session's earlier requests with their calls, in order.
+    pub requests: Vec<RecordedRequest>,
+    /// The session may have made further requests up to this timestamp, which are not available.
+    pub missing_through: Timestamp,
+}
+
+/// Returns, for the session of each of `next_requests`, its requests at or before `cursor`.
+pub(crate) async fn fetch_histories(
+    log: &RunLog,
+    limits: SessionLimits,
+    next_requests: &[&RecordedRequest],
+    cursor: Timestamp,
+) -> Result<HashMap<SessionId, SessionHistory>, ReplayError> {
+    let mut histories: HashMap<SessionId, SessionHistory> = HashMap::default();
+    let mut unfinished = next_requests.to_vec();
+    // Most sessions are short, so the search goes back in steps of doubling length.
+    let (mut through, mut step_length) = (cursor, limits.idle_timeout);
+    while !unfinished.is_empty() && through > cursor - limits.max_age {
+        let range = TimeRange { after: through - step_length, through };
+        let keys: Vec<_> =
+            unfinished.iter().map(|next| (next.record.header.slot, next.session)).collect();
+        let lookup = log.fetch_session_captures(&keys, range).await?;
+        for request in lookup.records.into_iter().rev().filter_map(RecordedRequest::from_record) {
+            histories.entry(request.session).or_default().requests.push(request);
+        }
+        let searched_after = lookup.purged_through.unwrap_or(range.after);
+        unfinished.retain(|next| {
+            let newest_first =
+                histories.get(&next.session).map_or(&[][..], |found| &found.requests);
+            let mut started_at = next.timestamp();
+            for request in newest_first {
+                if request.timestamp() + limits.idle_timeout < started_at {
+                    return false;
+                }
+                started_at = request.timestamp();
+            }
+            let is_too_long = newest_first.iter().map(RecordedRequest::byte_count).sum::<usize>()
+                > MAX_HISTORY_BYTES;
+            let may_continue = searched_after + limits.idle_timeout >= started_at;
+            let is_cut_off = may_continue && (is_too_long || lookup.purged_through.is_some());
+            if is_cut_off {
+                histories.entry(next.session).or_default().missing_through = searched_after;
+            }
+            may_continue && !is_cut_off
+        });
+        (through, step_length) = (range.after, step_length.saturating_mul(2));
+    }
+
+    let mut requests = Vec::new();
+    for next in next_requests {
+        let Some(history) = histories.get_mut(&next.session) else { continue };
+        let timestamps: Vec<_> =
+            history.requests.iter().rev().map(RecordedRequest::timestamp).collect();
+        let start_index = limits.find_session_start(&timestamps, next.timestamp());
+        requests.extend(history.requests.drain(..).rev().skip(start_index));
+    }
+    if let Some(oldest) = requests.iter().map(RecordedRequest::timestamp).min() {
+        log.fetch_calls(&mut requests, oldest - MAX_LATENCY).await?;
+    }
+    for request in requests {
+        histories.entry(request.session).or_default().requests.push(request);
+    }
+    Ok(histories)
+}
+
+/// The calls that a request made longer than this before its response are not rebuilt.
+pub(crate) const MAX_LATENCY: std::time::Duration = std::time::Duration::from_mins(5);

@@ -1,0 +1,113 @@
+//! What all partitions of one process share.
+
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use bytesize::ByteSize;
+use shadowtee_config::Config;
+use shadowtee_database::SnapshotStore;
+use shadowtee_log::LogClient;
+use shadowtee_masking::Key;
+use shadowtee_rpc::Transport;
+use shadowtee_sandbox::SandboxSpec;
+
+use crate::ReplayError;
+use crate::environment::ImageCache;
+
+const OVERLAY_DIRECTORY: &str = "overlays";
+const LOG_DIRECTORY: &str = "logs";
+const LOCK_FILE: &str = "lock";
+
+pub(crate) struct Host {
+    pub key: Key,
+    pub key_file: PathBuf,
+    pub log: LogClient,
+    pub snapshots: SnapshotStore,
+    pub images: ImageCache,
+    /// The parts of a sandbox's specification that do not depend on the run.
+    pub sandbox_spec: SandboxSpec,
+    directory: PathBuf,
+    _directory_lock: File,
+    overlay_count: AtomicU64,
+    buffer_bytes: usize,
+    partition_count: AtomicUsize,
+}
+
+/// Entitles a partition to a share of the buffer.
+pub(crate) struct BufferShare<'a>(&'a AtomicUsize);
+
+impl Drop for BufferShare<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Host {
+    /// Locks `directory`, and deletes the overlays that an earlier process left in it.
+    pub fn open(
+        config: &Config,
+        config_path: &Path,
+        transport: &Transport,
+        directory: PathBuf,
+        buffer_bytes: ByteSize,
+    ) -> Result<Self, ReplayError> {
+        let key = Key::load(&config.masking.key_file)?;
+        let to_error = |source| ReplayError::Directory { path: directory.clone(), source };
+        fs::create_dir_all(&directory).map_err(to_error)?;
+        let directory_lock = File::create(directory.join(LOCK_FILE)).map_err(to_error)?;
+        directory_lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ReplayError::DirectoryInUse(directory.clone()),
+            TryLockError::Error(source) => to_error(source),
+        })?;
+        let overlay_root = directory.join(OVERLAY_DIRECTORY);
+        if overlay_root.exists() {
+            fs::remove_dir_all(&overlay_root).map_err(to_error)?;
+        }
+        let mut builder = fs::DirBuilder::new();
+        builder
+            .recursive(true)
+            .mode(0o700)
+            .create(directory.join(LOG_DIRECTORY))
+            .map_err(to_error)?;
+        Ok(Self {
+            key,
+            key_file: config.masking.key_file.clone(),
+            log: LogClient::new(transport, config),
+            snapshots: SnapshotStore::new(config),
+            images: ImageCache::default(),
+            sandbox_spec: SandboxSpec {
+                image_directory: Some(directory.join("images")),
+                ..SandboxSpec::from_config(config, config_path)
+            },
+            directory,
+            _directory_lock: directory_lock,
+            overlay_count: AtomicU64::new(0),
+            buffer_bytes: buffer_bytes.as_u64().try_into().unwrap_or(usize::MAX),
+            partition_count: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn get_overlay_root(&self) -> PathBuf {
+        self.directory.join(OVERLAY_DIRECTORY)
+    }
+
+    /// Returns a path that does not exist yet.
+    pub fn allocate_overlay_directory(&self) -> PathBuf {
+        self.get_overlay_root().join(self.overlay_count.fetch_add(1, Ordering::Relaxed).to_string())
+    }
+
+    pub fn get_log_path(&self, name: &str) -> PathBuf {
+        self.directory.join(LOG_DIRECTORY).join(format!("{name}.log"))
+    }
+
+    pub fn register_partition(&self) -> BufferShare<'_> {
+        self.partition_count.fetch_add(1, Ordering::Relaxed);
+        BufferShare(&self.partition_count)
+    }
+
+    pub fn get_partition_buffer_bytes(&self) -> usize {
+        self.buffer_bytes / self.partition_count.load(Ordering::Relaxed).max(1)
+    }
+}

@@ -1,0 +1,190 @@
+//! Starts requests as the scheduler allows, and rebuilds the sessions that predate this attempt.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::{DropReason, Timestamp};
+use shadowtee_diff::{Production, format_route};
+
+use super::Partition;
+use crate::ReplayError;
+use crate::environment::{Environment, Execution, Settlement};
+use crate::intake::{CALL_RETENTION, RecordedRequest};
+use crate::scheduler::{Backlog, Sequence, Step};
+use crate::session::Session;
+
+/// An admitted request.
+pub(super) struct Job {
+    pub request: RecordedRequest,
+    pub session: Rc<Session>,
+    pub is_first_of_session: bool,
+    /// The session's earlier requests, whose writes the overlay lacks.
+    pub history: Vec<RecordedRequest>,
+}
+
+/// The memory that an executed request holds, or why it was not executed.
+type ExecutionResult = Result<usize, DropReason>;
+
+impl Partition {
+    pub(super) async fn dispatch_requests(self: Rc<Self>) -> Result<(), ReplayError> {
+        loop {
+            let step = self.scheduler.borrow_mut().poll(Instant::now());
+            match step {
+                Step::Start { sequence, job, trailing_time } => {
+                    self.start_job(sequence, job, trailing_time);
+                }
+                Step::WaitUntil(time) => {
+                    _ = tokio::time::timeout_at(time.into(), self.dispatch_signal.notified()).await;
+                }
+                Step::Wait => self.dispatch_signal.notified().await,
+            }
+        }
+    }
+
+    fn start_job(self: &Rc<Self>, sequence: Sequence, job: Job, trailing_time: Duration) {
+        let timestamp = job.request.timestamp();
+        self.context.replay_position.update(|position| position.max(timestamp));
+        if self.context.run.is_live {
+            let is_first_of_session = job.is_first_of_session;
+            let backlog =
+                Backlog { lag: self.get_lag(timestamp), trailing_time, is_first_of_session };
+            if self.lag_limit.borrow_mut().should_shed(&backlog) {
+                job.session.drop_reason.update(|reason| reason.or(Some(DropReason::ShadowLag)));
+            }
+        }
+        if let Some(reason) = job.session.drop_reason.get() {
+            return self.finish_job(sequence, Err(reason));
+        }
+        let partition = self.clone();
+        self.context.spawn(async move {
+            let result = partition.run_job(sequence, job).await?;
+            partition.finish_job(sequence, result);
+            Ok(())
+        });
+    }
+
+    fn finish_job(&self, sequence: Sequence, result: ExecutionResult) {
+        let mut scheduler = self.scheduler.borrow_mut();
+        scheduler.finish_execution(sequence, result.unwrap_or(0));
+        if let Err(reason) = result {
+            scheduler.settle(sequence, Settlement::Dropped(reason), 0);
+        }
+        self.dispatch_signal.notify_one();
+    }
+
+    async fn run_job(&self, sequence: Sequence, job: Job) -> Result<ExecutionResult, ReplayError> {
+        let Job { mut request, session, history, .. } = job;
+        let environment = self.generations.get_environment(&session).await;
+        for earlier in history {
+            // A request that cannot be sent now was not sent by the previous owner either, but a
+            // poison request may have written rows before it caused the failure.
+            if self.suspects.borrow().is_poison(earlier.record.header.id) {
+                session.drop_reason.set(Some(DropReason::OverlayLost));
+                return Ok(Err(DropReason::OverlayLost));
+            }
+            _ = Box::pin(self.execute_request(&environment, &session, &earlier, None)).await?;
+        }
+        let decoded = self.context.decode_request(&request);
+        let lookup_start = (decoded.as_ref().ok())
+            .and_then(|production| self.get_call_lookup_start(&request, production));
+        if let Some(started_at) = lookup_start {
+            Box::pin(self.log.fetch_calls(std::slice::from_mut(&mut request), started_at)).await?;
+            return Box::pin(self.execute_request(
+                &environment,
+                &session,
+                &request,
+                Some(sequence),
+            ))
+            .await;
+        }
+        self.execute_decoded(&environment, &session, &request, decoded.ok(), Some(sequence)).await
+    }
+
+    /// Returns when the request started, if the reader may have missed some of its calls.
+    fn get_call_lookup_start(
+        &self,
+        request: &RecordedRequest,
+        production: &Production,
+    ) -> Option<Timestamp> {
+        let latency = production.capture.latency;
+        let started_at = request.timestamp() - latency;
+        let has_all_calls = self.assignment.slots.contains(request.call_slot)
+            && started_at > self.initial_cursor
+            && latency < CALL_RETENTION;
+        (!has_all_calls).then_some(started_at)
+    }
+
+    async fn execute_request(
+        &self,
+        environment: &Environment,
+        session: &Rc<Session>,
+        request: &RecordedRequest,
+        sequence: Option<Sequence>,
+    ) -> Result<ExecutionResult, ReplayError> {
+        let production = self.context.decode_request(request).ok();
+        self.execute_decoded(environment, session, request, production, sequence).await
+    }
+
+    async fn execute_decoded(
+        &self,
+        environment: &Environment,
+        session: &Rc<Session>,
+        request: &RecordedRequest,
+        production: Option<Production>,
+        sequence: Option<Sequence>,
+    ) -> Result<ExecutionResult, ReplayError> {
+        let is_poison = self.suspects.borrow().is_poison(request.record.header.id);
+        let result = match production.filter(|_| !is_poison) {
+            Some(production) => {
+                let execution = Execution::new(request, production, session.clone(), sequence);
+                self.execute_isolated(environment, execution).await?
+            }
+            None => Err(DropReason::Unreplayable),
+        };
+        session.has_gap.update(|has_gap| has_gap || result.is_err());
+        Ok(result)
+    }
+
+    /// Executes a request with the isolation that it needs.
+    async fn execute_isolated(
+        &self,
+        environment: &Environment,
+        execution: Execution,
+    ) -> Result<ExecutionResult, ReplayError> {
+        let capture = &execution.production.capture;
+        let id = capture.header.id;
+        if self.suspects.borrow().is_suspect(id) {
+            return Box::pin(self.execute_alone(environment, execution)).await;
+        }
+        let _shared_guard = self.suspect_lock.read().await;
+        // Serial replay costs throughput, which a live run that is falling behind cannot spare.
+        let run = &self.context.run;
+        let is_behind =
+            run.is_live && self.get_lag(capture.header.timestamp) > run.spec.replay.max_lag / 2;
+        let _serial_guard = if is_behind {
+            None
+        } else {
+            self.serial_routes.acquire(|| format_route(capture)).await
+        };
+        self.suspects.borrow_mut().record_start(id);
+        let result = environment.execute(execution).await?;
+        self.suspects.borrow_mut().record_end(id);
+        Ok(result)
+    }
+
+    async fn execute_alone(
+        &self,
+        environment: &Environment,
+        execution: Execution,
+    ) -> Result<ExecutionResult, ReplayError> {
+        let id = execution.production.capture.header.id;
+        let _exclusive_guard = self.suspect_lock.write().await;
+        self.suspects.borrow_mut().record_start(id);
+        self.suspects.borrow_mut().running_alone = Some(id);
+        let result = environment.execute(execution).await?;
+        environment.read_rows().await?;
+        self.suspects.borrow_mut().running_alone = None;
+        self.suspects.borrow_mut().record_end(id);
+        Ok(result)
+    }
+}

@@ -1,0 +1,112 @@
+//! Chooses each session's generation, and starts and drains the environments.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use shadowtee_capture::{GenerationId, Timestamp};
+use shadowtee_cluster::Generation;
+use tokio::sync::SetOnce;
+
+use crate::context::RunContext;
+use crate::environment::Environment;
+use crate::session::{GenerationLease, Session};
+
+struct Entry {
+    timestamp: Timestamp,
+    lease: GenerationLease,
+    environment: Rc<SetOnce<Rc<Environment>>>,
+}
+
+/// Returns the newest generation of `catalog` that precedes `timestamp`, or else the oldest.
+pub(crate) fn select_generation(
+    catalog: &[Generation],
+    timestamp: Timestamp,
+) -> Option<&Generation> {
+    let get_timestamp = |generation: &&Generation| generation.timestamp;
+    let preceding = catalog.iter().filter(|generation| generation.timestamp <= timestamp);
+    preceding.max_by_key(get_timestamp).or_else(|| catalog.iter().min_by_key(get_timestamp))
+}
+
+pub(super) struct Generations {
+    context: Rc<RunContext>,
+    entries: RefCell<BTreeMap<Option<GenerationId>, Entry>>,
+}
+
+impl Generations {
+    pub fn new(context: Rc<RunContext>) -> Self {
+        Self { context, entries: RefCell::default() }
+    }
+
+    /// Creates a session on `generation`, and starts that environment if it is not running. Also
+    /// returns the timestamp of the session's snapshot.
+    ///
+    /// With `may_use_older`, the session does not wait for the start if an older one is ready.
+    pub fn create_session(
+        &self,
+        generation: Option<&Generation>,
+        started_at: Timestamp,
+        may_use_older: bool,
+    ) -> (Session, Timestamp) {
+        let id = generation.map(|generation| generation.id);
+        let mut entries = self.entries.borrow_mut();
+        entries.entry(id).or_insert_with(|| self.start_environment(generation.cloned()));
+        let preferred = &entries[&id];
+        let ready_entries = entries.values().filter(|entry| {
+            may_use_older
+                && entry.environment.initialized()
+                && entry.timestamp <= preferred.timestamp
+        });
+        let entry = ready_entries.max_by_key(|entry| entry.timestamp).unwrap_or(preferred);
+        (Session::new(entry.lease.clone(), started_at < entry.timestamp), entry.timestamp)
+    }
+
+    /// Waits until the environment of `session` is ready. A failed start fails the partition.
+    pub async fn get_environment(&self, session: &Session) -> Rc<Environment> {
+        let environment = self.entries.borrow()[&*session.generation].environment.clone();
+        environment.wait().await.clone()
+    }
+
+    /// Returns the environments that have started, oldest first.
+    pub fn get_ready_environments(&self) -> Vec<Rc<Environment>> {
+        self.entries
+            .borrow()
+            .values()
+            .filter_map(|entry| entry.environment.get().cloned())
+            .collect()
+    }
+
+    pub fn get_generation_ids(&self) -> Vec<GenerationId> {
+        self.entries.borrow().keys().flatten().copied().collect()
+    }
+
+    /// Discards the environments that have no session, and that a newer, ready one has replaced.
+    pub fn remove_drained(&self) {
+        let mut entries = self.entries.borrow_mut();
+        let ready_entries = entries.values().filter(|entry| entry.environment.initialized());
+        let newest_ready = ready_entries.map(|entry| entry.timestamp).max().unwrap_or_default();
+        entries.retain(|id, entry| {
+            let is_drained = entry.timestamp < newest_ready
+                && Rc::strong_count(&entry.lease) == 1
+                && entry.environment.initialized();
+            if let (true, Some(id)) = (is_drained, id) {
+                tracing::info!("generation {id} has drained");
+            }
+            !is_drained
+        });
+    }
+
+    fn start_environment(&self, generation: Option<Generation>) -> Entry {
+        let entry = Entry {
+            timestamp: generation.as_ref().map_or(Timestamp(0), |generation| generation.timestamp),
+            lease: Rc::new(generation.as_ref().map(|generation| generation.id)),
+            environment: Rc::default(),
+        };
+        let (context, environment) = (self.context.clone(), entry.environment.clone());
+        self.context.spawn(async move {
+            drop(environment.set(Environment::start(context, generation.as_ref()).await?));
+            Ok(())
+        });
+        entry
+    }
+}

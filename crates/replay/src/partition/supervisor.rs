@@ -1,0 +1,148 @@
+//! The thread of one partition, which starts it again after a failure of its environment.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use shadowtee_cluster::{Assignment, PartitionPhase, PartitionStatus, Run};
+use shadowtee_log::PartitionId;
+use tokio::sync::watch;
+use tokio::task::LocalSet;
+
+use super::suspects::Suspects;
+use super::{Partition, PartitionPlan};
+use crate::context::RunContext;
+use crate::error::format_error_chain;
+use crate::run_log::RunLog;
+use crate::{Host, ReplayError};
+
+/// After this many attempts without progress, the partition reports that it has failed.
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+pub(crate) struct PartitionThread {
+    /// Dropping it stops the thread.
+    plan: watch::Sender<PartitionPlan>,
+    status: watch::Receiver<PartitionStatus>,
+    thread: JoinHandle<()>,
+}
+
+impl PartitionThread {
+    pub fn spawn(
+        host: Arc<Host>,
+        run: Run,
+        assignment: Assignment,
+        plan: PartitionPlan,
+    ) -> std::io::Result<Self> {
+        let (plan, plan_receiver) = watch::channel(plan);
+        let (status_sender, status) = watch::channel(PartitionStatus {
+            assignment,
+            phase: PartitionPhase::Starting,
+            generations: Vec::new(),
+            overlay_backend: None,
+            is_over_quota: false,
+        });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let supervisor = Supervisor { host, run, plan: plan_receiver, status: status_sender };
+        let thread = std::thread::Builder::new()
+            .name(format!("replay-{}", assignment.slots.start))
+            .spawn(move || runtime.block_on(supervisor.supervise()))?;
+        Ok(Self { plan, status, thread })
+    }
+
+    pub fn update_plan(&self, plan: PartitionPlan) {
+        self.plan.send_replace(plan);
+    }
+
+    pub fn get_status(&self) -> PartitionStatus {
+        let has_ended = self.thread.is_finished();
+        let mut status = self.status.borrow().clone();
+        if has_ended && matches!(status.phase, PartitionPhase::Starting | PartitionPhase::Replaying)
+        {
+            status.phase = PartitionPhase::Failed(ReplayError::Panicked.to_string());
+        }
+        status
+    }
+
+    /// Tells the thread to discard its sandboxes and overlays and to end.
+    pub fn stop(self) -> JoinHandle<()> {
+        self.thread
+    }
+}
+
+struct Supervisor {
+    host: Arc<Host>,
+    run: Run,
+    plan: watch::Receiver<PartitionPlan>,
+    status: watch::Sender<PartitionStatus>,
+}
+
+impl Supervisor {
+    async fn supervise(self) {
+        let assignment = self.status.borrow().assignment;
+        let Assignment { run, slots, epoch } = assignment;
+        // The thread runs nothing else, so the span may stay entered across suspension points.
+        let _span = tracing::info_span!("partition", %run, %slots, %epoch).entered();
+        let _buffer_share = self.host.register_partition();
+        let mut plan = self.plan.clone();
+        let result = tokio::select! {
+            result = self.replay_with_retries(assignment) => result,
+            () = async { while plan.changed().await.is_ok() {} } => return tracing::info!("stopped"),
+        };
+        let phase = match result {
+            Ok(()) => {
+                tracing::info!("finished");
+                PartitionPhase::Finished
+            }
+            Err(error) => {
+                let message = format_error_chain(&error);
+                tracing::error!("failed: {message}");
+                PartitionPhase::Failed(message)
+            }
+        };
+        self.status.send_modify(|status| {
+            status.phase = phase;
+            status.generations.clear();
+            status.is_over_quota = false;
+        });
+    }
+
+    async fn replay_with_retries(&self, assignment: Assignment) -> Result<(), ReplayError> {
+        let Assignment { run, slots, epoch } = assignment;
+        let log =
+            RunLog { client: self.host.log.clone(), call_window: self.run.spec.replay.call_window };
+        let suspects = Rc::new(RefCell::new(Suspects::default()));
+        let (mut last_cursor, mut attempt_count) = (None, 0);
+        loop {
+            let state = log.fetch_partition(PartitionId { run, slots }).await?;
+            if state.epoch > epoch {
+                return Err(ReplayError::Fenced { own: epoch, current: state.epoch });
+            }
+            if state.is_finished() {
+                return Ok(());
+            }
+            attempt_count = if last_cursor == Some(state.cursor) { attempt_count + 1 } else { 1 };
+            last_cursor = Some(state.cursor);
+            tracing::info!("replaying from {}", state.cursor);
+            let name = format!("run-{run}-slot-{}", slots.start);
+            let context = RunContext::create(self.host.clone(), self.run.clone(), &name, false)?;
+            let (plan, status) = (self.plan.clone(), self.status.clone());
+            let partition =
+                Partition::new(context.clone(), log.clone(), state, plan, status, suspects.clone());
+            let partition = Rc::new(partition);
+            // Dropping the set drops every task, and with them the sandboxes and the overlays.
+            let tasks = LocalSet::new();
+            let Err(error) = tasks.run_until(context.supervise(partition.replay())).await else {
+                return Ok(());
+            };
+            if suspects.borrow_mut().end_attempt(error.is_environment_failure()) {
+                attempt_count = 0;
+            }
+            if !error.is_recoverable() || attempt_count >= MAX_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            tracing::warn!("starting again on new overlays: {}", format_error_chain(&error));
+            self.status.send_modify(|status| status.phase = PartitionPhase::Starting);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The log as a replay uses it. A call is repeated for as long as the log is unavailable.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use shadowtee_capture::{CaptureKind, Record, SessionId, Slot, SlotRange, Timestamp};
+use shadowtee_log::{
+    Commit, CommitOutcome, LogClient, LogError, Lookup, PartitionId, PartitionState, Reader,
+    TimeRange,
+};
+
+use crate::ReplayError;
+use crate::intake::RecordedRequest;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_CONTEXT_FREE_COUNT: u32 = 1024;
+/// Covers the difference between the clocks of a gateway and a recorder.
+const CLOCK_MARGIN: Duration = Duration::from_secs(1);
+
+pub(crate) async fn retry_call<T>(
+    mut call: impl AsyncFnMut() -> Result<T, LogError>,
+) -> Result<T, ReplayError> {
+    loop {
+        match call().await {
+            Err(error) if error.is_transient() => tracing::warn!("retrying: {error}"),
+            result => return Ok(result?),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct RunLog {
+    pub client: LogClient,
+    pub call_window: Duration,
+}
+
+impl RunLog {
+    pub async fn fetch_partition(
+        &self,
+        partition: PartitionId,
+    ) -> Result<PartitionState, ReplayError> {
+        let state = retry_call(async || self.client.get_partition(partition).await).await?;
+        state.ok_or(ReplayError::UnknownRun(partition.run))
+    }
+
+    pub fn create_reader(&self, slots: SlotRange, after: Timestamp) -> Reader {
+        self.client.create_reader(slots, TimeRange { after, through: Timestamp::MAX })
+    }
+
+    pub async fn fetch_session_captures(
+        &self,
+        sessions: &[(Slot, SessionId)],
+        range: TimeRange,
+    ) -> Result<Lookup, ReplayError> {
+        retry_call(async || self.client.get_session_captures(sessions, range).await).await
+    }
+
+    /// Replaces the calls of `requests`, none of which started before `started_at`.
+    pub async fn fetch_calls(
+        &self,
+        requests: &mut [RecordedRequest],
+        started_at: Timestamp,
+    ) -> Result<(), ReplayError> {
+        let Some(newest) = requests.iter().map(RecordedRequest::timestamp).max() else {
+            return Ok(());
+        };
+        let range =
+            TimeRange { after: started_at - CLOCK_MARGIN, through: newest + self.call_window };
+        let parents: Vec<_> =
+            requests.iter().map(|request| (request.call_slot, request.record.header.id)).collect();
+        let lookup = retry_call(async || self.client.get_calls(&parents, range).await).await?;
+        let mut calls_by_parent: HashMap<_, Vec<Record>> = HashMap::default();
+        for call in lookup.records {
+            if let CaptureKind::Call { parent } = call.header.kind {
+                calls_by_parent.entry(parent).or_default().push(call);
+            }
+        }
+        for request in requests {
+            let window_end = request.timestamp() + self.call_window;
+            request.calls = calls_by_parent.remove(&request.record.header.id).unwrap_or_default();
+            request.calls.retain(|call| call.header.timestamp <= window_end);
+            request.purged_through = lookup.purged_through.unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    /// Returns the newest context-free calls up to `through`, oldest first.
+    pub async fn fetch_context_free_calls(
+        &self,
+        slot: Slot,
+        through: Timestamp,
+    ) -> Result<Vec<Record>, ReplayError> {
+        let shard = self.client.shard_map().get_shard(slot);
+        retry_call(async || {
+            self.client.get_context_free_calls(shard, through, MAX_CONTEXT_FREE_COUNT).await
+        })
+        .await
+    }
+
+    pub async fn commit(&self, commit: &Commit) -> Result<(), ReplayError> {
+        match retry_call(async || self.client.commit(commit).await).await? {
+            CommitOutcome::Committed => Ok(()),
+            CommitOutcome::Fenced(current) => {
+                Err(ReplayError::Fenced { own: commit.epoch, current })
+            }
+            CommitOutcome::CursorMismatch(timestamp) | CommitOutcome::PastEnd(timestamp) => {
+                Err(ReplayError::CursorMoved(timestamp))
+            }
+            CommitOutcome::UnknownPartition => Err(ReplayError::UnknownRun(commit.partition.run)),
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Decides which request starts next, and how far the cursor may advance.
+//!
+//! A request is admitted, started, executed (its session may proceed) and settled (it has a
+//! result). The scheduler does no I/O and reads no clock.
+
+mod order;
+mod shedding;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shadowtee_capture::{SessionId, Timestamp};
+
+pub(crate) use self::order::OrderGate;
+pub(crate) use self::shedding::{Backlog, LagLimit};
+
+/// The index of a request among those that one scheduler has admitted.
+pub(crate) type Sequence = u64;
+
+enum Stage<Job, Outcome> {
+    Waiting(Job),
+    Executing,
+    Executed,
+    Settled(Outcome),
+}
+
+impl<Job, Outcome> Stage<Job, Outcome> {
+    const WAITING_INDEX: usize = 0;
+    const EXECUTED_INDEX: usize = 2;
+
+    fn index(&self) -> usize {
+        match self {
+            Self::Waiting(_) => Self::WAITING_INDEX,
+            Self::Executing => 1,
+            Self::Executed => Self::EXECUTED_INDEX,
+            Self::Settled(_) => 3,
+        }
+    }
+}
+
+struct Entry<Job, Outcome> {
+    timestamp: Timestamp,
+    session: SessionId,
+    next_in_session: Option<Sequence>,
+    byte_count: usize,
+    stage: Stage<Job, Outcome>,
+}
+
+/// What the driver does next.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step<Job> {
+    /// Execute this job, then call `finish_execution`. `trailing_time` is how far it is behind the
+    /// newest request that has started.
+    Start { sequence: Sequence, job: Job, trailing_time: Duration },
+    /// Poll again at this time, or after any other change.
+    WaitUntil(Instant),
+    /// Poll again after any change.
+    Wait,
+}
+
+pub(crate) struct Scheduler<Job, Outcome> {
+    concurrency: usize,
+    gate: OrderGate,
+    /// Every admitted request that has not been taken for a commit, in order.
+    entries: VecDeque<Entry<Job, Outcome>>,
+    first_sequence: Sequence,
+    /// The waiting requests whose session has no earlier unexecuted request.
+    ready: BinaryHeap<Reverse<Sequence>>,
+    /// The last request of each session that has an unexecuted one.
+    session_tails: HashMap<SessionId, Sequence>,
+    oldest_unexecuted: Sequence,
+    executing_count: usize,
+    newest_started: Timestamp,
+    admitted_through: Timestamp,
+    byte_limit: usize,
+    /// The memory of the requests at each stage, indexed by [`Stage::index`].
+    byte_counts: [usize; 4],
+}
+
+impl<Job, Outcome> Scheduler<Job, Outcome> {
+    const ENTRY_SIZE: usize = size_of::<Entry<Job, Outcome>>();
+
+    /// Creates a scheduler for the requests after `cursor`.
+    pub fn new(cursor: Timestamp, concurrency: usize, gate: OrderGate) -> Self {
+        Self {
+            concurrency,
+            gate,
+            entries: VecDeque::new(),
+            first_sequence: 0,
+            ready: BinaryHeap::new(),
+            session_tails: HashMap::default(),
+            oldest_unexecuted: 0,
+            executing_count: 0,
+            newest_started: cursor,
+            admitted_through: cursor,
+            byte_limit: usize::MAX,
+            byte_counts: [0; 4],
+        }
+    }
+
+    pub fn set_byte_limit(&mut self, byte_limit: usize) {
+        self.byte_limit = byte_limit;
+    }
+
+    /// Whether there is room for more requests, beside `other_byte_count` bytes that the reader
+    /// holds. Those alone never block it, because only reading further can release them.
+    pub fn can_admit(&self, other_byte_count: usize) -> bool {
+        self.entries.is_empty()
+            || self.byte_counts[Stage::<Job, Outcome>::WAITING_INDEX] < self.byte_limit / 8
+                && self.byte_count() + other_byte_count < self.byte_limit
+    }
+
+    /// Adds a request. Requests must be admitted in `(timestamp, id)` order.
+    pub fn admit(&mut self, timestamp: Timestamp, session: SessionId, byte_count: usize, job: Job) {
+        let sequence = self.first_sequence + self.entries.len() as Sequence;
+        match self.session_tails.insert(session, sequence) {
+            Some(previous) => self.get_entry_mut(previous).next_in_session = Some(sequence),
+            None => self.ready.push(Reverse(sequence)),
+        }
+        let stage = Stage::Waiting(job);
+        let byte_count = Self::ENTRY_SIZE + byte_count;
+        self.byte_counts[stage.index()] += byte_count;
+        self.entries.push_back(Entry {
+            timestamp,
+            session,
+            next_in_session: None,
+            byte_count,
+            stage,
+        });
+    }
+
+    /// Declares that every request up to `timestamp` has been admitted.
+    pub fn set_admitted_through(&mut self, timestamp: Timestamp) {
+        self.admitted_through = self.admitted_through.max(timestamp);
+    }
+
+    /// Starts the oldest request that may start at `now`.
+    pub fn poll(&mut self, now: Instant) -> Step<Job> {
+        // Executed requests settle without any other's help, so waiting for them cannot deadlock.
+        let has_room = self.executing_count < self.concurrency
+            && self.byte_counts[Stage::<Job, Outcome>::EXECUTED_INDEX] <= self.byte_limit / 4 * 3;
+        let Some(&Reverse(sequence)) = self.ready.peek().filter(|_| has_room) else {
+            return Step::Wait;
+        };
+        let timestamp = self.get_entry_mut(sequence).timestamp;
+        let oldest_unexecuted = self.get_entry_mut(self.oldest_unexecuted).timestamp;
+        if let Err(start_time) = self.gate.check(timestamp, oldest_unexecuted, now) {
+            return Step::WaitUntil(start_time);
+        }
+        self.ready.pop();
+        self.executing_count += 1;
+        self.newest_started = self.newest_started.max(timestamp);
+        let Stage::Waiting(job) = self.replace_stage(sequence, Stage::Executing, 0) else {
+            unreachable!("ready request {sequence} is not waiting")
+        };
+        Step::Start { sequence, job, trailing_time: self.newest_started.duration_since(timestamp) }
+    }
+
+    /// Lets the request's session proceed. The request holds `byte_count` bytes until it settles.
+    pub fn finish_execution(&mut self, sequence: Sequence, byte_count: usize) {
+        self.replace_stage(sequence, Stage::Executed, byte_count);
+        let entry = self.get_entry_mut(sequence);
+        let (session, next_in_session) = (entry.session, entry.next_in_session);
+        match next_in_session {
+            Some(next) => self.ready.push(Reverse(next)),
+            None => _ = self.session_tails.remove(&session),
+        }
+        self.executing_count -= 1;
+        let start_index = (self.oldest_unexecuted - self.first_sequence) as usize;
+        let executed_entries = self
+            .entries
+            .range(start_index..)
+            .take_while(|entry| matches!(entry.stage, Stage::Executed | Stage::Settled(_)));
+        self.oldest_unexecuted += executed_entries.count() as Sequence;
+    }
+
+    /// Stores the result of an executed request, which holds `byte_count` bytes.
+    pub fn settle(&mut self, sequence: Sequence, outcome: Outcome, byte_count: usize) {
+        self.replace_stage(sequence, Stage::Settled(outcome), byte_count);
+    }
+
+    /// Removes the oldest results, about `max_byte_count` bytes of them at most, and returns them
+    /// with the new cursor, which is at most `max_cursor`. They are exactly the requests between
+    /// the previous cursor and the new.
+    pub fn take_settled(
+        &mut self,
+        max_cursor: Timestamp,
+        max_byte_count: usize,
+    ) -> (Timestamp, Vec<Outcome>) {
+        let mut remaining_byte_count = max_byte_count;
+        let mut cursor = self.admitted_through.min(max_cursor);
+        for entry in &self.entries {
+            if entry.timestamp > cursor {
+                break;
+            }
+            if !matches!(entry.stage, Stage::Settled(_)) {
+                cursor = entry.timestamp - Duration::from_nanos(1);
+                break;
+            }
+            remaining_byte_count = remaining_byte_count.saturating_sub(entry.byte_count);
+            if remaining_byte_count == 0 {
+                cursor = entry.timestamp;
+            }
+        }
+        let mut outcomes = Vec::new();
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.timestamp <= cursor) {
+            self.first_sequence += 1;
+            self.byte_counts[entry.stage.index()] -= entry.byte_count;
+            if let Stage::Settled(outcome) = entry.stage {
+                outcomes.push(outcome);
+            }
+        }
+        (cursor, outcomes)
+    }
+
+    /// Every request up to this timestamp has been executed.
+    pub fn executed_through(&self) -> Timestamp {
+        let index = (self.oldest_unexecuted - self.first_sequence) as usize;
+        let oldest = self.entries.get(index);
+        oldest.map_or(self.admitted_through, |entry| entry.timestamp - Duration::from_nanos(1))
+    }
+
+    pub fn admitted_through(&self) -> Timestamp {
+        self.admitted_through
+    }
+
+    fn byte_count(&self) -> usize {
+        self.byte_counts.iter().sum()
+    }
+
+    fn get_entry_mut(&mut self, sequence: Sequence) -> &mut Entry<Job, Outcome> {
+        &mut self.entries[(sequence - self.first_sequence) as usize]
+    }
+
+    fn replace_stage(
+        &mut self,
+        sequence: Sequence,
+        stage: Stage<Job, Outcome>,
+        byte_count: usize,
+    ) -> Stage<Job, Outcome> {
+        let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
+        self.byte_counts[entry.stage.index()] -= entry.byte_count;
+        entry.byte_count = Self::ENTRY_SIZE + byte_count;
+        self.byte_counts[stage.index()] += entry.byte_count;
+        std::mem::replace(&mut entry.stage, stage)
+    }
+}

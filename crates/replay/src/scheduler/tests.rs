@@ -1,0 +1,153 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const REORDER_WINDOW: Duration = Duration::from_millis(100);
+
+/// Both the job and the outcome are the request's sequence number.
+type TestScheduler = Scheduler<Sequence, Sequence>;
+
+fn to_timestamp(milliseconds: u64) -> Timestamp {
+    Timestamp(0) + Duration::from_millis(milliseconds)
+}
+
+/// Admits requests given as `(milliseconds, session)`.
+fn build_scheduler(
+    concurrency: usize,
+    speed: Option<f64>,
+    requests: &[(u64, u8)],
+) -> TestScheduler {
+    let gate = OrderGate::new(REORDER_WINDOW, speed);
+    let mut scheduler = Scheduler::new(Timestamp(0), concurrency, gate);
+    for (sequence, &(milliseconds, session)) in (0..).zip(requests) {
+        scheduler.admit(to_timestamp(milliseconds), SessionId([session; 16]), 100, sequence);
+    }
+    scheduler.set_admitted_through(Timestamp::MAX);
+    scheduler
+}
+
+fn start_all(scheduler: &mut TestScheduler, now: Instant) -> Vec<Sequence> {
+    std::iter::from_fn(|| match scheduler.poll(now) {
+        Step::Start { job, .. } => Some(job),
+        Step::Wait | Step::WaitUntil(_) => None,
+    })
+    .collect()
+}
+
+#[test]
+fn runs_one_request_per_session_and_sessions_concurrently() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(2, None, &[(1, 1), (2, 1), (3, 2), (4, 3)]);
+    assert_eq!(start_all(&mut scheduler, now), [0, 2]);
+    scheduler.finish_execution(0, 0);
+    assert_eq!(start_all(&mut scheduler, now), [1]);
+    scheduler.finish_execution(2, 0);
+    assert_eq!(start_all(&mut scheduler, now), [3]);
+}
+
+#[test]
+fn a_request_waits_for_those_that_precede_it_by_more_than_the_reorder_window() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1100, 2), (1150, 3)]);
+    assert_eq!(start_all(&mut scheduler, now), [0, 1]);
+    scheduler.finish_execution(0, 0);
+    assert_eq!(start_all(&mut scheduler, now), [2]);
+}
+
+#[test]
+fn a_hung_request_slows_the_others_to_the_recorded_pace_at_most() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1600, 2), (1900, 3)]);
+    assert_eq!(start_all(&mut scheduler, now), [0]);
+    assert_eq!(scheduler.poll(now), Step::WaitUntil(now + Duration::from_millis(500)));
+    assert_eq!(start_all(&mut scheduler, now + Duration::from_millis(500)), [1]);
+    assert_eq!(start_all(&mut scheduler, now + Duration::from_millis(800)), [2]);
+}
+
+#[test]
+fn a_paced_replay_divides_the_recorded_intervals_by_the_speed() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, Some(4.0), &[(1000, 1), (3000, 2)]);
+    assert_eq!(start_all(&mut scheduler, now), [0]);
+    scheduler.finish_execution(0, 0);
+    assert_eq!(scheduler.poll(now), Step::WaitUntil(now + Duration::from_millis(500)));
+    assert_eq!(start_all(&mut scheduler, now + Duration::from_millis(500)), [1]);
+}
+
+#[test]
+fn the_cursor_never_separates_requests_with_equal_timestamps() {
+    let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 2), (2, 3)]);
+    for sequence in start_all(&mut scheduler, Instant::now()) {
+        scheduler.finish_execution(sequence, 0);
+    }
+    scheduler.settle(0, 0, 0);
+    scheduler.settle(1, 1, 0);
+    assert_eq!(
+        scheduler.take_settled(Timestamp::MAX, usize::MAX),
+        (Timestamp(to_timestamp(2).0 - 1), vec![0])
+    );
+    scheduler.settle(2, 2, 0);
+    assert_eq!(scheduler.take_settled(Timestamp::MAX, 1), (to_timestamp(2), vec![1, 2]));
+}
+
+#[test]
+fn memory_blocks_admission_and_starts_until_results_are_taken() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(1, None, &[(1, 1), (2, 2)]);
+    scheduler.set_byte_limit(10_000);
+    assert!(scheduler.can_admit(0));
+    assert_eq!(start_all(&mut scheduler, now), [0]);
+    scheduler.finish_execution(0, 10_000);
+    assert!(!scheduler.can_admit(0));
+    assert_eq!(scheduler.poll(now), Step::Wait);
+    scheduler.settle(0, 0, 10_000);
+    assert_eq!(start_all(&mut scheduler, now), [1]);
+    assert!(!scheduler.can_admit(0));
+    scheduler.take_settled(Timestamp::MAX, usize::MAX);
+    assert!(scheduler.can_admit(0));
+}
+
+/// Completes requests in a random order, and checks session order and the cursor at every step.
+#[test]
+fn every_request_is_committed_once_and_in_session_order() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut requests: Vec<(u64, u8)> =
+            (0..200).map(|_| (rng.random_range(1..600), rng.random_range(0..12))).collect();
+        requests.sort_by_key(|request| request.0);
+        let mut scheduler = build_scheduler(rng.random_range(1..8), None, &requests);
+        let (mut executing, mut executed) = (Vec::new(), Vec::new());
+        let mut is_executed = vec![false; requests.len()];
+        let mut committed = Vec::new();
+        let mut now = Instant::now();
+        while committed.len() < requests.len() {
+            now += Duration::from_millis(rng.random_range(0..20));
+            for sequence in start_all(&mut scheduler, now) {
+                let index = sequence as usize;
+                let is_in_order = (0..index).all(|earlier| {
+                    is_executed[earlier] || requests[earlier].1 != requests[index].1
+                });
+                assert!(is_in_order, "seed {seed}: request {sequence} overtook its session");
+                executing.push(sequence);
+            }
+            if !executing.is_empty() && rng.random() {
+                let sequence = executing.swap_remove(rng.random_range(0..executing.len()));
+                scheduler.finish_execution(sequence, rng.random_range(0..1000));
+                is_executed[sequence as usize] = true;
+                executed.push(sequence);
+            }
+            if !executed.is_empty() && rng.random() {
+                let sequence = executed.swap_remove(rng.random_range(0..executed.len()));
+                scheduler.settle(sequence, sequence, rng.random_range(0..1000));
+            }
+            let (cursor, outcomes) =
+                scheduler.take_settled(Timestamp::MAX, rng.random_range(1..5000));
+            committed.extend(outcomes);
+            let covered_count =
+                requests.partition_point(|request| to_timestamp(request.0) <= cursor);
+            assert_eq!(committed, Vec::from_iter(0..covered_count as Sequence), "seed {seed}");
+        }
+        assert_eq!(scheduler.byte_count(), 0, "seed {seed}");
+    }
+}

@@ -1,0 +1,63 @@
+//! Detects that this process did not run for a while, because it was paused or starved.
+//!
+//! Calls went unanswered and timeouts expired meanwhile, which is not the candidate's fault.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// A longer interval between two ticks is a stall.
+const MIN_STALL: Duration = Duration::from_secs(1);
+const MAX_STALL_COUNT: usize = 64;
+
+pub(crate) struct StallDetector {
+    last_tick: Instant,
+    stalls: VecDeque<Range<Instant>>,
+}
+
+impl StallDetector {
+    pub fn new(now: Instant) -> Self {
+        Self { last_tick: now, stalls: VecDeque::new() }
+    }
+
+    /// Records that the process is running. Must be called several times per `MIN_STALL`.
+    pub fn record_tick(&mut self, now: Instant) {
+        if now.duration_since(self.last_tick) > MIN_STALL {
+            self.stalls.truncate(MAX_STALL_COUNT - 1);
+            self.stalls.push_front(self.last_tick..now);
+        }
+        self.last_tick = now;
+    }
+
+    /// Whether the process stalled at some time in `interval`.
+    pub fn overlaps(&self, interval: Range<Instant>) -> bool {
+        self.stalls.iter().any(|stall| stall.start < interval.end && interval.start < stall.end)
+    }
+
+    /// Returns when a wait of `duration` from `start` ends. A stall during it restarts it.
+    pub fn get_deadline(&self, start: Instant, duration: Duration) -> Instant {
+        let first_stall = self.stalls.iter().rev().find(|stall| start < stall.end);
+        let interruption = first_stall.filter(|stall| stall.start < start + duration);
+        interruption.map_or(start, |stall| stall.end) + duration
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_restarts_the_waits_that_it_interrupts() {
+        let origin = Instant::now();
+        let to_instant = |seconds| origin + Duration::from_secs(seconds);
+        let mut detector = StallDetector::new(to_instant(10));
+        detector.record_tick(to_instant(11));
+        detector.record_tick(to_instant(20));
+        assert!(!detector.overlaps(to_instant(9)..to_instant(11)));
+        assert!(detector.overlaps(to_instant(10)..to_instant(12)));
+        let call_window = Duration::from_secs(5);
+        assert_eq!(detector.get_deadline(to_instant(5), call_window), to_instant(10));
+        assert_eq!(detector.get_deadline(to_instant(10), call_window), to_instant(25));
+        assert_eq!(detector.get_deadline(to_instant(21), call_window), to_instant(26));
+    }
+}

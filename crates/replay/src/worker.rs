@@ -1,0 +1,123 @@
+//! The worker node: reports to the controller, and runs the partitions that it is assigned.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use shadowtee_cluster::{
+    Assignment, ControllerClient, Generation, HEARTBEAT_INTERVAL, Run, WorkerHeartbeat, WorkerId,
+    WorkerPlan,
+};
+use shadowtee_config::Config;
+use shadowtee_rpc::Transport;
+
+use crate::error::format_error_chain;
+use crate::partition::{PartitionPlan, PartitionThread};
+use crate::{Host, ReplayError};
+
+/// Runs the worker called `name` until `shutdown` resolves, then removes its sandboxes and overlays.
+///
+/// The file at `config_path` is hidden from the sandboxes.
+///
+/// While the controller is unreachable, the worker continues with the partitions that it has.
+pub async fn run_worker(
+    config: &Config,
+    config_path: &Path,
+    transport: &Transport,
+    name: &str,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ReplayError> {
+    let settings =
+        config.workers.get(name).ok_or_else(|| ReplayError::UnknownWorker(name.into()))?;
+    let directory = config.get_node_directory("worker", name);
+    let mut worker = Worker {
+        id: WorkerId { name: name.into(), incarnation: rand::random() },
+        controller: ControllerClient::new(config, transport),
+        host: Arc::new(Host::open(
+            config,
+            config_path,
+            transport,
+            directory,
+            settings.buffer_bytes,
+        )?),
+        partitions: BTreeMap::new(),
+        stopping_threads: Vec::new(),
+        problems: Vec::new(),
+    };
+    tracing::info!("worker {name} started");
+    tokio::select! {
+        () = shutdown => {}
+        () = worker.follow_controller() => {}
+    }
+    worker.apply_plan(&WorkerPlan::default());
+    for thread in worker.stopping_threads {
+        _ = tokio::task::spawn_blocking(|| thread.join()).await;
+    }
+    Ok(())
+}
+
+struct Worker {
+    id: WorkerId,
+    controller: ControllerClient,
+    host: Arc<Host>,
+    partitions: BTreeMap<Assignment, PartitionThread>,
+    stopping_threads: Vec<JoinHandle<()>>,
+    problems: Vec<String>,
+}
+
+impl Worker {
+    async fn follow_controller(&mut self) {
+        let mut was_reachable = true;
+        loop {
+            let heartbeat = WorkerHeartbeat {
+                worker: self.id.clone(),
+                partitions: self.partitions.values().map(PartitionThread::get_status).collect(),
+                problems: self.problems.clone(),
+            };
+            let result = self.controller.send_worker_heartbeat(heartbeat).await;
+            match &result {
+                Ok(plan) => self.apply_plan(plan),
+                Err(error) if was_reachable => {
+                    tracing::warn!("heartbeat failed: {}", format_error_chain(error));
+                }
+                Err(_) => {}
+            }
+            was_reachable = result.is_ok();
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    fn apply_plan(&mut self, plan: &WorkerPlan) {
+        self.problems.clear();
+        self.stopping_threads.retain(|thread| !thread.is_finished());
+        let revoked =
+            self.partitions.extract_if(.., |assignment, _| !plan.assignments.contains(assignment));
+        self.stopping_threads.extend(revoked.map(|(_, partition)| partition.stop()));
+        for &assignment in &plan.assignments {
+            let Some(run) = plan.runs.iter().find(|run| run.id == assignment.run) else { continue };
+            let generations = filter_generations(run, &plan.generations);
+            let partition_plan = PartitionPlan { end: run.end, generations };
+            if let Some(partition) = self.partitions.get(&assignment) {
+                partition.update_plan(partition_plan);
+                continue;
+            }
+            match PartitionThread::spawn(self.host.clone(), run.clone(), assignment, partition_plan)
+            {
+                Ok(partition) => _ = self.partitions.insert(assignment, partition),
+                Err(error) => self.problems.push(format!(
+                    "cannot start a thread for slots {} of run {}: {error}",
+                    assignment.slots, assignment.run
+                )),
+            }
+        }
+    }
+}
+
+/// Returns the generations that `run` can use.
+pub(crate) fn filter_generations(run: &Run, generations: &[Generation]) -> Vec<Generation> {
+    let is_usable = |generation: &&Generation| {
+        run.spec.database.is_some() && generation.fingerprint == run.policy.fingerprint
+    };
+    generations.iter().filter(is_usable).cloned().collect()
+}

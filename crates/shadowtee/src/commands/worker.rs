@@ -1,0 +1,39 @@
+//! `shadowtee worker`
+
+use std::process::ExitCode;
+
+use shadowtee_rpc::{Role, Transport};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::options::ConfigOption;
+
+/// Runs a worker, which replays the partitions that the controller assigns to it.
+///
+/// The scrubbed output of each candidate and control is in DATA_DIRECTORY/worker/NAME/logs.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  shadowtee worker --config shadowtee.toml --name worker-1")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// The name of a [worker.NAME] section.
+    #[arg(long)]
+    name: String,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = arguments.config.load()?;
+    let transport = Transport::new(Role::Worker, config.cluster.credentials_directory.as_deref())?;
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let shutdown = async {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    };
+    let config_path = std::path::absolute(&arguments.config.config)?;
+    shadowtee_replay::run_worker(&config, &config_path, &transport, &arguments.name, shutdown)
+        .await?;
+    Ok(ExitCode::SUCCESS)
+}
