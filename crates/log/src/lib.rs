@@ -15,6 +15,8 @@ mod run;
 mod server;
 mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 
 pub use crate::batch::encode_record;
 pub use crate::client::{Chunk, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage};

@@ -8,8 +8,6 @@
 mod query;
 mod row;
 mod span;
-#[cfg(test)]
-mod tests;
 
 use std::collections::BTreeMap;
 use std::io;

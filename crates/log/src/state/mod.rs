@@ -3,8 +3,6 @@
 mod append;
 mod closing;
 mod runs;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,132 @@
+use std::time::Duration;
+
+use shadowtee_capture::{DropReason, Fingerprint, ShardId, SlotRange};
+
+use super::replica::*;
+use crate::batch::BatchRecord;
+use crate::{AppendHeader, ProducerReport, Stamp};
+
+fn create_replica() -> Replica {
+    Replica::new(ShardId(0))
+}
+
+#[test]
+fn a_retry_after_closing_is_a_duplicate_and_not_late() {
+    let mut replica = create_replica();
+    let records = [build_record(0, START, 1), build_record(1, START + TICK, 1)];
+    replica.append(build_header(0, 2), &records);
+    replica.advance(2 * CLOSING_LAG);
+    let new_record = build_record(2, replica.now, 1);
+    let retry = [&records[..], std::slice::from_ref(&new_record)].concat();
+    assert_eq!(replica.append(build_header(0, 3), &retry).next_sequence, 3);
+    replica.advance(2 * CLOSING_LAG);
+    assert_eq!(replica.read_all(), retry);
+    assert_eq!(
+        (replica.producer().inbound.saved, replica.producer().inbound.dropped.total()),
+        (3, 0)
+    );
+}
+
+#[test]
+fn a_record_that_closes_between_screening_and_commit_is_late_and_unreadable() {
+    let mut replica = create_replica();
+    let entry = replica.screen(build_header(0, 1), &[build_record(0, START, 1)]);
+    replica.advance(CLOSING_LAG);
+    replica.apply_entry(entry);
+    replica.restart();
+    assert_eq!(replica.producer().inbound.dropped.get(DropReason::Late), 1);
+    assert_eq!(replica.read_all(), []);
+}
+
+#[test]
+fn an_outage_postpones_closing_and_fences_nobody() {
+    let mut replica = create_replica();
+    replica.append(build_header(0, 0), &[]);
+    replica.advance(2 * CLOSING_LAG);
+    let queued_during_outage = build_record(0, replica.now + TICK, 1);
+    replica.now = replica.now + Duration::from_secs(600);
+    replica.advance(CLOSING_LAG / 2);
+    assert!(!replica.append(build_header(0, 1), &[queued_during_outage]).is_fenced);
+    assert_eq!(replica.producer().inbound.saved, 1);
+    replica.advance(CLOSING_LAG);
+    assert_eq!(replica.state.closed, replica.now - CLOSING_LAG);
+}
+
+#[test]
+fn another_fingerprint_is_counted_and_its_payload_is_never_stored() {
+    let mut replica = create_replica();
+    let stamp = Stamp { fingerprint: Fingerprint([2; 16]), ..STAMP };
+    replica.append(AppendHeader { stamp, ..build_header(0, 1) }, &[build_record(0, START, 1)]);
+    replica.append(build_header(1, 1), &[build_record(1, START, 1)]);
+    assert_eq!(replica.producer().inbound.dropped.get(DropReason::MaskingMismatch), 1);
+    assert!(!replica.has_stored(b"payload 0") && replica.has_stored(b"payload 1"));
+}
+
+#[test]
+fn an_activation_applies_to_appends_in_flight_and_cannot_be_reverted() {
+    let mut replica = create_replica();
+    let entry = replica.screen(build_header(0, 1), &[build_record(0, START, 1)]);
+    replica.activate(3, Fingerprint([3; 16]));
+    replica.activate(2, STAMP.fingerprint);
+    replica.apply_entry(entry);
+    replica.advance(2 * CLOSING_LAG);
+    assert_eq!(replica.producer().inbound.dropped.get(DropReason::MaskingMismatch), 1);
+    assert_eq!(replica.read_all(), []);
+}
+
+#[test]
+fn a_future_timestamp_is_refused() {
+    let mut replica = create_replica();
+    replica.append(build_header(0, 1), &[build_record(0, START + Duration::from_secs(2), 1)]);
+    assert_eq!(replica.producer().inbound.dropped.get(DropReason::ClockUnsynced), 1);
+}
+
+#[test]
+fn a_new_timeline_sorts_after_everything_saved_even_if_its_clock_is_behind() {
+    let mut replica = create_replica();
+    replica.advance(CLOSING_LAG);
+    let saved = build_record(0, replica.now, 1);
+    replica.append(build_header(0, 1), std::slice::from_ref(&saved));
+    (replica.timeline, replica.now) = (2, replica.now - 3 * TICK);
+    replica.tick();
+
+    let stamp = Stamp { timeline: 2, ..STAMP };
+    let too_early = build_record(1, replica.now, 1);
+    replica.append(AppendHeader { stamp, ..build_header(1, 1) }, &[too_early]);
+    replica.advance(CLOSING_LAG);
+    replica.append(build_header(2, 1), &[build_record(2, replica.now, 1)]);
+    let next = build_record(3, replica.now, 1);
+    replica.append(AppendHeader { stamp, ..build_header(3, 1) }, std::slice::from_ref(&next));
+    replica.advance(CLOSING_LAG);
+
+    let dropped: Vec<_> = replica.producer().inbound.dropped.iter().collect();
+    assert_eq!(dropped, [(DropReason::ClockUnsynced, 1), (DropReason::Late, 1)]);
+    assert_eq!(replica.read_all(), [saved, next]);
+}
+
+#[test]
+fn a_fenced_producer_must_report_before_it_appends() {
+    let mut replica = create_replica();
+    replica.append(build_header(0, 0), &[]);
+    replica.advance(PRODUCER_TIMEOUT + CLOSING_LAG + TICK);
+    let records = [build_record(0, replica.now, 1)];
+    let reply = replica.append(build_header(0, 1), &records);
+    assert!(reply.is_fenced && reply.next_sequence == 0);
+    let report = Some(ProducerReport { version: 1, ..ProducerReport::default() });
+    assert!(!replica.append(AppendHeader { report, ..build_header(0, 1) }, &records).is_fenced);
+    replica.advance(CLOSING_LAG);
+    assert_eq!(replica.read_all(), records);
+}
+
+#[test]
+fn screening_rejects_truncated_batches_and_foreign_slots() {
+    let replica = create_replica();
+    let mut batch = Vec::new();
+    BatchRecord::from_record(&build_record(0, START, 1)).append_to(&mut batch);
+    let build_screening = |slots| replica.state.build_screening(STAMP, slots, 1, START).unwrap();
+    for length in 1..batch.len() {
+        assert!(build_screening(SlotRange::ALL).screen(&batch[..length]).is_err(), "{length}");
+    }
+    let error = build_screening(SlotRange { start: 0, end: 8 }).screen(&batch).unwrap_err();
+    assert!(error.contains("cluster.shard_count"), "{error}");
+}

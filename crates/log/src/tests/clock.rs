@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shadowtee_capture::{MonotonicTime, Timestamp};
+
+use super::replica::START;
+use crate::ClockEstimate;
+
+/// A host's monotonic clock, as a function of true time in nanoseconds.
+#[derive(Clone, Copy)]
+struct HostClock {
+    origin: u64,
+    drift_ppm: i64,
+}
+
+impl HostClock {
+    fn read(self, time: u64) -> MonotonicTime {
+        let drift = time as i64 * self.drift_ppm / 1_000_000;
+        MonotonicTime((self.origin + time).saturating_add_signed(drift))
+    }
+}
+
+const REFERENCE: HostClock = HostClock { origin: 5_000_000_000_000, drift_ppm: 0 };
+
+/// Takes three samples from `time` on, with one-way delays of up to `max_delay` nanoseconds.
+fn measure(
+    previous: Option<ClockEstimate>,
+    host: HostClock,
+    time: &mut u64,
+    max_delay: u64,
+    random: &mut StdRng,
+) -> ClockEstimate {
+    let samples = [(); 3].map(|()| {
+        let sent_at = host.read(*time);
+        *time += random.random_range(20_000..max_delay);
+        let now = REFERENCE.read(*time);
+        let sample = ClockEstimate::define(1, Timestamp(START.0 + *time), now).take_sample(now);
+        *time += random.random_range(20_000..max_delay);
+        (sample, sent_at, host.read(*time))
+    });
+    ClockEstimate::refine(previous, &samples).unwrap()
+}
+
+#[test]
+fn the_error_bound_holds_and_time_never_goes_back() {
+    for seed in 0..50 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let host = HostClock {
+            origin: random.random_range(0..1 << 50),
+            drift_ppm: random.random_range(-95..=95),
+        };
+        let (mut time, mut estimate, mut previous_timestamp) = (0, None, Timestamp(0));
+        for _ in 0..200 {
+            let max_delay = [100_000, 2_000_000, 20_000_000][random.random_range(0..3)];
+            let current =
+                *estimate.insert(measure(estimate, host, &mut time, max_delay, &mut random));
+            for step in [0, 1_000, random.random_range(0..5_000_000_000)] {
+                time += step;
+                let timestamp = current.convert(host.read(time));
+                let error = Duration::from_nanos(timestamp.0.abs_diff(START.0 + time));
+                assert!(error <= current.get_error(host.read(time)), "seed {seed}");
+                assert!(timestamp >= previous_timestamp, "seed {seed}");
+                previous_timestamp = timestamp;
+            }
+        }
+    }
+}
+
+#[test]
+fn is_exact_on_the_host_of_the_reference_however_slow_the_round_trip() {
+    let mut time = 0;
+    let estimate = measure(None, REFERENCE, &mut time, 20_000_000, &mut StdRng::seed_from_u64(0));
+    assert_eq!(estimate.convert(REFERENCE.read(time)), Timestamp(START.0 + time));
+}
+
+#[test]
+fn follows_only_a_newer_timeline() {
+    let now = MonotonicTime(1_000);
+    let estimate = Some(ClockEstimate::define(2, START, now));
+    for (timeline, expected) in [(1, START), (3, START + Duration::from_millis(1))] {
+        let other = ClockEstimate::define(timeline, START + Duration::from_millis(1), now);
+        let refined = ClockEstimate::refine(estimate, &[(other.take_sample(now), now, now)]);
+        assert_eq!(refined.unwrap().convert(now), expected);
+    }
+}

@@ -1,0 +1,66 @@
+use shadowtee_capture::{DropReason, ShardId};
+
+use super::replica::*;
+use crate::{AppendHeader, ClusterLedger, ProducerReport, ProducerState, sum_ledgers};
+
+fn build_report(version: u64, copied: u64, in_tee: u64, enqueued: [u64; 2]) -> ProducerReport {
+    let enqueued = enqueued.into();
+    ProducerReport { version, lease_limit: 100, copied, in_tee, enqueued, ..Default::default() }
+}
+
+fn send(replica: &mut Replica, sequences: std::ops::Range<u64>, report: Option<ProducerReport>) {
+    let records: Vec<_> =
+        sequences.clone().map(|index| build_record(index, replica.now, 1)).collect();
+    replica
+        .append(AppendHeader { report, ..build_header(sequences.start, records.len()) }, &records);
+}
+
+fn sum(shards: &[Replica]) -> (ProducerState, ClusterLedger) {
+    let ledger = sum_ledgers(&shards.iter().map(Replica::get_status).collect::<Vec<_>>());
+    (ledger.producers[&PRODUCER].state, ledger.cluster)
+}
+
+fn create_shards() -> [Replica; 2] {
+    [0, 1].map(|index| Replica::new(ShardId(index)))
+}
+
+#[test]
+fn balances_while_one_shard_is_behind_the_report_and_one_is_ahead() {
+    let mut shards = create_shards();
+    send(&mut shards[0], 0..3, Some(build_report(1, 12, 2, [5, 5])));
+    send(&mut shards[1], 0..9, None);
+    let (_, ledger) = sum(&shards);
+    assert_eq!((ledger.copied, ledger.saved, ledger.in_flight), (14, 12, 2));
+}
+
+#[test]
+fn does_not_balance_if_the_agent_or_the_log_loses_a_request() {
+    let mut shards = create_shards();
+    send(&mut shards[0], 0..3, Some(build_report(1, 4, 0, [3, 0])));
+    assert!(!sum(&shards).1.is_balanced());
+
+    let mut shards = create_shards();
+    send(&mut shards[0], 1..3, Some(build_report(1, 3, 0, [3, 0])));
+    assert!(!sum(&shards).1.is_balanced());
+}
+
+#[test]
+fn writes_off_a_lease_only_when_every_shard_has_fenced_and_a_late_report_corrects_it() {
+    let mut shards = create_shards();
+    for shard in &mut shards {
+        send(shard, 0..3, Some(build_report(1, 10, 1, [5, 4])));
+    }
+    let silence = PRODUCER_TIMEOUT + CLOSING_LAG + TICK;
+    shards[0].advance(silence);
+    assert_eq!(sum(&shards).0, ProducerState::Active);
+    shards[1].advance(silence);
+    assert_eq!(sum(&shards[..1]).0, ProducerState::Active);
+    let (state, ledger) = sum(&shards);
+    assert_eq!((state, ledger.copied, ledger.saved), (ProducerState::Lost, 100, 6));
+    assert_eq!((ledger.dropped.get(DropReason::GatewayLost), ledger.in_flight), (94, 0));
+
+    send(&mut shards[1], 3..4, Some(build_report(2, 20, 0, [16, 4])));
+    let (state, ledger) = sum(&shards);
+    assert_eq!((state, ledger.copied, ledger.saved), (ProducerState::Active, 20, 7));
+    assert_eq!((ledger.dropped.total(), ledger.in_flight), (0, 13));
+}

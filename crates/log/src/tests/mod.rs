@@ -1,0 +1,9 @@
+//! Tests of the state machine, the index and the ledger together, without a network or a clock.
+
+mod append;
+mod clock;
+mod index;
+mod ledger;
+mod replica;
+mod runs;
+mod simulation;
