@@ -1,12 +1,25 @@
 //! The handle of one replica.
-#![allow(unused_variables)]
 
+use std::marker::PhantomData;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use openraft::errors::ClientWriteError;
+use parking_lot::RwLock;
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
-use crate::{GroupStatus, Leadership, ProposeError, ReadError, StateMachine};
+use crate::proposals::Outcome;
+use crate::replica::Replica;
+use crate::types::EntryKind;
+use crate::{
+    GroupStatus, Leadership, Member, MembershipError, Node, ProposeError, ReadError, StateMachine,
+};
+
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The longest command.
 pub const MAX_COMMAND_BYTES: usize = 48 << 20;
@@ -20,22 +33,40 @@ pub struct LogEntry {
     pub command: Bytes,
 }
 
-/// A command that has its place in the leader's queue.
-pub struct Proposal<S>(std::marker::PhantomData<S>);
+/// A command that is in the leader's queue.
+pub struct Proposal<S> {
+    replica: Arc<Replica>,
+    receiver: oneshot::Receiver<Outcome>,
+    state_type: PhantomData<fn() -> S>,
+}
 
 impl<S: StateMachine> Proposal<S> {
     /// Waits until the command is on the disks of a quorum and applied here, for at most 5 s.
     pub async fn wait_for_reply(self) -> Result<S::Reply, ProposeError> {
-        todo!()
+        match timeout(PROPOSAL_TIMEOUT, self.receiver).await {
+            Ok(Ok(Ok(response))) => {
+                let reply = response.data.and_then(|reply| reply.downcast().ok());
+                Ok(*reply.expect("a command has a reply of its state machine's type"))
+            }
+            Ok(Ok(Err(ClientWriteError::ForwardToLeader(_)))) => {
+                Err(self.replica.build_not_leader_error())
+            }
+            _ => Err(ProposeError::OutcomeUnknown),
+        }
     }
 }
 
 /// This node's replica of a group. Clones are handles to the same replica.
-pub struct Group<S>(std::marker::PhantomData<S>);
+pub struct Group<S> {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) state: Arc<RwLock<S>>,
+    /// Keeps the replica's tasks running.
+    pub(crate) _node: Node,
+}
 
 impl<S> Clone for Group<S> {
     fn clone(&self) -> Self {
-        todo!()
+        Self { replica: self.replica.clone(), state: self.state.clone(), _node: self._node.clone() }
     }
 }
 
@@ -47,29 +78,50 @@ impl<S: StateMachine> Group<S> {
 
     /// Queues `command` without waiting. Commands enter the log in the order of these calls.
     pub fn start_proposal(&self, command: Bytes) -> Result<Proposal<S>, ProposeError> {
-        todo!()
+        self.queue_command(command, false)
+    }
+
+    /// Like [`Group::propose`], but may use the reserved disk space. It is for the few small commands
+    /// that must go on when the disk is full, such as those that lead to a purge.
+    pub async fn propose_from_reserve(&self, command: Bytes) -> Result<S::Reply, ProposeError> {
+        self.queue_command(command, true)?.wait_for_reply().await
+    }
+
+    /// Returns false if this replica or, as far as a leader knows, a quorum is down to its reserved
+    /// disk space, so that only [`Group::propose_from_reserve`] can succeed.
+    pub fn has_disk_space(&self) -> bool {
+        self.replica.has_disk_space()
+    }
+
+    fn queue_command(
+        &self,
+        command: Bytes,
+        may_use_reserve: bool,
+    ) -> Result<Proposal<S>, ProposeError> {
+        let receiver = self.replica.start_proposal(command, may_use_reserve)?;
+        Ok(Proposal { replica: self.replica.clone(), receiver, state_type: PhantomData })
     }
 
     /// Confirms with a quorum that this replica is the leader, and waits until its state machine
     /// has applied everything committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<(), ProposeError> {
-        todo!()
+        self.replica.wait_for_read_barrier().await.map(drop)
     }
 
     /// Calls `read` with the local state machine, which may be stale unless
     /// [`Group::wait_for_read_barrier`] came first. Applying waits while `read` runs.
     pub fn read_state<T>(&self, read: impl FnOnce(&S) -> T) -> T {
-        todo!()
+        read(&self.state.read())
     }
 
     /// Returns a receiver of this replica's view of the leader.
     pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
-        todo!()
+        self.replica.leadership.subscribe()
     }
 
     /// Returns a receiver of the exclusive end of the applied indexes.
     pub fn watch_applied_end_index(&self) -> watch::Receiver<u64> {
-        todo!()
+        self.replica.machine.applied_end_index.subscribe()
     }
 
     /// Reads the applied commands in `range`, on any replica. It stops at about `max_bytes`, but
@@ -80,23 +132,42 @@ impl<S: StateMachine> Group<S> {
         range: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<LogEntry>, ReadError> {
-        todo!()
+        let mut range = range.start..range.end.min(self.replica.get_applied_end_index());
+        let mut commands = Vec::new();
+        while commands.is_empty() && !range.is_empty() {
+            let entries = self.replica.read_entries(range.clone(), max_bytes).await?;
+            range.start += entries.len() as u64;
+            let entries = entries.into_iter().filter(|entry| entry.kind == EntryKind::Command);
+            commands.extend(
+                entries.map(|entry| LogEntry { index: entry.id.index, command: entry.payload }),
+            );
+        }
+        Ok(commands)
     }
 
     /// Lets this replica delete the applied entries before `index`. It checkpoints the state machine
     /// and deletes whole segments, in the background. Call it on every replica.
     pub fn purge_before(&self, index: u64) {
-        todo!()
+        let index = index.min(self.replica.get_applied_end_index());
+        self.replica.purge_index.fetch_max(index, Ordering::Relaxed);
     }
 
     /// Returns the lowest index from which this replica's segments hold at most `max_bytes`, or the
     /// start of its newest segment.
     pub fn find_retention_index(&self, max_bytes: u64) -> u64 {
-        todo!()
+        let store = &self.replica.store;
+        store.archive.find_retention_index(max_bytes).unwrap_or_else(|| store.first_index())
     }
 
     /// Returns this replica's state and counters.
     pub fn get_status(&self) -> GroupStatus {
-        todo!()
+        self.replica.get_status()
+    }
+
+    /// Makes `voters` the group's only members. New ones join as learners, and nobody is promoted or
+    /// removed until all of `voters` hold every retained entry. Call it on the leader, and again after
+    /// an error that is not [`MembershipError::Invalid`].
+    pub async fn change_members(&self, voters: &[Member]) -> Result<(), MembershipError> {
+        self.replica.change_members(voters).await
     }
 }

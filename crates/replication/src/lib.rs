@@ -4,14 +4,32 @@
 //! each state machine. The Raft log doubles as the user's data store: committed entries can be read
 //! by index, and are deleted only by [`Group::purge_before`].
 
+pub mod admin;
+mod applier;
+mod backfill;
+pub mod disk;
 mod error;
 mod group;
+mod log_storage;
+mod membership;
 mod node;
+mod options;
+mod peer;
+mod proposals;
+mod protocol;
+mod rejoin;
+mod replica;
+mod service;
+mod startup;
 mod state_machine;
 mod status;
+mod store;
+mod supervisor;
+mod types;
 
 pub use crate::error::{MembershipError, ProposeError, ReadError, StartError};
 pub use crate::group::{Group, LogEntry, MAX_COMMAND_BYTES, Proposal};
-pub use crate::node::{GroupOptions, Node};
+pub use crate::node::Node;
+pub use crate::options::GroupOptions;
 pub use crate::state_machine::{RestoreError, StateMachine};
 pub use crate::status::{GroupStatus, Leadership, Member, MemberStatus, ReplicaPhase};

@@ -1,58 +1,202 @@
 //! The Raft groups of one process.
-#![allow(unused_variables)]
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use shadowtee_rpc::{Router, Transport};
+use bytes::Bytes;
+use futures::future::{Either, join_all, ready};
+use parking_lot::{Mutex, RwLock};
+use shadowtee_rpc::{Message, Method, Router, Status, Transport};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use tracing::Instrument;
 
-use crate::{Group, Member, StartError, StateMachine};
+use crate::applier::Machine;
+use crate::disk::{Disk, SystemDisk};
+use crate::proposals::ProposalQueue;
+use crate::protocol::{Addressed, Methods, Request};
+use crate::replica::Replica;
+use crate::store::Store;
+use crate::types::get_node_id;
+use crate::{Group, GroupOptions, StartError, StateMachine, admin, service};
 
-/// The settings of one group.
-#[derive(Clone, Debug)]
-pub struct GroupOptions {
-    /// Identifies the group on every node, and names its subdirectory.
-    pub name: String,
-    /// The members with which the group forms, once all of them have started with an empty disk.
-    /// Afterwards they are only the peers to ask for the current membership.
-    pub initial_members: Vec<Member>,
-    /// A segment is sealed at this size. Disk space is freed in whole segments.
-    pub segment_bytes: u64,
-}
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl GroupOptions {
-    /// Returns the default settings.
-    pub fn new(name: impl Into<String>, initial_members: Vec<Member>) -> Self {
-        Self { name: name.into(), initial_members, segment_bytes: 64 << 20 }
-    }
-}
-
-/// The Raft groups of one process. All members of a group have the role of `transport`.
+/// The Raft groups of one process. All members of a group have the role of `transport`. The groups
+/// run until [`Node::shutdown`], or until the node and all its [`Group`] handles are dropped.
 #[derive(Clone)]
-pub struct Node {}
+pub struct Node(Arc<NodeState>);
+
+struct NodeState {
+    name: String,
+    node_id: u64,
+    directory: PathBuf,
+    disk: Arc<dyn Disk>,
+    transport: Transport,
+    replicas: RwLock<BTreeMap<String, Arc<Replica>>>,
+    tasks: Mutex<JoinSet<()>>,
+    writers: Mutex<JoinSet<()>>,
+}
 
 impl Node {
     /// Creates and locks `directory`, where the node called `name` stores its groups.
     pub fn open(name: &str, directory: &Path, transport: &Transport) -> Result<Self, StartError> {
-        todo!()
+        let disk = SystemDisk::open(directory)
+            .map_err(|source| StartError::Storage { path: directory.into(), source })?;
+        Ok(Self::create(name, directory, Arc::new(disk), transport))
     }
 
-    /// Adds the methods that peers call. They also serve groups that start later.
+    /// Creates a node on a simulated disk.
+    pub fn with_disk(name: &str, disk: Arc<dyn Disk>, transport: &Transport) -> Self {
+        Self::create(name, Path::new(name), disk, transport)
+    }
+
+    fn create(name: &str, directory: &Path, disk: Arc<dyn Disk>, transport: &Transport) -> Self {
+        Self(Arc::new(NodeState {
+            name: name.into(),
+            node_id: get_node_id(name),
+            directory: directory.into(),
+            disk,
+            transport: transport.clone(),
+            replicas: RwLock::default(),
+            tasks: Mutex::default(),
+            writers: Mutex::default(),
+        }))
+    }
+
+    /// Adds the methods that peers and operators call. They also serve groups that start later.
     pub fn add_methods(&self, router: &mut Router) {
-        todo!()
+        let methods = Methods::new(self.0.transport.role());
+        self.add_peer_method(router, methods.append, service::handle_append);
+        self.add_peer_method(router, methods.install, service::handle_install);
+        self.add_peer_method(router, methods.vote, |it, body, _| service::handle_vote(it, body));
+        self.add_peer_method(router, methods.fetch, |it, body, _| service::handle_fetch(it, body));
+        self.add_peer_method(router, methods.take_over, |it, body, _| {
+            service::handle_take_over(it, body)
+        });
+        self.add_peer_method(router, methods.report, |it, (), _| async move {
+            Ok(it.build_report().await)
+        });
+        self.add_peer_method(router, methods.count_missing, |it, (), _| {
+            ready(Ok(it.count_missing_entries()))
+        });
+
+        let node = Arc::downgrade(&self.0);
+        router.add_with_state(admin::LIST_GROUPS, &node, |node, ()| async move {
+            let node = upgrade_node(&node)?;
+            Ok(node.replicas.read().values().map(|replica| replica.get_status()).collect())
+        });
+        router.add_with_state(admin::CHANGE_MEMBERS, &node, |node, (group, members)| async move {
+            let replica = upgrade_node(&node)?.find_replica(&group)?;
+            Ok(replica.change_members(&members).await?)
+        });
+    }
+
+    fn add_peer_method<Body, Response: Message, F>(
+        &self,
+        router: &mut Router,
+        method: Method<Request<Body>, Response>,
+        handler: impl Fn(Arc<Replica>, Body, Vec<Bytes>) -> F + Send + Sync + 'static,
+    ) where
+        Request<Body>: Message,
+        F: Future<Output = Result<Response, Status>> + Send + 'static,
+    {
+        router.add_with_state(method, &Arc::downgrade(&self.0), move |node, request| {
+            let Addressed { group, node_id, body } = request.header;
+            let replica = upgrade_node(&node).and_then(|node| match node_id == node.node_id {
+                true => node.find_replica(&group),
+                false => Err(Status::Rejected(format!("this address belongs to {}", node.name))),
+            });
+            match replica {
+                Ok(replica) => Either::Left(handler(replica, body, request.payloads)),
+                Err(status) => Either::Right(ready(Err(status))),
+            }
+        });
     }
 
     /// Opens a group's store and restores `state_machine`, which must be in its initial state. It
-    /// does not wait for peers: the group forms or rejoins in the background.
+    /// does not wait for peers: the group forms or rejoins in the background. On a node that is not
+    /// a member, the replica stays idle until [`Group::change_members`] adds it.
     pub async fn start_group<S: StateMachine>(
         &self,
         options: GroupOptions,
         state_machine: S,
     ) -> Result<Group<S>, StartError> {
-        todo!()
+        let node = &self.0;
+        let name = options.name.clone();
+        let to_invalid = |reason| StartError::Invalid { group: name.clone(), reason };
+        options.validate().map_err(to_invalid)?;
+        if node.replicas.read().contains_key(&name) {
+            return Err(to_invalid("it is already running".into()));
+        }
+        let (store, is_current, writer) = Store::open(node.disk.clone(), options.clone())
+            .await
+            .map_err(|source| StartError::Storage { path: node.directory.join(&name), source })?;
+        let state = Arc::new(RwLock::new(state_machine));
+        let machine = Machine::new(state.clone());
+        machine
+            .restore_checkpoint(store.get_checkpoint())
+            .map_err(|error| to_invalid(format!("cannot restore its checkpoint: {error}")))?;
+        let replica = Arc::new(Replica {
+            options,
+            node_id: node.node_id,
+            transport: node.transport.clone(),
+            methods: Methods::new(node.transport.role()),
+            store,
+            machine,
+            proposals: ProposalQueue::new(),
+            raft: Default::default(),
+            floor: Default::default(),
+            is_outsider: false.into(),
+            leadership: Default::default(),
+            state_changed: Default::default(),
+            purge_index: Default::default(),
+            is_installing_snapshot: Default::default(),
+            election_pause_end: Mutex::new(Instant::now()),
+            is_peer_disk_full: Default::default(),
+            fetch_peer_id: Default::default(),
+        });
+        let span = tracing::info_span!("replica", group = name);
+        node.writers.lock().spawn(writer.instrument(span.clone()));
+        let mut tasks = node.tasks.lock();
+        tasks.spawn(replica.clone().run(is_current).instrument(span.clone()));
+        tasks.spawn(replica.clone().maintain_storage().instrument(span.clone()));
+        tasks.spawn(replica.clone().repair_segments().instrument(span));
+        node.replicas.write().insert(name, replica.clone());
+        Ok(Group { replica, state, _node: self.clone() })
     }
 
     /// Hands over leaderships and stops all groups.
     pub async fn shutdown(&self) {
-        todo!()
+        let replicas: Vec<_> = self.0.replicas.read().values().cloned().collect();
+        join_all(replicas.iter().map(|replica| replica.hand_over_leadership(|_| true))).await;
+        self.0.replicas.write().clear();
+        let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
+        tasks.shutdown().await;
+        join_all(replicas.iter().map(|replica| {
+            replica.leadership.send_replace(Default::default());
+            timeout(SHUTDOWN_TIMEOUT, async {
+                if let Some(raft) = replica.raft.get() {
+                    let _ = raft.shutdown().await;
+                }
+                replica.store.flush().await;
+            })
+        }))
+        .await;
+        let mut writers = std::mem::take(&mut *self.0.writers.lock());
+        writers.shutdown().await;
     }
+}
+
+impl NodeState {
+    fn find_replica(&self, group: &str) -> Result<Arc<Replica>, Status> {
+        let replica = self.replicas.read().get(group).cloned();
+        replica.ok_or_else(|| Status::Unavailable(format!("{} does not run {group}", self.name)))
+    }
+}
+
+fn upgrade_node(node: &Weak<NodeState>) -> Result<Arc<NodeState>, Status> {
+    node.upgrade().ok_or_else(|| Status::Unavailable("the node has stopped".into()))
 }

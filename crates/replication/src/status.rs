@@ -35,6 +35,8 @@ pub enum ReplicaPhase {
     CatchingUp,
     /// It takes part fully.
     Active,
+    /// It is not a member, and waits to be added.
+    Idle,
 }
 
 /// One member, as its group's leader sees it.

@@ -27,6 +27,8 @@ struct Targets {
     /// Grows when a redirect names a node that was added after this client was created.
     clients: Vec<Client>,
     leader_index: usize,
+    /// Advances independently of redirects, so that stale ones cannot hide a node from the search.
+    search_index: usize,
 }
 
 impl LeaderClient {
@@ -45,7 +47,7 @@ impl LeaderClient {
             transport: transport.clone(),
             server_role,
             attempt_timeout: DEFAULT_ATTEMPT_TIMEOUT,
-            targets: Arc::new(Mutex::new(Targets { clients, leader_index: 0 })),
+            targets: Arc::new(Mutex::new(Targets { clients, leader_index: 0, search_index: 0 })),
         }
     }
 
@@ -65,7 +67,7 @@ impl LeaderClient {
     /// use [`LeaderClient::get_leader`] and their own retry loop need this.
     pub fn report_failure(&self, client: &Client, error: &CallError) {
         let mut targets = self.targets.lock();
-        let Targets { clients, leader_index } = &mut *targets;
+        let Targets { clients, leader_index, search_index } = &mut *targets;
         let is_presumed_leader = |leader: &Client| leader.address() == client.address();
         if !error.is_transient() || !clients.get(*leader_index).is_some_and(is_presumed_leader) {
             return;
@@ -79,7 +81,11 @@ impl LeaderClient {
                     clients.len() - 1
                 })
             }
-            _ => (*leader_index + 1) % clients.len(),
+            _ => {
+                let step = if (*search_index + 1) % clients.len() == *leader_index { 2 } else { 1 };
+                *search_index = (*search_index + step) % clients.len();
+                *search_index
+            }
         };
     }
 

@@ -1,0 +1,14 @@
+//! The methods with which an operator inspects and changes groups.
+
+use shadowtee_rpc::{Method, Role};
+
+use crate::{GroupStatus, Member};
+
+/// Returns the status of every replica on a node.
+pub const LIST_GROUPS: Method<(), Vec<GroupStatus>> =
+    Method::new("raft.list_groups", &[Role::Admin, Role::Controller]).idempotent();
+
+/// Calls [`Group::change_members`](crate::Group::change_members) on the named group's leader. The
+/// answer is `Unavailable` while a new member is catching up.
+pub const CHANGE_MEMBERS: Method<(String, Vec<Member>), ()> =
+    Method::new("raft.change_members", &[Role::Admin]).idempotent();

@@ -1,0 +1,109 @@
+//! Copies missing and corrupt segments from peers, and looks for corruption in idle ones.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::ReadError;
+use crate::replica::Replica;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const COPY_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+enum CopyError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Write(#[from] io::Error),
+}
+
+impl Replica {
+    pub async fn repair_segments(self: Arc<Self>) {
+        let (mut scrub_time, mut scrub_index) = (Instant::now() + self.options.scrub_interval, 0);
+        let mut attempt_count = 0;
+        loop {
+            let applied_end_index = self.get_applied_end_index();
+            let damaged_ranges = self.store.archive.list_damaged_segments();
+            if damaged_ranges.last().is_some_and(|range| !self.store.archive.is_sealed(range.start))
+            {
+                self.store.seal_open_segment().await;
+                continue;
+            }
+            let repairs = damaged_ranges.into_iter().filter(|range| range.end <= applied_end_index);
+            let gaps = self.store.list_gaps().into_iter().filter(|_| !self.store.is_disk_full());
+            let tasks: Vec<_> = (repairs.map(|range| (range, u64::MAX)))
+                .chain(gaps.map(|range| (range, self.store.segment_bytes)))
+                .collect();
+            // Rotating keeps one range that nobody can supply from blocking the others.
+            if let Some((range, max_bytes)) = tasks.get(attempt_count % tasks.len().max(1)).cloned()
+            {
+                match self.copy_segment(range.clone(), max_bytes).await {
+                    Ok(()) => continue,
+                    Err(CopyError::Read(ReadError::Purged { .. })) => sleep(POLL_INTERVAL).await,
+                    Err(error) => {
+                        tracing::warn!(%error, ?range, "cannot copy entries from a peer yet");
+                        sleep(RETRY_DELAY).await;
+                    }
+                }
+                attempt_count += 1;
+            }
+            if Instant::now() >= scrub_time {
+                scrub_index = self.scrub_segment(scrub_index).await;
+                scrub_time = Instant::now() + self.options.scrub_interval;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Writes one segment with the entries of `range`, or its first `max_bytes`.
+    async fn copy_segment(&self, mut range: Range<u64>, max_bytes: u64) -> Result<(), CopyError> {
+        let first_index = range.start;
+        let mut entries = self.read_entries(range.clone(), COPY_BATCH_BYTES).await?;
+        let mut builder = self
+            .store
+            .run_job(move |store| store.archive.create_temporary_segment(first_index))
+            .await?;
+        loop {
+            builder = self
+                .store
+                .run_job(move |_| builder.append_entries(&entries).map(|()| builder))
+                .await?;
+            range.start = builder.range().end;
+            if range.is_empty() || builder.length() >= max_bytes {
+                break;
+            }
+            entries = self.read_entries(range.clone(), COPY_BATCH_BYTES).await?;
+        }
+        tracing::debug!(range = ?builder.range(), "copied a segment");
+        let seal = move |store: &crate::store::Store| {
+            store.archive.seal_segment(&builder)?;
+            // A purge may have passed this segment while it was being copied.
+            store.archive.delete_before(store.first_index())
+        };
+        Ok(self.store.run_job(seal).await?)
+    }
+
+    /// Verifies the first segment from `index` on, and returns where to continue next time.
+    async fn scrub_segment(&self, index: u64) -> u64 {
+        let segments = self.store.archive.list_segments();
+        let Some(mut range) = segments.into_iter().find(|range| range.start >= index) else {
+            return 0;
+        };
+        while !range.is_empty() {
+            let rest = range.clone();
+            let read = move |store: &crate::store::Store| {
+                store.archive.read_entries(rest, COPY_BATCH_BYTES).len()
+            };
+            match self.store.run_job(read).await {
+                0 => break,
+                entry_count => range.start += entry_count as u64,
+            }
+        }
+        range.end
+    }
+}

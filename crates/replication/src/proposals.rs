@@ -1,0 +1,92 @@
+//! Admits commands and hands them to Raft in batches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::raft::ClientWriteResult;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::replica::Replica;
+use crate::types::{Command, Raft, Types};
+use crate::{MAX_COMMAND_BYTES, ProposeError};
+
+/// The most that may be proposed and not yet applied.
+const MAX_PENDING_BYTES: usize = 64 << 20;
+
+/// What a proposal occupies besides its command.
+const PROPOSAL_OVERHEAD_BYTES: usize = 512;
+
+/// Delivers the outcome of a write. It holds the write's share of [`MAX_PENDING_BYTES`] for as long
+/// as Raft holds the write, even if the proposer has given up.
+pub(crate) struct Responder<T> {
+    sender: oneshot::Sender<T>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Responder<T> {
+    fn on_complete(self, result: T) {
+        let _ = self.sender.send(result);
+    }
+}
+
+pub(crate) type Outcome = ClientWriteResult<Types>;
+
+pub(crate) struct ProposalQueue {
+    writes: Mutex<Vec<(Command, Option<Responder<Outcome>>)>>,
+    write_queued: Notify,
+    free_bytes: Arc<Semaphore>,
+}
+
+impl ProposalQueue {
+    pub fn new() -> Self {
+        let free_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+        Self { writes: Mutex::default(), write_queued: Notify::new(), free_bytes }
+    }
+
+    /// Runs until Raft stops.
+    pub async fn forward_writes(&self, raft: &Raft) {
+        loop {
+            self.write_queued.notified().await;
+            let writes = std::mem::take(&mut *self.writes.lock());
+            if !writes.is_empty() && raft.write_many(writes).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl Replica {
+    pub fn start_proposal(
+        &self,
+        command: Bytes,
+        may_use_reserve: bool,
+    ) -> Result<oneshot::Receiver<Outcome>, ProposeError> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(ProposeError::TooLarge { length: command.len() });
+        }
+        if !self.leadership.borrow().is_leader {
+            return Err(self.build_not_leader_error());
+        }
+        if self.store.is_stalled() || (!may_use_reserve && !self.has_disk_space()) {
+            return Err(ProposeError::DiskFull);
+        }
+        let queue = &self.proposals;
+        let cost = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
+        let permit = queue.free_bytes.clone().try_acquire_many_owned(cost).ok();
+        let permit =
+            permit.filter(|_| !self.store.has_backlog()).ok_or(ProposeError::Overloaded)?;
+        let (sender, receiver) = oneshot::channel();
+        queue.writes.lock().push((Command(command), Some(Responder { sender, _permit: permit })));
+        queue.write_queued.notify_one();
+        Ok(receiver)
+    }
+
+    /// Whether this replica and a quorum have more than their reserved disk space.
+    pub fn has_disk_space(&self) -> bool {
+        let is_full = self.is_peer_disk_full.lock();
+        !self.store.is_disk_full()
+            && (!is_full.values().any(|is_full| *is_full)
+                || self.get_membership().has_quorum(|id| is_full.get(&id) != Some(&true)))
+    }
+}

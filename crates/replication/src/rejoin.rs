@@ -1,0 +1,88 @@
+//! What a replica must learn before it takes part, when its disk may have lost data.
+//!
+//! Raft assumes that a replica remembers its votes and the entries that it acknowledged. Every such
+//! promise was made to a peer that had already stored the term, or submitted the entry. So the
+//! highest term and the most up-to-date log among all other voters bound everything forgotten. The
+//! replica adopts that term, and votes as though it had that log until it really does.
+//!
+//! This module is the pure decision. `tests/model` checks it exhaustively.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{LogId, Membership};
+
+/// What a replica has on its disk, whatever its phase.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PeerReport {
+    pub term: u64,
+    pub last_id: Option<LogId>,
+    pub membership: Option<(LogId, Membership)>,
+    /// The membership with which this replica would form the group.
+    pub initial_membership: Membership,
+}
+
+/// An upper bound on what a replica may have promised and forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Floor {
+    pub term: u64,
+    pub last_id: Option<LogId>,
+}
+
+impl Floor {
+    /// Whether a log that ends at `last_id` may receive this replica's vote. The replica's own log
+    /// must also pass before it may be a candidate.
+    pub fn admits(&self, last_id: Option<LogId>) -> bool {
+        last_id >= self.last_id
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    /// More reports are needed, from some or all of these nodes.
+    Wait(Vec<u64>),
+    /// Every node is empty, but this one would form the group with other members.
+    Mismatch(u64),
+    /// Every node is empty, so the group is new.
+    Form,
+    Join(Floor),
+}
+
+/// Returns the newest membership in `reports`.
+pub(crate) fn find_membership(reports: &BTreeMap<u64, PeerReport>) -> Option<&Membership> {
+    let memberships = reports.values().filter_map(|report| report.membership.as_ref());
+    memberships.max_by_key(|(id, _)| *id).map(|(_, membership)| membership)
+}
+
+/// Decides from the `reports` that were requested after this process started, its own included.
+/// `known_ids` are all nodes in the configuration.
+pub(crate) fn decide_rejoin(
+    own_id: u64,
+    known_ids: &[u64],
+    reports: &BTreeMap<u64, PeerReport>,
+) -> Decision {
+    let is_silent = |id: &u64| !reports.contains_key(id);
+    let Some(membership) = find_membership(reports) else {
+        // One empty disk is a loss; only all of them together are a new group.
+        let silent_ids: Vec<u64> = known_ids.iter().copied().filter(is_silent).collect();
+        if !silent_ids.is_empty() {
+            return Decision::Wait(silent_ids);
+        }
+        let own_voters = &reports[&own_id].initial_membership.voter_sets;
+        let mismatch =
+            reports.iter().find(|(_, peer)| peer.initial_membership.voter_sets != *own_voters);
+        return mismatch.map_or(Decision::Form, |(id, _)| Decision::Mismatch(*id));
+    };
+    let voter_ids = membership.members.keys().copied().filter(|id| membership.is_voter(*id));
+    let silent_ids: Vec<u64> = voter_ids.filter(is_silent).collect();
+    // A node that a quorum does not know as a voter has never counted toward a decision alone.
+    let is_outsider = !membership.is_voter(own_id) && membership.has_quorum(|id| !is_silent(&id));
+    if !silent_ids.is_empty() && !is_outsider {
+        return Decision::Wait(silent_ids);
+    }
+    Decision::Join(Floor {
+        term: reports.values().map(|report| report.term).max().unwrap_or(0),
+        last_id: reports.values().filter_map(|report| report.last_id).max(),
+    })
+}

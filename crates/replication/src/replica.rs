@@ -1,0 +1,230 @@
+//! The state that all parts of one replica share.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use shadowtee_rpc::{CallError, Message, Method, Status, Transport, WithPayloads};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use crate::applier::Machine;
+use crate::proposals::ProposalQueue;
+use crate::protocol::{Addressed, FetchRequest, Methods, Request};
+use crate::rejoin::{Floor, PeerReport};
+use crate::store::Store;
+use crate::types::{Entry, Membership, Raft, get_node_id};
+use crate::{
+    GroupOptions, GroupStatus, Leadership, Member, MemberStatus, ProposeError, ReadError,
+    ReplicaPhase,
+};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Replica {
+    pub options: GroupOptions,
+    pub node_id: u64,
+    pub transport: Transport,
+    pub methods: Methods,
+    pub store: Arc<Store>,
+    pub machine: Machine,
+    pub proposals: ProposalQueue,
+    /// Unset while the replica consults its peers.
+    pub raft: OnceLock<Raft>,
+    /// Set until the replica has caught up.
+    pub floor: Mutex<Option<Floor>>,
+    /// Whether the peers did not count this node as a voter when it last consulted them.
+    pub is_outsider: AtomicBool,
+    pub leadership: watch::Sender<Leadership>,
+    /// Wakes the supervisor before its next tick.
+    pub state_changed: Notify,
+    /// The index before which the user no longer needs entries.
+    pub purge_index: AtomicU64,
+    pub is_installing_snapshot: AtomicBool,
+    /// Until then this replica starts no election, because a slow disk is delaying the last one.
+    pub election_pause_end: Mutex<Instant>,
+    /// By node ID: what each follower's last response said.
+    pub is_peer_disk_full: Mutex<BTreeMap<u64, bool>>,
+    /// The peer that is asked first for entries.
+    pub fetch_peer_id: AtomicU64,
+}
+
+impl Replica {
+    pub fn get_raft(&self) -> Result<&Raft, Status> {
+        self.raft.get().ok_or_else(|| Status::Unavailable("consulting the other replicas".into()))
+    }
+
+    pub fn get_phase(&self) -> ReplicaPhase {
+        let is_member = self.get_membership().members.contains_key(&self.node_id);
+        let floor = *self.floor.lock();
+        match (self.raft.get(), floor) {
+            (None, _) => ReplicaPhase::Consulting,
+            _ if !is_member && self.is_outsider.load(Ordering::Relaxed) => ReplicaPhase::Idle,
+            (_, Some(_)) => ReplicaPhase::CatchingUp,
+            (_, None) => ReplicaPhase::Active,
+        }
+    }
+
+    /// Returns the newest membership in the log, committed or not.
+    pub fn get_membership(&self) -> Membership {
+        let tail = self.store.tail.lock();
+        tail.outline.membership().map(|(_, membership)| membership.clone()).unwrap_or_default()
+    }
+
+    pub fn get_applied_end_index(&self) -> u64 {
+        *self.machine.applied_end_index.borrow()
+    }
+
+    /// Returns `member` with the address that this node's configuration has for it, if any, so
+    /// that a node can move without a membership change.
+    pub fn resolve_member(&self, member: &Member) -> Member {
+        self.options
+            .list_known_nodes()
+            .find(|known| known.name == member.name)
+            .unwrap_or(member)
+            .clone()
+    }
+
+    pub fn build_not_leader_error(&self) -> ProposeError {
+        let leader = self.leadership.borrow().leader.clone();
+        ProposeError::NotLeader {
+            leader: leader.filter(|it| get_node_id(&it.name) != self.node_id),
+        }
+    }
+
+    pub fn build_request<T>(&self, node_id: u64, body: T, payloads: Vec<Bytes>) -> Request<T> {
+        WithPayloads {
+            header: Addressed { group: self.options.name.clone(), node_id, body },
+            payloads,
+        }
+    }
+
+    /// Calls `peer` on the connection that all groups share for small messages.
+    pub async fn call_peer<T, Response: Message>(
+        &self,
+        peer: &Member,
+        method: Method<Request<T>, Response>,
+        body: T,
+        timeout: Duration,
+    ) -> Result<Response, CallError>
+    where
+        Request<T>: Message,
+    {
+        let client =
+            self.transport.get_client(self.transport.role(), &self.resolve_member(peer).address);
+        client
+            .call(method, &self.build_request(get_node_id(&peer.name), body, Vec::new()), timeout)
+            .await
+    }
+
+    /// Describes the log as submitted so far, once that is durable. A leader replicates entries
+    /// before its own fsync, so reporting only what is already durable would hide some.
+    pub async fn build_report(&self) -> PeerReport {
+        let (last_id, membership) = {
+            let tail = self.store.tail.lock();
+            (tail.outline.last_id, tail.outline.membership().cloned())
+        };
+        self.store.flush().await;
+        let term = self.store.tail.lock().vote.term;
+        let initial_membership = Membership::from_voters(&self.options.initial_members);
+        PeerReport { term, last_id, membership, initial_membership }
+    }
+
+    /// Reads about `max_bytes` from the start of `range`, from a peer if necessary. The first entry
+    /// must be committed or held locally.
+    pub async fn read_entries(
+        &self,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let check_retained = || match self.store.first_index() {
+            first_index if range.start < first_index => Err(ReadError::Purged { first_index }),
+            _ => Ok(()),
+        };
+        check_retained()?;
+        let entries = self.store.read_entries(range.clone(), max_bytes).await;
+        if !entries.is_empty() {
+            return Ok(entries);
+        }
+        check_retained()?;
+        self.fetch_entries(range, max_bytes).await
+    }
+
+    async fn fetch_entries(
+        &self,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let mut peers: Vec<_> = self.get_membership().members.into_iter().collect();
+        peers.retain(|(id, _)| *id != self.node_id);
+        peers.sort_by_key(|(id, _)| *id != self.fetch_peer_id.load(Ordering::Relaxed));
+        let mut first_indexes = Vec::new();
+        for (id, peer) in &peers {
+            let request = FetchRequest { range: range.clone(), max_bytes };
+            let Ok(WithPayloads { header, payloads }) =
+                self.call_peer(peer, self.methods.fetch, request, FETCH_TIMEOUT).await
+            else {
+                continue;
+            };
+            match header.entries.join_entries(range.start, payloads) {
+                Ok(entries) if !entries.is_empty() => {
+                    self.fetch_peer_id.store(*id, Ordering::Relaxed);
+                    return Ok(entries);
+                }
+                _ => first_indexes.push(header.first_index),
+            }
+        }
+        // Nobody has a copy, and a user has declared the entry expired on some replica.
+        let is_unanimous = first_indexes.len() == peers.len();
+        match first_indexes.into_iter().filter(|first| *first > range.start).min() {
+            Some(first_index) if is_unanimous => {
+                self.purge_index.fetch_max(first_index, Ordering::Relaxed);
+                Err(ReadError::Purged { first_index })
+            }
+            _ => Err(ReadError::Unavailable { index: range.start }),
+        }
+    }
+
+    /// Counts the entries in gaps and in damaged segments.
+    pub fn count_missing_entries(&self) -> u64 {
+        let ranges =
+            self.store.list_gaps().into_iter().chain(self.store.archive.list_damaged_segments());
+        ranges.map(|range| range.end - range.start).sum()
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        let log_end_index = self.store.tail.lock().outline.end_index();
+        let matched_ids =
+            self.raft.get().and_then(|raft| raft.metrics().borrow_watched().replication.clone());
+        let membership = self.get_membership();
+        let mut members: Vec<_> = (membership.members.iter())
+            .map(|(id, member)| MemberStatus {
+                member: self.resolve_member(member),
+                is_voter: membership.is_voter(*id),
+                lag_entry_count: matched_ids.as_ref().and_then(|ids| ids.get(id)).map(|matched| {
+                    log_end_index.saturating_sub(matched.map_or(0, |id| id.index + 1))
+                }),
+            })
+            .collect();
+        members.sort_by(|left, right| left.member.cmp(&right.member));
+        let leadership = self.leadership.borrow().clone();
+        GroupStatus {
+            group: self.options.name.clone(),
+            phase: self.get_phase(),
+            leadership,
+            members,
+            first_index: self.store.first_index(),
+            applied_end_index: self.get_applied_end_index(),
+            log_end_index,
+            stored_bytes: self.store.archive.get_stored_bytes(),
+            missing_entry_count: self.count_missing_entries(),
+            corruption_count: self.store.get_corruption_count(),
+            is_disk_full: self.store.is_disk_full(),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Takes a replica from a recovered store to full participation.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::SnapshotPolicy;
+use tokio::time::{Instant, sleep};
+
+use crate::applier::Applier;
+use crate::log_storage::LogStorage;
+use crate::peer::PeerFactory;
+use crate::rejoin::{Decision, Floor, PeerReport, decide_rejoin, find_membership};
+use crate::replica::Replica;
+use crate::types::{Entry, LogId, Membership, Raft, Vote, get_node_id};
+use crate::{Member, ReplicaPhase};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 100;
+
+/// A follower campaigns after the leader's lease, which equals the maximum, plus a random time in
+/// this range: 0.9 to 1.2 s after the last heartbeat.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..600;
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const REPORT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The peer that defined the floor may lose its own disk, so an unreached floor is measured again.
+const FLOOR_LIFETIME: Duration = Duration::from_secs(3);
+
+impl Replica {
+    /// Starts Raft, after consulting the peers unless the disk `is_current`.
+    pub async fn start_raft(self: &Arc<Self>, is_current: bool) -> Result<&Raft, String> {
+        let floor = if is_current { Floor::default() } else { self.consult_peers().await };
+        if floor.term > self.store.tail.lock().vote.term {
+            let vote = Vote { term: floor.term, node_id: Vote::NOBODY, is_elected: false };
+            self.store.save_vote(vote).await;
+        }
+        *self.floor.lock() = Some(floor);
+        let config = openraft::Config {
+            cluster_name: self.options.name.clone(),
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: ELECTION_TIMEOUT_MS.start,
+            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            install_snapshot_timeout: 60_000,
+            max_payload_entries: 4096,
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: self.options.catch_up_entry_count,
+            backoff: Some("10ms 20ms ...200ms".into()),
+            enable_elect: false,
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            ..Default::default()
+        };
+        let replica = Arc::downgrade(self);
+        let (peers, storage) = (PeerFactory(replica.clone()), LogStorage(replica.clone()));
+        let raft =
+            Raft::new(self.node_id, Arc::new(config), peers, storage, Applier(replica)).await;
+        let raft = raft.map_err(|error| error.to_string())?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Waits until the log has reached the floor, then lets the replica vote freely and campaign.
+    pub async fn catch_up(&self, raft: &Raft) {
+        let reach_floor = async {
+            let get_last_id = || self.store.tail.lock().outline.last_id;
+            let get_floor = || self.floor.lock().unwrap_or_default();
+            while get_last_id().is_none() || !get_floor().admits(get_last_id()) {
+                sleep(CATCH_UP_POLL_INTERVAL).await;
+            }
+        };
+        let renew_floor = async {
+            loop {
+                sleep(FLOOR_LIFETIME).await;
+                if self.get_phase() == ReplicaPhase::Idle {
+                    continue;
+                }
+                let renewed = self.consult_peers().await;
+                if let Some(floor) = &mut *self.floor.lock() {
+                    floor.last_id = floor.last_id.min(renewed.last_id);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = reach_floor => {}
+            () = renew_floor => {}
+        }
+        self.store.enable_marker().await;
+        *self.floor.lock() = None;
+        raft.runtime_config().elect(true);
+        self.state_changed.notify_one();
+        tracing::info!("the replica is active");
+    }
+
+    /// Collects reports until they settle the floor, and forms the group if it is new.
+    async fn consult_peers(&self) -> Floor {
+        let known_nodes: Vec<&Member> = self.options.list_known_nodes().collect();
+        let known_ids: Vec<u64> = known_nodes.iter().map(|node| get_node_id(&node.name)).collect();
+        let mut reports = BTreeMap::from([(self.node_id, self.build_report().await)]);
+        let mut contacted_nodes = BTreeMap::new();
+        let mut requests = FuturesUnordered::new();
+        let mut warning_time = Instant::now() + WARNING_INTERVAL;
+        loop {
+            let members = find_membership(&reports).into_iter().flat_map(|it| it.members.values());
+            for node in known_nodes.iter().copied().chain(members) {
+                let id = get_node_id(&node.name);
+                if id != self.node_id && contacted_nodes.insert(id, node.clone()).is_none() {
+                    requests.push(self.request_report(node.clone(), Duration::ZERO));
+                }
+            }
+            let get_name = |id: &u64| contacted_nodes.get(id).map_or("", |node| node.name.as_str());
+            let is_voter = match find_membership(&reports) {
+                Some(membership) => membership.is_voter(self.node_id),
+                None => reports[&self.node_id].initial_membership.is_voter(self.node_id),
+            };
+            self.is_outsider.store(!is_voter, Ordering::Relaxed);
+            let obstacle = match decide_rejoin(self.node_id, &known_ids, &reports) {
+                Decision::Join(floor) => return floor,
+                Decision::Form => return self.form_group().await,
+                Decision::Wait(_) if self.options.should_trust_disk => {
+                    tracing::warn!("trusting the local disk without consulting every replica");
+                    return Floor::default();
+                }
+                Decision::Wait(ids) => {
+                    format!("no answer from {:?}", ids.iter().map(get_name).collect::<Vec<_>>())
+                }
+                Decision::Mismatch(id) => {
+                    format!("{} is configured with other initial members", get_name(&id))
+                }
+            };
+            if Instant::now() >= warning_time {
+                tracing::warn!("cannot confirm that the local disk is current: {obstacle}");
+                warning_time = Instant::now() + WARNING_INTERVAL;
+            }
+            let Some((node, report)) = requests.next().await else { continue };
+            // An empty peer is asked again, because it may form the group or be reconfigured.
+            if report.as_ref().is_none_or(|report| report.last_id.is_none()) {
+                requests.push(self.request_report(node.clone(), REPORT_RETRY_DELAY));
+            }
+            reports.extend(report.map(|report| (get_node_id(&node.name), report)));
+        }
+    }
+
+    async fn request_report(&self, node: Member, delay: Duration) -> (Member, Option<PeerReport>) {
+        sleep(delay).await;
+        let result = self.call_peer(&node, self.methods.report, (), REPORT_TIMEOUT).await;
+        let report = result.inspect_err(|error| tracing::debug!(%error, "no report")).ok();
+        (node, report)
+    }
+
+    /// Writes the group's first entry, which is the same on every initial member.
+    async fn form_group(&self) -> Floor {
+        let membership = Membership::from_voters(&self.options.initial_members);
+        if membership.is_voter(self.node_id) && self.raft.get().is_none() {
+            tracing::info!("every node is empty; forming the group");
+            let entry = Entry::from_membership(LogId { term: 0, index: 0 }, &membership);
+            self.store.append_entries(vec![entry], || {});
+            self.store.flush().await;
+        }
+        Floor::default()
+    }
+}

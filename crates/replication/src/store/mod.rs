@@ -1,0 +1,246 @@
+//! One replica's durable state: its vote, its log segments and its checkpoint.
+
+mod archive;
+mod checkpoint;
+mod envelope;
+mod marker;
+mod recovery;
+mod segment;
+mod tail;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use crc_fast::{CrcAlgorithm, Digest};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use self::archive::Archive;
+pub(crate) use self::checkpoint::Checkpoint;
+pub(crate) use self::segment::get_record_bytes;
+use self::tail::Tail;
+use self::writer::{DISK_FULL_RETRY_DELAY, Operation, Request};
+use crate::GroupOptions;
+use crate::disk::{Directory, Disk, File, is_out_of_space, run_job};
+use crate::types::{Entry, LogId, Vote, get_end_index};
+
+/// Proposals stop when less than this, or an eighth of the file system, is free. The rest is for
+/// checkpoints and for the commands that free space.
+const RESERVED_BYTES: u64 = 256 << 20;
+
+/// A replica accepts no entries while this much is waiting for its disk.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+
+fn compute_checksum(parts: &[&[u8]]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    parts.iter().for_each(|part| digest.update(part));
+    digest.finalize() as u32
+}
+
+pub(crate) struct Store {
+    pub disk: Arc<dyn Disk>,
+    pub archive: Archive,
+    pub tail: Mutex<Tail>,
+    pub segment_bytes: u64,
+    directory: Arc<dyn Directory>,
+    checkpoint: Mutex<Checkpoint>,
+    checkpoint_lock: tokio::sync::Mutex<()>,
+    retention_file: Arc<dyn File>,
+    first_index: AtomicU64,
+    /// Bounded by [`Store::has_backlog`], which the sources of entries check.
+    requests: Mutex<Vec<Request>>,
+    request_queued: Notify,
+    is_stalled: AtomicBool,
+    is_low_on_space: AtomicBool,
+    startup_corruption_count: u64,
+}
+
+impl Store {
+    /// Recovers a store. Returns it, whether its disk is known to be current, and the future that
+    /// executes its writes.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        options: GroupOptions,
+    ) -> io::Result<(Arc<Self>, bool, impl Future<Output = ()>)> {
+        let job_disk = disk.clone();
+        let recovered =
+            run_job(&*disk, move || recovery::recover_store(job_disk, &options)).await?;
+        Ok((recovered.writer.store.clone(), recovered.is_current, recovered.writer.run()))
+    }
+
+    /// Runs `job`, which may block on I/O.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let store = self.clone();
+        run_job(&*self.disk, move || job(&store)).await
+    }
+
+    fn submit(&self, operation: Operation, on_durable: impl FnOnce() + Send + 'static) {
+        self.requests.lock().push((operation, Box::new(on_durable)));
+        self.request_queued.notify_one();
+    }
+
+    async fn execute(&self, operation: Operation) {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(operation, move || {
+            let _ = sender.send(());
+        });
+        if receiver.await.is_err() {
+            // The writer has failed, and the node is aborting.
+            std::future::pending::<()>().await;
+        }
+    }
+
+    /// Makes `entries` readable at once, and calls `on_durable` after their fsync.
+    pub fn append_entries(&self, entries: Vec<Entry>, on_durable: impl FnOnce() + Send + 'static) {
+        if entries.is_empty() {
+            return self.submit(Operation::Barrier, on_durable);
+        }
+        // Submitted under the lock, so that a barrier covers every entry that was seen in the tail.
+        let mut tail = self.tail.lock();
+        tail.push_entries(&entries);
+        self.submit(Operation::Append(entries), on_durable);
+    }
+
+    pub async fn save_vote(&self, vote: Vote) {
+        self.execute(Operation::SaveVote(vote)).await;
+        self.tail.lock().vote = vote;
+    }
+
+    pub async fn truncate_after(&self, last_id: Option<LogId>) {
+        self.tail.lock().truncate_after(last_id);
+        self.execute(Operation::TruncateAfter(last_id)).await;
+    }
+
+    /// Waits until everything submitted so far is durable.
+    pub async fn flush(&self) {
+        self.execute(Operation::Barrier).await;
+    }
+
+    pub async fn seal_open_segment(&self) {
+        self.execute(Operation::Seal).await;
+    }
+
+    /// Declares, once everything submitted so far is durable, that the disk is current.
+    pub async fn enable_marker(&self) {
+        self.execute(Operation::EnableMarker).await;
+    }
+
+    /// Reads about `max_bytes` from the start of `range`. The result is empty if this replica has no
+    /// intact copy of the first entry.
+    pub async fn read_entries(self: &Arc<Self>, range: Range<u64>, max_bytes: usize) -> Vec<Entry> {
+        let entries = self.tail.lock().get_entries(&range, max_bytes);
+        if !entries.is_empty() || range.is_empty() {
+            return entries;
+        }
+        self.run_job(move |store| store.archive.read_entries(range, max_bytes)).await
+    }
+
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.checkpoint.lock().clone()
+    }
+
+    pub fn get_checkpoint_state_bytes(&self) -> usize {
+        self.checkpoint.lock().state.len()
+    }
+
+    pub fn get_checkpoint_end_index(&self) -> u64 {
+        self.checkpoint.lock().outline.end_index()
+    }
+
+    /// Stores `checkpoint`, unless a newer one exists. Waits for as long as the disk is full.
+    pub async fn save_checkpoint(self: &Arc<Self>, checkpoint: Checkpoint) {
+        let _guard = self.checkpoint_lock.lock().await;
+        let last_id = checkpoint.outline.last_id;
+        if last_id <= self.checkpoint.lock().outline.last_id {
+            return;
+        }
+        // Entries below a checkpoint count as committed, so pending truncations must finish first.
+        self.flush().await;
+        loop {
+            let copy = checkpoint.clone();
+            match self.run_job(move |store| copy.write(&*store.directory)).await {
+                Ok(()) => break,
+                Err(error) if is_out_of_space(&error) => {
+                    tokio::time::sleep(DISK_FULL_RETRY_DELAY).await;
+                }
+                Err(error) => {
+                    self.disk.abort_node(&format!("cannot write a checkpoint: {error}"));
+                    return std::future::pending().await;
+                }
+            }
+        }
+        if self.tail.lock().outline.last_id < last_id {
+            // The checkpoint came from a peer. Sealing lets the gap be backfilled.
+            self.seal_open_segment().await;
+            self.execute(Operation::SkipTo(last_id)).await;
+            let mut tail = self.tail.lock();
+            if tail.outline.last_id < last_id {
+                tail.outline = checkpoint.outline.clone();
+            }
+        }
+        *self.checkpoint.lock() = checkpoint;
+    }
+
+    /// The first retained index.
+    pub fn first_index(&self) -> u64 {
+        self.first_index.load(Ordering::Relaxed)
+    }
+
+    /// Returns the end of the entries that neither Raft nor recovery needs any more.
+    pub fn get_purgeable_end_index(&self) -> u64 {
+        let released_end_index = get_end_index(self.tail.lock().released_id);
+        released_end_index.min(self.get_checkpoint_end_index())
+    }
+
+    /// Deletes the whole segments before `index`, as far as they are purgeable.
+    pub async fn purge_before(self: &Arc<Self>, index: u64) -> io::Result<()> {
+        let index = self.archive.round_down_to_segment(index.min(self.get_purgeable_end_index()));
+        if self.first_index.fetch_max(index, Ordering::Relaxed) >= index {
+            return Ok(());
+        }
+        self.run_job(move |store| {
+            let saved = envelope::write_value(&*store.retention_file, &index);
+            let saved = saved.and_then(|()| store.retention_file.sync());
+            store.archive.delete_before(index).and(saved)
+        })
+        .await
+    }
+
+    /// Returns the retained ranges that this replica lacks.
+    pub fn list_gaps(&self) -> Vec<Range<u64>> {
+        self.archive.list_gaps(self.first_index()..self.get_checkpoint_end_index())
+    }
+
+    pub async fn refresh_free_space(self: &Arc<Self>) {
+        if let Ok((free_bytes, total_bytes)) =
+            self.run_job(|store| store.directory.get_space()).await
+        {
+            let is_low = free_bytes < RESERVED_BYTES.min(total_bytes / 8);
+            self.is_low_on_space.store(is_low, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether a write is waiting for disk space.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Ordering::Relaxed)
+    }
+
+    /// Whether at most the reserved disk space is left.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_stalled() || self.is_low_on_space.load(Ordering::Relaxed)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.tail.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES
+    }
+
+    pub fn get_corruption_count(&self) -> u64 {
+        self.startup_corruption_count + self.archive.get_damage_count()
+    }
+}

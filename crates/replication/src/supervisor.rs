@@ -1,0 +1,163 @@
+//! A replica's periodic duties: publishing leadership, checkpoints, retention and leader placement.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::replica::Replica;
+use crate::types::{Raft, get_node_id};
+use crate::{Leadership, ReplicaPhase};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const STORAGE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A follower stops redirecting clients to a leader that has been silent for this long.
+const LEADER_HINT_LIFETIME: Duration = Duration::from_millis(500);
+
+/// Checkpoints cost at most the inverse of this in write volume.
+const MIN_LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 32;
+
+/// How long the preferred leader must be healthy before it is given the leadership.
+const BALANCE_DELAY: Duration = Duration::from_secs(5);
+
+impl Replica {
+    /// Runs the replica until Raft fails, and then aborts the node.
+    pub async fn run(self: Arc<Self>, is_current: bool) {
+        let reason = match self.start_raft(is_current).await {
+            Ok(raft) => {
+                let background_work = async {
+                    tokio::join!(
+                        biased;
+                        self.catch_up(raft),
+                        self.proposals.forward_writes(raft),
+                        self.place_leader(raft),
+                    );
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    reason = self.publish_leadership(raft) => reason,
+                    reason = background_work => reason,
+                }
+            }
+            Err(reason) => reason,
+        };
+        self.store.disk.abort_node(&format!("Raft failed in {}: {reason}", self.options.name));
+    }
+
+    /// Returns the error with which Raft stopped.
+    async fn publish_leadership(&self, raft: &Raft) -> String {
+        let metrics = raft.metrics();
+        loop {
+            let applied_term = self.machine.outline.lock().last_id.map(|id| id.term);
+            let leadership = {
+                let metrics = metrics.borrow_watched();
+                if let Err(error) = &metrics.running_state {
+                    return error.to_string();
+                }
+                let is_in_contact = metrics.state == ServerState::Leader
+                    || metrics.last_leader_contact.is_some_and(|time| {
+                        openraft::Instant::elapsed(&*time) < LEADER_HINT_LIFETIME
+                    });
+                let leader_id = metrics.current_leader.filter(|_| is_in_contact);
+                let leader = leader_id.and_then(|id| metrics.membership_config.get_node(&id));
+                Leadership {
+                    term: metrics.current_term,
+                    leader: leader.map(|member| self.resolve_member(member)),
+                    is_leader: metrics.state == ServerState::Leader
+                        && applied_term == Some(metrics.current_term),
+                }
+            };
+            if leadership != *self.leadership.borrow() {
+                let Leadership { term, leader, is_leader } = &leadership;
+                let leader = leader.as_ref().map(|member| member.name.as_str());
+                tracing::info!(term, leader, is_leader, "the leadership changed");
+                self.leadership.send_replace(leadership);
+            }
+            if timeout(TICK_INTERVAL, self.state_changed.notified()).await.is_ok() {
+                // Lets Raft publish the metrics that go with the change.
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    /// Returns the voter that should lead, so that a node leads its share of the groups.
+    fn get_preferred_leader_id(&self) -> Option<u64> {
+        let membership = self.get_membership();
+        let preferred_id = self.options.preferred_leader.as_deref().map(get_node_id);
+        let only_id = membership.members.keys().next().filter(|_| membership.members.len() == 1);
+        only_id.copied().or(preferred_id).filter(|id| membership.is_voter(*id))
+    }
+
+    async fn place_leader(&self, raft: &Raft) {
+        let mut unready_time = Instant::now();
+        loop {
+            let preferred_id = self.get_preferred_leader_id();
+            let Leadership { term, is_leader, .. } = *self.leadership.borrow();
+            if term == 0
+                && preferred_id == Some(self.node_id)
+                && self.get_phase() == ReplicaPhase::Active
+            {
+                // The first election need not wait for a timeout.
+                let _ = raft.trigger().elect(true).await;
+            }
+            let successor_ids = if is_leader { self.list_successors(raft) } else { Vec::new() };
+            let successor_id = match self.store.is_disk_full() {
+                true => successor_ids.first().copied(),
+                false => preferred_id.filter(|id| successor_ids.contains(id)),
+            };
+            let delay = if self.store.is_disk_full() { BALANCE_DELAY / 5 } else { BALANCE_DELAY };
+            match successor_id {
+                Some(id) if unready_time.elapsed() >= delay => {
+                    let _ = raft.trigger().transfer_leader(id).await;
+                    unready_time = Instant::now();
+                }
+                Some(_) => {}
+                None => unready_time = Instant::now(),
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Watches free space, takes checkpoints and deletes what the user has purged.
+    pub async fn maintain_storage(self: Arc<Self>) {
+        loop {
+            self.store.refresh_free_space().await;
+            let purge_index = self.purge_index.load(Ordering::Relaxed);
+            if let Some(raft) = self.raft.get() {
+                self.release_entries(raft, purge_index).await;
+            }
+            if let Err(error) = self.store.purge_before(purge_index).await {
+                tracing::error!(%error, purge_index, "cannot purge segments");
+            }
+            sleep(STORAGE_INTERVAL).await;
+        }
+    }
+
+    /// Takes a checkpoint if one is due or if it frees a segment before `purge_index`.
+    async fn release_entries(&self, raft: &Raft, purge_index: u64) {
+        let purge_index = purge_index.min(self.get_applied_end_index());
+        let purge_index = self.store.archive.round_down_to_segment(purge_index);
+        let state_bytes = self.store.get_checkpoint_state_bytes() as u64;
+        let interval_bytes = self
+            .options
+            .checkpoint_interval_bytes
+            .max(MIN_LOG_BYTES_PER_CHECKPOINT_BYTE * state_bytes);
+        let is_due = self.machine.bytes_since_checkpoint.load(Ordering::Relaxed) >= interval_bytes;
+        let needs_checkpoint = is_due || purge_index > self.store.get_checkpoint_end_index();
+        // Raft does not take requests while it waits for a stalled disk, which purging may cure.
+        let _ = timeout(STORAGE_INTERVAL, async {
+            if needs_checkpoint {
+                let _ = raft.trigger().snapshot().await;
+            }
+            if purge_index > self.store.get_purgeable_end_index() {
+                let _ = raft.trigger().purge_log(purge_index - 1).await;
+            }
+        })
+        .await;
+    }
+}

@@ -1,0 +1,253 @@
+//! Groups on real sockets and files. `tests/simulation` covers random faults.
+
+mod harness;
+#[path = "../support/history.rs"]
+mod history;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use shadowtee_replication::{
+    MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
+};
+use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
+
+use crate::harness::{Cluster, get_member, wait_until};
+
+fn flip_byte(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 0x40;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn replicates_and_redirects_to_the_leader() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(300).await;
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+    }
+    wait_until("a follower names the leader", async || {
+        let leader_index = cluster.wait_for_leader().await;
+        cluster.get_group(leader_index).wait_for_read_barrier().await.ok()?;
+        let result = cluster.get_group((leader_index + 1) % 3).wait_for_read_barrier().await;
+        (result == Err(ProposeError::NotLeader { leader: Some(get_member(leader_index)) }))
+            .then_some(())
+    })
+    .await;
+    let length = MAX_COMMAND_BYTES + 1;
+    let result = cluster.get_group(0).propose(vec![0; length].into()).await;
+    assert_eq!(result, Err(ProposeError::TooLarge { length }));
+}
+
+#[tokio::test]
+async fn single_node_recovers_from_a_torn_tail_and_a_corrupt_checkpoint_copy() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.write_commands(300).await;
+    wait_until("a checkpoint exists", async || cluster.list_files(0, "checkpoint-b").pop()).await;
+    cluster.stop_node(0).await;
+    let path = cluster.list_files(0, ".open").pop().unwrap();
+    fs::write(&path, [fs::read(&path).unwrap(), vec![7; 100]].concat()).unwrap();
+    flip_byte(&cluster.list_files(0, "checkpoint-a")[0], 20);
+    cluster.start_node(0).await;
+    cluster.write_commands(20).await;
+    cluster.assert_complete(0).await;
+}
+
+#[tokio::test]
+async fn single_node_refuses_to_discard_entries_after_a_corrupt_one() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.options.checkpoint_interval_bytes = u64::MAX;
+    cluster.start_node(0).await;
+    cluster.write_commands(200).await;
+    cluster.stop_node(0).await;
+    flip_byte(&cluster.list_files(0, ".segment")[0], 5000);
+    let message = cluster.try_start_node(0).await.unwrap_err().to_string();
+    assert!(message.contains("there is no other replica"), "{message}");
+}
+
+#[tokio::test]
+async fn second_process_cannot_open_the_directory() {
+    let cluster = Cluster::start(1, 1).await;
+    let directory = cluster.get_group_directory(0);
+    let result =
+        Node::open("node-0", directory.parent().unwrap(), &cluster.create_transport(Role::Log));
+    assert!(result.err().unwrap().to_string().contains("another process is using it"));
+}
+
+#[tokio::test]
+async fn process_restart_needs_only_a_quorum() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(50).await;
+    cluster.stop_node(2).await;
+    cluster.stop_node(1).await;
+    cluster.start_node(1).await;
+    cluster.write_commands(50).await;
+    cluster.assert_complete(1).await;
+}
+
+/// Commits entries on nodes 0 and 1 only, stops node 0, and restarts node 1 after `damage_disk`.
+/// Nodes 1 and 2 are then a quorum that lacks those entries.
+async fn assert_rejoins_safely(damage_disk: impl FnOnce(&Cluster, &Path)) {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(100).await;
+    cluster.assert_complete(1).await;
+    cluster.stop_node(1).await;
+    let backup = tempfile::tempdir().unwrap();
+    for path in cluster.list_files(1, "") {
+        fs::copy(&path, backup.path().join(path.file_name().unwrap())).unwrap();
+    }
+    cluster.start_node(1).await;
+    cluster.stop_node(2).await;
+    cluster.write_commands(300).await;
+    cluster.stop_node(0).await;
+    cluster.stop_node(1).await;
+    damage_disk(&cluster, backup.path());
+
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    // Longer than an election, which must not succeed.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.get_group(1).get_status().phase, ReplicaPhase::Consulting);
+    assert!(!cluster.get_group(2).get_status().leadership.is_leader);
+
+    cluster.start_node(0).await;
+    cluster.write_commands(10).await;
+    for index in [1, 2] {
+        cluster.assert_complete(index).await;
+        cluster.wait_until_active(index).await;
+        assert_eq!(cluster.get_group(index).get_status().first_index, 0);
+    }
+    cluster.stop_node(0).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(1).await;
+}
+
+#[tokio::test]
+async fn empty_disk_rejoins_safely() {
+    assert_rejoins_safely(|cluster, _| fs::remove_dir_all(cluster.get_group_directory(1)).unwrap())
+        .await;
+}
+
+#[tokio::test]
+async fn old_disk_rejoins_safely() {
+    assert_rejoins_safely(|cluster, backup| {
+        fs::remove_dir_all(cluster.get_group_directory(1)).unwrap();
+        fs::rename(backup, cluster.get_group_directory(1)).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn corrupt_vote_and_tail_rejoin_safely() {
+    assert_rejoins_safely(|cluster, _| {
+        flip_byte(&cluster.list_files(1, ".open")[0], 12);
+        flip_byte(&cluster.list_files(1, "vote")[0], 12);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn corrupt_and_deleted_segments_are_repaired_from_a_peer() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(400).await;
+    cluster.assert_complete(0).await;
+    let paths = cluster.list_files(0, ".segment")[..3].to_vec();
+    let read_files = || paths.iter().map(|path| fs::read(path).ok()).collect::<Vec<_>>();
+    let expected_contents = read_files();
+    flip_byte(&paths[0], 4000);
+    fs::remove_file(&paths[1]).unwrap();
+    fs::File::options().write(true).open(&paths[2]).unwrap().set_len(9000).unwrap();
+    let is_repaired = async || (read_files() == expected_contents).then_some(());
+    wait_until("the scrubber has found and repaired all three", is_repaired).await;
+    cluster.assert_complete(0).await;
+    assert!(cluster.get_group(0).get_status().corruption_count >= 3);
+}
+
+#[tokio::test]
+async fn purge_frees_whole_segments_and_survives_a_restart() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(600).await;
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+        let group = cluster.get_group(index);
+        assert_eq!(group.get_status().first_index, 0, "a checkpoint purged entries");
+        let first_index = group.find_retention_index(60_000);
+        group.purge_before(first_index + 1);
+        wait_until("the segments are deleted", async || {
+            let status = group.get_status();
+            (status.first_index == first_index && status.stored_bytes <= 60_000).then_some(())
+        })
+        .await;
+        cluster.stop_node(index).await;
+        cluster.start_node(index).await;
+        cluster.assert_complete(index).await;
+        let result = cluster.get_group(index).read_entries(1..u64::MAX, 1).await;
+        assert_eq!(result, Err(ReadError::Purged { first_index }));
+    }
+    cluster.stop_node(2).await;
+    fs::remove_dir_all(cluster.get_group_directory(2)).unwrap();
+    cluster.start_node(2).await;
+    cluster.assert_complete(2).await;
+    let get_first_index = |index| cluster.get_group(index).get_status().first_index;
+    assert_eq!(get_first_index(2), get_first_index(0).min(get_first_index(1)));
+}
+
+#[tokio::test]
+async fn all_members_are_replaced_under_load() {
+    let mut cluster = Cluster::start(3, 6).await;
+    cluster.write_commands(300).await;
+    let addresses = (0..6).map(|index| get_member(index).address);
+    let request = ("group".to_owned(), (3..6).map(get_member).collect());
+    let timeout = Duration::from_secs(120);
+
+    let agent =
+        LeaderClient::new(&cluster.create_transport(Role::Agent), Role::Log, addresses.clone());
+    let result = agent.call(admin::CHANGE_MEMBERS, &request, timeout).await;
+    assert!(matches!(result, Err(CallError::Status(Status::PermissionDenied(_)))));
+
+    let admin = LeaderClient::new(&cluster.create_transport(Role::Admin), Role::Log, addresses);
+    let change =
+        tokio::spawn(async move { admin.call(admin::CHANGE_MEMBERS, &request, timeout).await });
+    while !change.is_finished() {
+        cluster.write_commands(10).await;
+    }
+    change.await.unwrap().unwrap();
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    cluster.write_commands(10).await;
+    for index in 3..6 {
+        cluster.assert_complete(index).await;
+        assert_eq!(cluster.get_group(index).get_status().first_index, 0);
+        assert_eq!(cluster.get_group(index).get_status().members.len(), 3);
+    }
+}
+
+#[tokio::test]
+async fn changed_initial_members_do_not_form_a_second_group() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.write_commands(10).await;
+    cluster.options.other_nodes = vec![get_member(0)];
+    cluster.options.initial_members = vec![get_member(1)];
+    cluster.start_node(1).await;
+    cluster.wait_until_active(1).await;
+    assert_eq!(cluster.get_group(1).get_status().log_end_index, 0);
+}
+
+#[tokio::test]
+async fn leadership_returns_to_the_preferred_leader() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.options.preferred_leader = Some(get_member(2).name);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    for index in 0..3 {
+        cluster.wait_until_active(index).await;
+    }
+    cluster.stop_node(2).await;
+    cluster.write_commands(10).await;
+    cluster.start_node(2).await;
+    wait_until("node 2 leads", async || (cluster.wait_for_leader().await == 2).then_some(())).await;
+}

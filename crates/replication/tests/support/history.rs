@@ -1,0 +1,37 @@
+//! A state machine that remembers which command it applied at every index.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use shadowtee_replication::{RestoreError, StateMachine};
+
+/// The serial number of the command at each index.
+#[derive(Default)]
+pub struct History(pub BTreeMap<u64, u64>);
+
+/// Returns a command whose length and content follow from `serial`.
+pub fn build_command(serial: u64) -> Bytes {
+    serial.to_le_bytes().repeat(1 + (serial * 37 % 61) as usize).into()
+}
+
+impl StateMachine for History {
+    /// The command's index.
+    type Reply = u64;
+
+    fn apply(&mut self, index: u64, command: Bytes) -> u64 {
+        let serial = u64::from_le_bytes(command[..8].try_into().unwrap());
+        assert_eq!(command, build_command(serial), "a corrupt command was applied at {index}");
+        assert!(self.0.last_key_value().is_none_or(|(last_index, _)| *last_index < index));
+        self.0.insert(index, serial);
+        index
+    }
+
+    fn snapshot(&self) -> Bytes {
+        postcard::to_stdvec(&self.0).unwrap().into()
+    }
+
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError> {
+        self.0 = postcard::from_bytes(&snapshot)?;
+        Ok(())
+    }
+}
