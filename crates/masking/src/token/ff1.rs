@@ -99,3 +99,83 @@ fn compute_ceiling_root(value: u128) -> u64 {
         Err(_) => (value - 1).isqrt() as u64 + 1,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fpe::ff1::{FF1, FlexibleNumeralString};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const NIST_KEY: &str = "2B7E151628AED2A6ABF7158809CF4F3CEF4359D8D580AA4F7F036D6F04FC6A94";
+
+    fn get_nist_key() -> [u8; 32] {
+        hex::decode(NIST_KEY).unwrap().try_into().unwrap()
+    }
+
+    fn split_halves(numerals: &[u16], radix: u32) -> [u64; 2] {
+        let (left, right) = numerals.split_at(numerals.len() / 2);
+        [left, right].map(|half| {
+            half.iter().fold(0, |sum, &numeral| sum * u64::from(radix) + u64::from(numeral))
+        })
+    }
+
+    /// Samples 7 to 9 of NIST's FF1 examples, which are the ones with AES-256.
+    #[test]
+    fn matches_nist_samples() {
+        for (radix, tweak, plaintext, ciphertext) in [
+            (10, "", "0123456789", "6657667009"),
+            (10, "39383736353433323130", "0123456789", "1001623463"),
+            (36, "3737373770717273373737", "0123456789abcdefghi", "xs8a0azh2avyalyzuwd"),
+        ] {
+            let parse = |text: &str| {
+                let numerals: Vec<_> =
+                    text.chars().map(|digit| digit.to_digit(radix).unwrap() as u16).collect();
+                split_halves(&numerals, radix)
+            };
+            let tweak = hex::decode(tweak).unwrap();
+            let actual = Ff1::new(&get_nist_key()).encrypt(
+                radix,
+                plaintext.len() as u32,
+                &tweak,
+                parse(plaintext),
+            );
+            assert_eq!(actual, parse(ciphertext));
+        }
+    }
+
+    #[test]
+    fn matches_the_fpe_crate_for_the_parameters_in_use() {
+        let mut random = StdRng::seed_from_u64(1);
+        let cipher = Ff1::new(&get_nist_key());
+        for _ in 0..2000 {
+            let length = [2, 4, 8][random.random_range(0..3)];
+            let radix =
+                random.random_range(if length == 2 { 1000..=1 << 16 } else { 256..=1 << 15 });
+            let numerals: Vec<_> =
+                (0..length).map(|_| random.random_range(0..radix) as u16).collect();
+            let tweak: [u8; TWEAK_LENGTH] = random.random();
+            let reference = FF1::<aes::Aes256>::new(&get_nist_key(), radix).unwrap();
+            let expected: Vec<u16> = reference
+                .encrypt(&tweak, &FlexibleNumeralString::from(numerals.clone()))
+                .unwrap()
+                .into();
+            assert_eq!(
+                cipher.encrypt(radix, length, &tweak, split_halves(&numerals, radix)),
+                split_halves(&expected, radix)
+            );
+        }
+    }
+
+    #[test]
+    fn permutes_every_small_domain() {
+        let cipher = Ff1::new(&get_nist_key());
+        for domain_size in 1..300 {
+            let mut images: Vec<_> =
+                (0..domain_size).map(|value| cipher.permute(value, domain_size, 7)).collect();
+            images.sort();
+            assert!(images.into_iter().eq(0..domain_size), "domain_size {domain_size}");
+        }
+    }
+}

@@ -22,6 +22,8 @@ const NATIONAL_SHAPES: &[&str] = &[
     "000)000-0000",
     "000) 000 0000",
     "000-00-0000",
+    "1-000-000-0000",
+    "1 (000) 000-0000",
 ];
 const UUID_SHAPE: &str = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 /// Prefixes of well-known API credentials.

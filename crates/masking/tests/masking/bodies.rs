@@ -1,0 +1,222 @@
+use std::io::{Read, Write};
+
+use flate2::Compression;
+use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
+use shadowtee_capture::DropReason;
+use shadowtee_masking::MAX_BODY_BYTES;
+
+use crate::{assert_body, expand_template, mask_body, mask_request, tokenize};
+
+const JSON: &str = "application/json";
+const FORM: &str = "application/x-www-form-urlencoded";
+const KEEP: &str = "shared.keep = ['body.**.id', 'body.note', 'body.order.@currency']";
+
+fn compress(coding: &str, content: &[u8]) -> Vec<u8> {
+    let (mut output, level) = (Vec::new(), Compression::fast());
+    match coding {
+        "gzip" => GzEncoder::new(content, level).read_to_end(&mut output).map(drop),
+        "deflate" => ZlibEncoder::new(content, level).read_to_end(&mut output).map(drop),
+        "raw" => DeflateEncoder::new(content, level).read_to_end(&mut output).map(drop),
+        "br" => brotli::CompressorWriter::new(&mut output, 4096, 2, 22).write_all(content),
+        _ => zstd::stream::copy_encode(content, &mut output, 1),
+    }
+    .unwrap();
+    output
+}
+
+fn get_drop_reason(content_type: &str, coding: &str, body: &[u8]) -> DropReason {
+    let headers = [("content-type", content_type), ("content-encoding", coding)];
+    let error = mask_request("", "POST /", &headers, body).unwrap_err();
+    assert!(!error.to_string().contains("Margaret"), "{error}");
+    error.reason
+}
+
+#[test]
+fn json_keeps_layout_and_the_text_of_kept_values() {
+    let template = r#" { "z" : [ {"id":1.50E+3, "id" : "\u00e9\/"}, [«1234», -«56.70»] ],
+        "a":"«Margaret»", "t":true, "n":null, "e":{}, "s":"" }"#;
+    assert_body(KEEP, "application/vnd.api+json; charset=UTF-8", template);
+    assert_body(KEEP, JSON, "\u{feff}\"«Margaret»\"");
+    assert_body(KEEP, "application/x-ndjson", "{\"id\":1,\"a\":\"«Ann»\"}\r\n\n[«22»]\n");
+}
+
+#[test]
+fn json_escapes_do_not_hide_a_value() {
+    let masked =
+        mask_body(KEEP, JSON, r#"{"a":"\u004dargaret\n\"x\"","note":"ann\u0040example.test"}"#);
+    let expected =
+        serde_json::json!({"a": tokenize("Margaret\n\"x\""), "note": tokenize("ann@example.test")});
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&masked).unwrap(), expected);
+}
+
+#[test]
+fn detectors_apply_to_keys_and_kept_numbers() {
+    assert_body(
+        KEEP,
+        JSON,
+        r#"{"«ann@example.test»" : {"id":«4111111111111111»}, "«+447700900123»":null}"#,
+    );
+    assert_body(
+        "shared.tokenize_keys = ['body.by_name']",
+        JSON,
+        r#"{"by_name":{"«Margaret»":{"age":«41»}}}"#,
+    );
+}
+
+#[test]
+fn keep_does_not_extend_below_a_leaf() {
+    assert_body(KEEP, JSON, r#"{"note":{"text":"«Margaret»"},"id":[1,2]}"#);
+    assert_body(
+        KEEP,
+        JSON,
+        r#"{"note":"{\"id\":7,\"inner\":\"{\\\"name\\\":\\\"«Margaret»\\\"}\"}"}"#,
+    );
+    assert_body(KEEP, JSON, r#"{"text":"{\"«name»\": «Margaret»"}"#);
+}
+
+#[test]
+fn redacts_listed_fields_and_unlisted_secrets() {
+    let policy = "shared = { redact = ['body.card'], redact_as = { 'body.pin' = 'a\"b' } }";
+    let body = r#"{"card":{"n":[41115,"x"],"ok":true},"pin":"1","newPassword":"hunter2","CVC":"737","cvv":9021}"#;
+    let expected = r#"{"card":{"n":[0,"Redacted-0000"],"ok":false},"pin":"a\"b","newPassword":"Redacted-0000","CVC":"111","cvv":1111}"#;
+    assert_eq!(mask_body(policy, JSON, body), expected);
+}
+
+#[test]
+fn forms_keep_their_encoding() {
+    assert_body(
+        KEEP,
+        FORM,
+        "a%5B0%5D%5Bid%5D=7&b.id=8&n=«Ann»+«Lee»%20«Jr»&«Margaret»&e=&«ann»%40«example».test=«1»",
+    );
+    assert_body(KEEP, FORM, "j=%7B%22id%22%3A7%2C%22n%22%3A%22«Ann»%22%7D&ok=true");
+    assert_body(KEEP, FORM, r#"{"id":7,"a":"«Margaret»=«x»"}"#);
+    let masked = mask_body("", FORM, "n=M%C3%BCller&l=M%FCller");
+    let (utf8, latin1) = masked[2..].split_once("&l=").unwrap();
+    assert_eq!(
+        percent_encoding::percent_decode_str(utf8).decode_utf8().unwrap(),
+        tokenize("Müller")
+    );
+    assert_eq!(
+        percent_encoding::percent_decode_str(latin1).map(char::from).collect::<String>(),
+        tokenize("Müller")
+    );
+}
+
+#[test]
+fn xml_masks_text_attributes_comments_and_instructions() {
+    let template = r#"<?xml version="1.0"?><?«note» «Ann»?><s:order xmlns:s="urn:shop" currency="GBP" by='«Ann» &amp; «co»'>
+        <id>7</id><name>«Margaret»</name >«tail»<!-- «Margaret» --><e a="«1»"/></s:order>"#;
+    assert_body(KEEP, "application/soap+xml", template);
+    let masked = mask_body("", "text/xml", "<a>Mar&#x67;a<![CDATA[ret <3]]></a>");
+    assert_eq!(masked, expand_template("<a>«Margaret» &lt;«3»</a>").1);
+}
+
+#[test]
+fn multipart_masks_parts_file_names_and_nested_bodies() {
+    let template = "--B\r\nContent-Disposition: form-data; name=\"id\"\r\n\r\n7\r\n\
+        --B\r\nContent-Disposition: form-data; name=\"f\"; filename=\"«Margaret»; «cv».json\"\r\n\
+        Content-Type: application/json\r\nX-By: «Ann»\r\n\r\n{\"id\":8,\"n\":\"«Ann»\"}\r\n\
+        --B\r\nContent-Type: multipart/mixed; boundary=C\r\n\r\n--C\r\n\r\n«Lee»\r\n--C--\r\n\r\n--B--\r\n";
+    let content_type = "multipart/form-data; boundary=\"B\"";
+    assert_body(KEEP, content_type, template);
+    let (body, expected) = expand_template(template);
+    assert_eq!(mask_body(KEEP, content_type, &format!("Margaret\r\n{body}Margaret")), expected);
+
+    let upload = "--B\r\nContent-Disposition: form-data; name=photo\r\nContent-Type: image/png\r\n\r\nMargaret\r\n--B--\r\n";
+    assert_eq!(get_drop_reason(content_type, "", upload.as_bytes()), DropReason::Undecodable);
+    assert_eq!(
+        mask_body("shared.redact = ['body.photo']", content_type, upload),
+        upload.replace("Margaret", "Redacted-0000")
+    );
+}
+
+#[test]
+fn removes_every_content_coding_and_fixes_the_length() {
+    let (body, expected) = expand_template(r#"{"name":"«Margaret»"}"#);
+    let body = body.as_bytes();
+    for (coding, encoded) in [
+        ("GZIP", compress("gzip", body)),
+        ("gzip", [compress("gzip", &body[..12]), compress("gzip", &body[12..])].concat()),
+        ("deflate", compress("deflate", body)),
+        ("deflate", compress("raw", body)),
+        ("br", compress("br", body)),
+        ("zstd", compress("zstd", body)),
+        ("gzip, identity, br", compress("br", &compress("gzip", body))),
+    ] {
+        let headers =
+            [("content-type", JSON), ("content-encoding", coding), ("content-length", "1")];
+        let masked = mask_request("", "POST /", &headers, &encoded).unwrap();
+        assert_eq!(masked.body, expected, "{coding}");
+        assert_eq!(masked.headers.get("content-encoding"), None);
+        assert_eq!(masked.headers.get("content-length"), Some(&b"19"[..]));
+        assert_eq!(
+            get_drop_reason("text/plain", coding, &encoded[..encoded.len() - 6]),
+            DropReason::Undecodable,
+            "{coding}"
+        );
+    }
+}
+
+#[test]
+fn a_value_has_the_same_token_in_every_charset() {
+    for (charset, text) in [
+        ("iso-8859-1", "Müller"),
+        ("koi8-r", "Иван"),
+        ("shift_jis", "東京都港区六本木"),
+        ("utf-16be", "Müller"),
+    ] {
+        let body = match charset {
+            "utf-16be" => text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            _ => encoding_rs::Encoding::for_label(charset.as_bytes())
+                .unwrap()
+                .encode(text)
+                .0
+                .to_vec(),
+        };
+        let content_type = format!("text/plain; charset={charset}");
+        let masked = mask_request("", "POST /", &[("content-type", &content_type)], &body).unwrap();
+        let label = &masked.headers.get("content-type").unwrap()["text/plain; charset=".len()..];
+        assert_eq!(
+            encoding_rs::Encoding::for_label(label).unwrap().decode(&masked.body).0,
+            tokenize(text)
+        );
+    }
+}
+
+#[test]
+fn drops_what_it_cannot_decode() {
+    for (content_type, coding, body) in [
+        (JSON, "", &b"{\"a\":\"Margaret"[..]),
+        (JSON, "", b"{} Margaret"),
+        (JSON, "", b"\"Margaret\xff\""),
+        (JSON, "compress", b"{}"),
+        ("text/plain; charset=Margaret", "", b"a"),
+        ("text/plain", "", b"M\0a\0r\0"),
+        ("application/x-protobuf", "", b"Margaret"),
+        ("text/xml", "", b"<a>Margaret</b>"),
+        ("text/xml", "", b"<a>Margaret"),
+        ("text/xml", "", b"<!DOCTYPE a [<!ENTITY n 'Margaret'>]><a>&n;</a>"),
+        ("multipart/mixed; boundary=B", "", b"--B\r\n\r\nMargaret"),
+    ] {
+        assert_eq!(get_drop_reason(content_type, coding, body), DropReason::Undecodable);
+    }
+}
+
+#[test]
+fn refuses_bodies_past_the_limits() {
+    let nest = |open: &str, close: &str, depth| open.repeat(depth) + &close.repeat(depth);
+    assert_body("", JSON, &nest("[", "]", 200));
+    let oversized = vec![b' '; MAX_BODY_BYTES + 1];
+    for (content_type, coding, body) in [
+        (JSON, "", nest("[", "]", 100_000).into_bytes()),
+        ("text/xml", "", nest("<a>", "</a>", 100_000).into_bytes()),
+        ("text/plain", "", format!("%{}41", "25".repeat(1000)).into_bytes()),
+        (JSON, "gzip", compress("gzip", &oversized)),
+        (JSON, "br", compress("br", &oversized)),
+        (JSON, "zstd", compress("zstd", &oversized[..9 << 20])),
+        (JSON, "", oversized),
+    ] {
+        assert_eq!(get_drop_reason(content_type, coding, &body), DropReason::MaskingLimit);
+    }
+}
