@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -239,7 +239,15 @@ impl Comparator {
 
     fn create_findings<'a>(&'a self, route: &'a str, list: FindingList) -> Findings<'a> {
         let (masker, tolerance_seconds) = (&*self.masker, self.tolerance_seconds);
-        Findings { masker, route, tolerance_seconds, rules: &self.rules, list: list.into() }
+        let has_shadow_sequences = self.lowest_serial.load(Relaxed) != u64::MAX;
+        Findings {
+            masker,
+            route,
+            tolerance_seconds,
+            rules: &self.rules,
+            has_shadow_sequences,
+            list: list.into(),
+        }
     }
 
     fn compare_effects(

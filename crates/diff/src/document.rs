@@ -6,7 +6,6 @@ use shadowtee_verdict::{Channel, Difference};
 use crate::body::{DecodeError, Format, decode};
 use crate::findings::Findings;
 use crate::identifier::SessionState;
-use crate::input::NoMasking;
 use crate::judge::{Control, Judge};
 use crate::rules::Rules;
 use crate::value::Value;
@@ -34,14 +33,7 @@ pub fn compare_documents(
     control: Option<&Document>,
 ) -> Vec<Difference> {
     let rules = Rules::new(&config.rules);
-    let tolerance_seconds = config.clock_tolerance.as_secs();
-    let findings = Findings {
-        masker: &NoMasking,
-        route,
-        tolerance_seconds,
-        rules: &rules,
-        list: Default::default(),
-    };
+    let findings = Findings::without_masking(&rules, route, config.clock_tolerance.as_secs());
     let [candidate_deltas, control_deltas] =
         [candidate, control.unwrap_or(production)].map(|side| {
             let mut walker = Walker::new(&findings, &|_| Vec::new());

@@ -8,7 +8,7 @@ use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition};
 
 use crate::cause::Signature;
-use crate::input::TextMasker;
+use crate::input::{NoMasking, TextMasker};
 use crate::rules::{Rule, Rules};
 use crate::value::{Decimal, Value};
 use crate::walk::Delta;
@@ -53,6 +53,8 @@ pub(crate) struct Findings<'a> {
     pub(crate) route: &'a str,
     pub(crate) tolerance_seconds: u64,
     pub(crate) rules: &'a Rules,
+    /// Whether the run's database has generated a key in the shadow range.
+    pub(crate) has_shadow_sequences: bool,
     pub(crate) list: RefCell<FindingList>,
 }
 
@@ -82,6 +84,16 @@ impl Write for LimitedWriter {
 }
 
 impl<'a> Findings<'a> {
+    /// Creates an empty list for data that was never masked.
+    pub(crate) fn without_masking(
+        rules: &'a Rules,
+        route: &'a str,
+        tolerance_seconds: u64,
+    ) -> Self {
+        let (masker, has_shadow_sequences, list) = (&NoMasking, true, RefCell::default());
+        Self { masker, route, tolerance_seconds, rules, has_shadow_sequences, list }
+    }
+
     /// Returns the rule with `action` for `field`, and records that it was used.
     pub(crate) fn use_rule(&self, action: RuleAction, field: &str) -> Option<&'a Rule> {
         self.rules.find(action, self.route, field).inspect(|rule| self.record_use(rule))

@@ -1,5 +1,7 @@
 //! Recognizes times in text: ISO 8601, HTTP dates and times of day.
 
+use shadowtee_capture::Timestamp;
+
 const SECONDS_PER_DAY: i64 = 86_400;
 const MONTHS: [&[u8; 3]; 12] = [
     b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec",
@@ -53,11 +55,10 @@ impl Time {
         self.notation == other.notation && distance <= tolerance_seconds
     }
 
-    /// Whether a replay, which happens after production, could have generated this time where
-    /// production generated `earlier`.
-    pub(crate) fn may_follow(self, earlier: Self, tolerance_seconds: u64) -> bool {
-        let is_later = self.seconds > earlier.seconds || self.notation == Notation::TimeOfDay;
-        (is_later && self.notation == earlier.notation) || self.is_near(earlier, tolerance_seconds)
+    /// Whether the time is after the day before `timestamp`, as a session's generated times are.
+    pub(crate) fn is_recent_at(self, timestamp: Timestamp) -> bool {
+        let seconds = timestamp.duration_since(Timestamp(0)).as_secs() as i64;
+        self.notation == Notation::TimeOfDay || self.seconds >= seconds - SECONDS_PER_DAY
     }
 }
 

@@ -14,7 +14,7 @@ use super::walk_side;
 use crate::body::{decode_message_body, parse_form};
 use crate::findings::Findings;
 use crate::identifier::{FieldName, SessionState};
-use crate::input::{CallAnswer, NoMasking, ObservedCall, Production};
+use crate::input::{CallAnswer, ObservedCall, Production};
 use crate::judge::{Control, Judge, get_name};
 use crate::pairing::pair_elements;
 use crate::rules::Rules;
@@ -221,13 +221,7 @@ pub(crate) fn list_changed_terms(
     mut visit: impl FnMut(FieldName, &Term),
 ) {
     let rules = Rules::new(&[]);
-    let findings = Findings {
-        masker: &NoMasking,
-        route: "",
-        tolerance_seconds: 0,
-        rules: &rules,
-        list: Default::default(),
-    };
+    let findings = Findings::without_masking(&rules, "", 0);
     let trees = (build_tree(recorded), build_tree(shadow));
     let deltas: Vec<Delta> =
         walk_side(&findings, &SessionState::default(), Side::Candidate, |walker| {

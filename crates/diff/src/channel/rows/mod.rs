@@ -3,15 +3,18 @@
 //! A field is `table.column` for a value, and `table operation` for a whole row. Only the net
 //! effect of a request on each row is compared, not its statements or transactions.
 
+mod fold;
+
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::fold::format_table_name;
+use self::fold::{Row, fold_changes};
 use crate::body::parse_json;
 use crate::findings::{Findings, Judgement};
 use crate::identifier::{
@@ -24,84 +27,6 @@ use crate::pairing::pair_elements;
 use crate::text::{Term, align_terms};
 use crate::value::{Decimal, Value, is_digits};
 use crate::walk::{Delta, Operand, Walker};
-
-/// The net effect of a request on one row.
-#[derive(Clone, Copy)]
-struct Row<'a> {
-    table: &'a TableSchema,
-    operation: RowOperation,
-    old_values: &'a [ColumnValue],
-    new_values: &'a [ColumnValue],
-}
-
-impl<'a> Row<'a> {
-    /// The last values that the row had.
-    fn values(&self) -> &'a [ColumnValue] {
-        if self.operation == RowOperation::Delete { self.old_values } else { self.new_values }
-    }
-
-    fn get_value(&self, index: usize) -> Option<&'a str> {
-        self.values().get(index)?.as_deref()
-    }
-
-    fn get_old_value(&self, index: usize) -> Option<&'a str> {
-        self.old_values.get(index)?.as_deref()
-    }
-
-    fn get_group(&self) -> (&'a str, &'a str, RowOperation) {
-        (&self.table.schema, &self.table.name, self.operation)
-    }
-}
-
-/// Returns the table's name, with its schema unless that is `public`.
-pub(crate) fn format_table_name(table: &TableSchema) -> Cow<'_, str> {
-    match table.schema.as_str() {
-        "public" => Cow::from(&table.name),
-        schema => format!("{schema}.{}", table.name).into(),
-    }
-}
-
-/// Hashes the primary key, or every column of a table without one.
-fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
-    let has_key = table.columns.iter().any(|column| column.is_key);
-    let key = table.columns.iter().zip(values).filter(|(column, _)| column.is_key || !has_key);
-    let parts = key.map(|(_, value)| value.as_deref().unwrap_or("\0"));
-    let parts = parts.chain([table.schema.as_str(), table.name.as_str()]);
-    parts.fold(0, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash))
-}
-
-/// Folds `changes` into one net change for each row, sorted by table and operation.
-fn fold_changes(changes: &[RowChange]) -> Vec<Row<'_>> {
-    let mut rows = Vec::<Option<Row>>::with_capacity(changes.len());
-    let mut indexes_by_key = HashMap::<u64, usize>::new();
-    for change in changes {
-        let RowChange { table, operation, old_values, new_values } = change;
-        let mut row = Row { table, operation: *operation, old_values, new_values };
-        if changes.len() > 1 {
-            let earlier_index = match operation {
-                RowOperation::Update | RowOperation::Delete => {
-                    indexes_by_key.remove(&hash_key(table, old_values))
-                }
-                _ => None,
-            };
-            if let Some(earlier) = earlier_index.and_then(|index| rows[index].take()) {
-                row.old_values = earlier.old_values;
-                match (earlier.operation, operation) {
-                    (RowOperation::Insert, RowOperation::Delete) => continue,
-                    (RowOperation::Insert, _) => row.operation = RowOperation::Insert,
-                    _ => {}
-                }
-            }
-            if !new_values.is_empty() {
-                indexes_by_key.insert(hash_key(table, new_values), rows.len());
-            }
-        }
-        rows.push(Some(row));
-    }
-    let mut rows: Vec<_> = rows.into_iter().flatten().collect();
-    rows.sort_by_key(Row::get_group);
-    rows
-}
 
 fn build_value<'a>(column: &ColumnSchema, text: Option<&'a str>) -> Value<'a> {
     let Some(text) = text else {
@@ -120,7 +45,7 @@ fn build_value<'a>(column: &ColumnSchema, text: Option<&'a str>) -> Value<'a> {
 /// Whether the column is the table's own surrogate key, or otherwise filled from a generator.
 fn is_generated_column(table: &TableSchema, column: &ColumnSchema) -> bool {
     let key_count = table.columns.iter().filter(|column| column.is_key).count();
-    column.is_key && key_count == 1 && !column.is_foreign_key
+    column.is_generated || (column.is_key && key_count == 1 && !column.is_foreign_key)
 }
 
 /// Iterates over the columns that both tables have, with the index in each.
@@ -254,12 +179,15 @@ impl RowComparison<'_> {
                 continue;
             }
             let generated = match left.parse::<u64>() {
-                Ok(serial) => {
+                Ok(serial) if column.is_generated => {
                     if serial >= MIN_SHADOW_OFFSET {
                         self.lowest_serial.fetch_min(serial, Relaxed);
                     }
                     Some(Generated::Serial)
                 }
+                // The service drew the key itself, unless it is a natural one.
+                Ok(serial) => (serial >= MIN_SHADOW_OFFSET && !self.production.has_input(left))
+                    .then_some(Generated::Serial),
                 Err(_) if self.production.has_input(left) => None,
                 Err(_) if is_uuid(left) => Some(Generated::Uuid),
                 Err(_) => {

@@ -1,34 +1,19 @@
 //! The three-way judgement: which of the candidate's deltas from production are its own.
 
+mod variation;
+
 use std::cell::OnceCell;
 
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
+use self::variation::MIN_CREDENTIAL_LENGTH;
 use crate::findings::{Findings, Judgement};
-use crate::identifier::{
-    FieldName, Generated, Namespace, NewMapping, SessionState, are_independent, is_opaque,
-};
+use crate::identifier::{FieldName, Generated, NewMapping, SessionState};
 use crate::input::Production;
 use crate::text::{Term, align_terms};
 use crate::timestamp::Time;
-use crate::value::is_digits;
 use crate::walk::Delta;
-
-/// Fields that measure the execution itself, or digest a body's formatting.
-const VOLATILE_NAMES: &[&str] = &[
-    "duration_ms",
-    "elapsed",
-    "elapsed_ms",
-    "etag",
-    "latency_ms",
-    "processing_time_ms",
-    "response_time_ms",
-    "took",
-    "took_ms",
-];
-/// A shorter cookie is a setting, not a credential.
-const MIN_CREDENTIAL_LENGTH: usize = 12;
 
 /// What the control says about one channel.
 #[derive(Clone, Copy)]
@@ -150,213 +135,6 @@ impl<'a> Judge<'a> {
             .unwrap_or_else(|| if get_masked() == reference { Vec::new() } else { vec![whole] })
     }
 
-    /// Classifies the terms of `witness`. If only its whole value is recognizably generated, the
-    /// candidate's terms are replaced by its whole value too.
-    fn find_variations(
-        &self,
-        session: &SessionState,
-        delta_index: usize,
-        witness: &'a Delta<'a>,
-        candidate: Option<(&'a Delta<'a>, &mut Vec<Term<'a>>)>,
-    ) -> Vec<Variation<'a>> {
-        let Some((reference, actual)) = witness.as_texts() else {
-            return Vec::new();
-        };
-        let candidate_text = candidate.as_ref().and_then(|(delta, _)| Some(delta.as_texts()?.1));
-        let candidate_terms = candidate.as_ref().map_or(&[][..], |(_, terms)| terms);
-        let build_variation = |term: Term<'a>, candidate| {
-            let is_whole = term.range.len() == reference.len();
-            let generated = self.classify(witness, &term, is_whole, candidate);
-            Variation { delta_index, term, is_whole, candidate, generated, is_conforming: false }
-        };
-        let terms = match self.control {
-            Control::Deltas(_) => self.resolve(session, witness, Side::Control),
-            _ => candidate_terms.to_vec(),
-        };
-        let variations: Vec<_> = terms
-            .into_iter()
-            .map(|term| {
-                let index = candidate_terms
-                    .binary_search_by_key(&term.range.start, |other| other.range.start);
-                let counterpart = index.ok().map(|index| &candidate_terms[index]);
-                let counterpart = counterpart.filter(|other| other.range == term.range);
-                build_variation(term, counterpart.map(|other| other.actual))
-            })
-            .collect();
-
-        let is_split = variations.iter().any(|found| !found.is_whole);
-        let is_candidate_split =
-            candidate_terms.iter().any(|term| term.range.len() < reference.len());
-        let needs_whole = if is_split {
-            variations.iter().any(|found| found.generated.is_none())
-                || (!is_candidate_split
-                    && candidate_text.is_some_and(|text| are_independent(actual, text)))
-                || self.is_declared_generated(witness)
-        } else {
-            is_candidate_split && !variations.is_empty()
-        };
-        if needs_whole {
-            let whole = build_variation(Term::from_whole(reference, actual), candidate_text);
-            if whole.generated.is_some() {
-                if let Some(((_, terms), text)) = candidate.zip(candidate_text) {
-                    *terms = vec![Term::from_whole(reference, text)];
-                }
-                return vec![whole];
-            }
-        }
-        variations
-    }
-
-    /// Whether a rule or the field's role says that its value is generated.
-    fn is_declared_generated(&self, delta: &Delta) -> bool {
-        let is_credential = delta.field.starts_with("cookies.")
-            && delta.field.ends_with(".value")
-            && delta.as_texts().is_some_and(|(reference, actual)| {
-                reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH
-            });
-        is_credential || self.is_always_generated(delta)
-    }
-
-    /// Whether the value is generated even where the control happens to agree with production.
-    fn is_always_generated(&self, delta: &Delta) -> bool {
-        VOLATILE_NAMES.contains(&delta.field.rsplit('.').next().unwrap_or_default())
-            || self.findings.use_rule(RuleAction::Generated, &delta.field).is_some()
-    }
-
-    fn classify(
-        &self,
-        delta: &Delta,
-        term: &Term,
-        is_whole: bool,
-        candidate: Option<&str>,
-    ) -> Option<Generated> {
-        let name = get_name(delta, term, is_whole);
-        let has_control = matches!(self.control, Control::Deltas(_));
-        let is_input =
-            || self.production.is_some_and(|production| production.has_input(term.actual));
-        let by_shape =
-            Generated::classify(name, term.reference, term.actual).filter(|kind| match kind {
-                Generated::Uuid | Generated::Token => !is_input(),
-                Generated::Time if !has_control => Time::parse(term.reference)
-                    .zip(Time::parse(term.actual))
-                    .is_none_or(|(earlier, later)| {
-                        later.may_follow(earlier, self.findings.tolerance_seconds)
-                    }),
-                _ => true,
-            });
-        if is_whole && self.is_declared_generated(delta) {
-            return Some(Generated::Unchecked);
-        }
-        by_shape.or_else(|| {
-            if is_digits(term.reference) && is_digits(term.actual) && self.names_new_resource(name)
-            {
-                return Some(Generated::Serial);
-            }
-            let is_random = has_control
-                && candidate.is_some_and(|candidate| are_independent(term.actual, candidate))
-                && (name.is_secret() || term.actual.contains(char::is_alphabetic));
-            (is_random || self.findings.masker.is_redacted(term.reference))
-                .then_some(Generated::Token)
-        })
-    }
-
-    /// Whether `name` is the identifier of what a writing request creates. Such a value is
-    /// generated even if its sequence is not in the database.
-    fn names_new_resource(&self, name: FieldName) -> bool {
-        let route = self.findings.route;
-        let is_in_route = |namespace| {
-            self.get_route_segment()
-                .is_some_and(|segment| Namespace::from_name(segment) == namespace)
-        };
-        name.is_identifier()
-            && (route.starts_with("POST ") || route.starts_with("PUT "))
-            && name.get_namespace().is_none_or(is_in_route)
-    }
-
-    /// The route's last segment that is not a parameter.
-    fn get_route_segment(&self) -> Option<&'a str> {
-        let mut segments = self.findings.route.rsplit('/');
-        segments.find(|segment| !segment.is_empty() && !segment.starts_with('{'))
-    }
-
-    fn learn(&self, session: &mut SessionState, delta: &Delta, variation: &mut Variation) {
-        let Variation { term, is_whole, candidate, generated: Some(generated), .. } = variation
-        else {
-            return;
-        };
-        self.findings.add_noise(self.channel, &delta.field);
-        let tolerance = self.findings.tolerance_seconds;
-        variation.is_conforming = candidate.is_some_and(|candidate| {
-            generated.accepts(term.actual, candidate, tolerance) && keeps_prefix(term, candidate)
-        });
-        let name = get_name(delta, term, *is_whole);
-        let is_short_measurement =
-            *generated == Generated::Unchecked && term.reference.len() < 4 && !name.is_identifier();
-        if matches!(generated, Generated::Time | Generated::UnixTime(_))
-            || is_short_measurement
-            || self.findings.masker.is_redacted(term.reference)
-        {
-            return;
-        }
-        let is_serial =
-            is_digits(term.reference) && (*generated == Generated::Serial || name.is_identifier());
-        let segment = self.get_route_segment().unwrap_or_default();
-        let mut mapping = NewMapping {
-            production: term.reference,
-            control: term.actual,
-            candidate: candidate.filter(|_| variation.is_conforming).unwrap_or_default(),
-            namespace: is_serial
-                .then(|| name.get_namespace().unwrap_or_else(|| Namespace::from_name(segment))),
-            is_namespace_inferred: !name.is_identifier()
-                || (name.get_namespace().is_none() && !segment.ends_with('s')),
-        };
-        mapping.is_namespace_inferred &= is_serial;
-        if self.is_mapped(session, term, self.get_witness_side()) {
-            // The identifier was learned from another field, so the candidate must repeat its own.
-            let candidate_term = Term { actual: mapping.candidate, ..term.clone() };
-            variation.is_conforming &= self.is_mapped(session, &candidate_term, Side::Candidate);
-            return;
-        }
-        if *generated != Generated::Unchecked
-            && variation.is_conforming
-            && session.conflicts_with(&mapping)
-        {
-            (variation.is_conforming, mapping.candidate) = (false, "");
-        }
-        session.learn(mapping);
-    }
-
-    /// Learns the whole of each credential that consists of several terms, such as a JWT, because
-    /// its constant terms may be masked in production's form.
-    fn learn_compound_values(
-        &self,
-        session: &mut SessionState,
-        deltas: &[Delta],
-        witnesses: &[Delta],
-        variations: &[Variation],
-    ) {
-        let is_part = |found: &&Variation| {
-            !found.is_whole && found.is_conforming && found.generated == Some(Generated::Token)
-        };
-        for witness in variations.iter().filter(is_part).map(|found| &witnesses[found.delta_index])
-        {
-            let candidate =
-                find_delta(deltas, &witness.position).and_then(|index| deltas[index].as_texts());
-            if let Some(((production, control), (_, candidate))) = witness.as_texts().zip(candidate)
-                && is_opaque(control)
-            {
-                let (namespace, is_namespace_inferred) = (None, false);
-                session.learn(NewMapping {
-                    production,
-                    control,
-                    candidate,
-                    namespace,
-                    is_namespace_inferred,
-                });
-            }
-        }
-    }
-
     fn judge_delta(
         &self,
         session: &mut SessionState,
@@ -473,15 +251,4 @@ pub(crate) fn get_name<'n>(delta: &'n Delta, term: &Term<'n>, is_whole: bool) ->
     } else {
         FieldName::from_word(term.previous_word)
     }
-}
-
-/// Whether `candidate` has the type prefix, such as `ord_`, that production and the control have.
-fn keeps_prefix(term: &Term, candidate: &str) -> bool {
-    let get_length = |text: &str| {
-        let length = text.bytes().take_while(u8::is_ascii_lowercase).count();
-        (length >= 3 && text.as_bytes().get(length) == Some(&b'_')).then_some(length + 1)
-    };
-    let shared_length =
-        get_length(term.actual).filter(|&length| get_length(term.reference) == Some(length));
-    shared_length.is_none_or(|length| candidate.starts_with(&term.actual[..length]))
 }

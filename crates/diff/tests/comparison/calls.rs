@@ -1,0 +1,73 @@
+//! The channel of outbound calls.
+
+use crate::support::*;
+
+const CHARGE: &str = "POST /charges";
+
+/// Builds a side from the idempotency key and status of each attempt at the same charge.
+fn charge(attempts: &[(&str, u16)]) -> Behavior {
+    attempts.iter().fold(respond_ok("{}"), |side, &(key, status)| {
+        side.with_attempt(CHARGE, "amount=5", key, status)
+    })
+}
+
+fn describe(production: &[(&str, u16)], candidate: &[(&str, u16)]) -> String {
+    Session::new().describe("POST /a", [production, production, candidate].map(charge))
+}
+
+#[test]
+fn a_retry_is_not_a_second_charge() {
+    let repeated = "mismatch; POST pay.test/charges repeated";
+    assert_eq!(describe(&[("a", 200)], &[("a", 0), ("a", 0)]), "match");
+    assert_eq!(describe(&[("", 503), ("", 200)], &[("", 0), ("", 0)]), "match");
+    assert_eq!(describe(&[("a", 200)], &[("a", 0), ("b", 0)]), repeated);
+    assert_eq!(describe(&[("", 200)], &[("", 0), ("", 0)]), repeated);
+    assert_eq!(describe(&[("a", 503), ("a", 200)], &[("a", 0), ("b", 0)]), repeated);
+}
+
+#[test]
+fn missing_extra_and_abandoned_calls_are_mismatches() {
+    assert_eq!(describe(&[("", 200)], &[]), "mismatch; POST pay.test/charges missing");
+    assert_eq!(describe(&[], &[("", 0)]), "mismatch; POST pay.test/charges extra");
+    assert_eq!(
+        describe(&[("a", 503), ("a", 200)], &[("a", 0)]),
+        "mismatch; POST pay.test/charges missing"
+    );
+}
+
+#[test]
+fn the_fields_of_a_call_are_compared_but_not_the_order_of_calls() {
+    let send = |bodies: [&str; 2]| {
+        bodies.iter().fold(respond_ok("{}"), |side, body| side.with_call(CHARGE, body))
+    };
+    let production = ["to=a&amount=1", "to=b&amount=2"];
+    let describe = |candidate| {
+        Session::new().describe("POST /a", [production, production, candidate].map(send))
+    };
+    assert_eq!(describe(["amount=2&to=b", "to=a&amount=1"]), "match");
+    assert_eq!(
+        describe(["to=b&amount=3", "to=a&amount=1"]),
+        "mismatch; POST pay.test/charges body.amount changed"
+    );
+}
+
+#[test]
+fn a_call_that_was_not_recorded_is_not_blamed_on_the_candidate() {
+    let mut session = Session::new();
+    session.caveats.incomplete_recording = true;
+    assert_eq!(
+        session.describe("POST /a", [&[][..], &[("", 0)], &[("", 0)]].map(charge)),
+        "incomplete_recording; POST pay.test/charges extra (unattributed)"
+    );
+}
+
+#[test]
+fn a_refusal_is_a_mismatch_unless_the_control_is_refused_too() {
+    let (quiet, refused) = (|| respond_ok("{}"), || respond_ok("{}").with_refusal("a.test:443"));
+    let describe = |sides| Session::new().describe("POST /a", sides);
+    assert_eq!(describe([quiet(), quiet(), refused()]), "mismatch; a.test:443 refused");
+    assert_eq!(
+        describe([quiet(), refused(), refused()]),
+        "control_differs; a.test:443 refused (unattributed)"
+    );
+}

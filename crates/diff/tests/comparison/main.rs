@@ -1,0 +1,10 @@
+//! Whole sessions through the public API.
+
+mod calls;
+mod causes;
+mod documents;
+mod identifiers;
+mod masking;
+mod responses;
+mod rows;
+mod support;

@@ -1,0 +1,66 @@
+//! Production's side masked by the real masker.
+
+use crate::support::*;
+
+const POLICY: &str = r#"
+[inbound."POST /orders"]
+keep = ["response.order_id"]
+[inbound."POST /login"]
+[inbound."GET /me"]
+[outbound."POST pay.test/sms"]
+"#;
+
+#[test]
+fn literals_masked_data_and_generated_identifiers_match_in_one_sentence() {
+    for (verb, expected) in
+        [("confirmed", "match"), ("cancelled", "mismatch; POST pay.test/sms body.text changed")]
+    {
+        let mut session = Session::with_policy(POLICY);
+        let token = session.masker.as_ref().unwrap().tokenize_text("Ada");
+        let sides = [
+            ("Ada", 1001, "confirmed"),
+            (&token, 1_000_000_001, "confirmed"),
+            (&token, 1_000_000_002, verb),
+        ];
+        let sides = sides.map(|(name, id, verb)| {
+            let text = format!(
+                "Thanks {name}, order {id} {verb}. Ask help@gullane.test or +44 7700 900123."
+            );
+            respond_ok(&format!(r#"{{"order_id":{id},"status":"paid","fee":250,"ratio":0.25}}"#))
+                .with_call("POST /sms", &format!(r#"{{"text":"{text}"}}"#))
+        });
+        assert_eq!(session.describe("POST /orders", sides), expected);
+    }
+}
+
+#[test]
+fn a_masked_credential_and_time_are_generated_and_the_credential_is_rewritten() {
+    let mut session = Session::with_policy(POLICY);
+    let tokens = ["ses_x8Kq2LmZ0pWv7RtY", "ses_B4nH9sDf1GjU6cEa", "ses_q7Tz3XoP5wLi0MbV"];
+    let times = ["12:00:00.25", "12:00:15", "12:00:15.125"];
+    let sides = [0, 1, 2].map(|index| {
+        respond_ok(&format!(
+            r#"{{"session":"{}","at":"2027-01-07T{}Z"}}"#,
+            tokens[index], times[index]
+        ))
+    });
+    assert_eq!(session.describe("POST /login", sides), "match");
+    let mut request = build_request("GET /me", "");
+    request.headers.push("authorization", format!("Bearer {}", tokens[0]).as_bytes());
+    let headers = session.rewrite(request).candidate.headers;
+    assert_eq!(headers.get("authorization").unwrap(), format!("Bearer {}", tokens[2]).as_bytes());
+}
+
+#[test]
+fn what_the_candidate_invents_is_scrubbed_before_it_is_stored() {
+    let leak = r#"{"ada@example.test":"card 4242424242424242"}"#;
+    let candidate = respond_ok(leak)
+        .with_header("x-note", "ada@example.test")
+        .with_call("POST /sms", leak)
+        .with_row("log", "", "text=ada@example.test");
+    let comparison = Session::with_policy(POLICY)
+        .compare("GET /me", [respond_ok("{}"), respond_ok("{}"), candidate]);
+    let stored = format!("{comparison:?}");
+    assert!(comparison.evidence.is_some() && comparison.verdict.differences.len() == 4, "{stored}");
+    assert!(!stored.contains("ada@") && !stored.contains("4242424242424242"), "{stored}");
+}

@@ -1,0 +1,120 @@
+//! The channel of rows.
+
+use crate::support::*;
+
+/// `(table, old row, new row)`
+type Change<'a> = (&'a str, &'a str, &'a str);
+
+fn write(changes: &[Change]) -> Behavior {
+    changes.iter().fold(respond_ok("{}"), |side, (table, old_row, new_row)| {
+        side.with_row(table, old_row, new_row)
+    })
+}
+
+fn describe(control: &[Change], candidate: &[Change]) -> String {
+    Session::new().describe("POST /a", [&[], control, candidate].map(write))
+}
+
+#[test]
+fn generated_keys_times_and_statement_order_are_not_differences() {
+    let control = [
+        ("orders", "", "id=1000000001,status=new,made_at=2027-01-07 12:00:00+00"),
+        ("lines", "", "id=1000000001,order_id=1000000001,sku=a"),
+        ("lines", "", "id=1000000002,order_id=1000000001,sku=b"),
+        (
+            "orders",
+            "id=1000000001,status=new,made_at=2027-01-07 12:00:00+00",
+            "id=1000000001,status=paid,made_at=2027-01-07 12:00:00+00",
+        ),
+    ];
+    let candidate = [
+        ("orders", "", "id=1000000004,status=paid,made_at=2027-01-07 12:00:01.5+00"),
+        ("lines", "", "id=1000000001,order_id=1000000004,sku=b"),
+        ("lines", "", "id=1000000002,order_id=1000000004,sku=a"),
+        ("locks", "", "id=1"),
+        ("locks", "id=1", ""),
+    ];
+    assert_eq!(describe(&control, &candidate), "match");
+}
+
+#[test]
+fn wrong_missing_and_extra_rows_are_mismatches() {
+    let row = [("orders", "", "id=1000000001,shop_id=3,total=5")];
+    assert_eq!(
+        describe(&row, &[("orders", "", "id=1000000001,shop_id=3,total=6")]),
+        "mismatch; orders.total changed"
+    );
+    assert_eq!(
+        describe(&row, &[("orders", "", "id=1000000001,shop_id=4,total=5")]),
+        "mismatch; orders.shop_id changed"
+    );
+    assert_eq!(describe(&row, &[]), "mismatch; orders insert missing");
+    assert_eq!(describe(&[], &[("orders", "id=1", "")]), "mismatch; orders delete extra");
+    assert_eq!(
+        describe(&[("orders", "id=1,n=0", "id=1,n=1")], &[("orders", "id=2,n=0", "id=2,n=1")]),
+        "mismatch; orders.id changed"
+    );
+}
+
+#[test]
+fn a_shared_counter_is_compared_by_its_increment() {
+    let control = [("shops", "id=1,sold=10", "id=1,sold=12")];
+    assert_eq!(describe(&control, &[("shops", "id=1,sold=15", "id=1,sold=17")]), "match");
+    assert_eq!(
+        describe(&control, &[("shops", "id=1,sold=15", "id=1,sold=16")]),
+        "mismatch; shops.sold changed"
+    );
+}
+
+#[test]
+fn a_column_that_neither_side_wrote_is_not_compared() {
+    let control = [("orders", "id=1,total=5,status=new", "id=1,total=5,status=paid")];
+    assert_eq!(
+        describe(&control, &[("orders", "id=1,total=6,status=new", "id=1,total=6,status=paid")]),
+        "match"
+    );
+}
+
+#[test]
+fn an_added_column_is_a_note_and_no_mismatch() {
+    let sides =
+        [&[][..], &[("orders", "", "id=1,total=5")], &[("orders", "", "id=1,version=2,total=5")]];
+    let comparison = Session::new().compare("POST /a", sides.map(write));
+    assert_eq!(comparison.verdict.kind.as_str(), "match");
+    assert_eq!(comparison.schema_changes, ["added column orders.version"]);
+}
+
+#[test]
+fn rows_are_not_blamed_on_the_candidate_if_they_are_ambiguous_or_the_control_failed() {
+    let row = || write(&[("orders", "", "id=1")]);
+    let mut session = Session::new();
+    session.caveats.ambiguous_rows = true;
+    assert_eq!(session.describe("POST /a", [write(&[]), row(), row()]), "match");
+    assert_eq!(
+        session.describe("POST /a", [write(&[]), write(&[]), row()]),
+        "ambiguous_rows; orders insert extra (unattributed)"
+    );
+    assert_eq!(
+        Session::new().describe("POST /a", [write(&[]), respond(500, "{}"), row()]),
+        "control_differs; orders insert extra (unattributed)"
+    );
+}
+
+#[test]
+fn password_hashes_with_different_salts_are_generated() {
+    let control = [(
+        "users",
+        "",
+        "id=1,password=pbkdf2_sha256$1000$x8Kq2LmZ0pWv$7RtYB4nH9sDf1GjU6cEa+q7T/z3XoP5w=",
+    )];
+    let candidate = [(
+        "users",
+        "",
+        "id=1,password=pbkdf2_sha256$1000$Li0MbVq7Tz3X$oP5wx8K/q2LmZ0pWv7RtYB4nH9sDf1Gj=",
+    )];
+    assert_eq!(describe(&control, &candidate), "match");
+    assert_eq!(
+        describe(&control, &[("users", "", "id=1,password=Redacted-0000")]),
+        "mismatch; users.password changed"
+    );
+}
