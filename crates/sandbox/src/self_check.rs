@@ -17,6 +17,9 @@ use crate::launch::Launch;
 use crate::namespace::Namespace;
 use crate::spawner::ControlSocket;
 
+/// A unix socket's whole path is limited to 107 bytes.
+const MAX_PARENT_PATH_BYTES: usize = 64;
+
 /// Listeners on the host that only this check knows.
 struct Canaries {
     addresses: CanaryAddresses,
@@ -62,8 +65,10 @@ pub(crate) async fn run_self_check(namespace: &Arc<Namespace>) -> Result<()> {
 
 impl Canaries {
     fn start() -> io::Result<Self> {
-        // A unix socket's path is limited to 107 bytes, which `TMPDIR` may exceed.
-        let temporary_directory = TempDir::with_prefix_in("shadowtee-check-", "/tmp")?;
+        let parent = (std::env::temp_dir().canonicalize().ok())
+            .filter(|path| path.as_os_str().len() <= MAX_PARENT_PATH_BYTES);
+        let temporary_directory =
+            TempDir::with_prefix_in("shadowtee-check-", parent.unwrap_or("/tmp".into()))?;
         let directory = temporary_directory.path().to_owned();
         let tcp_listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let udp_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;

@@ -23,6 +23,7 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// How long a client of an undeclared destination may stay silent. The client of a protocol in which
 /// the server speaks first, such as SMTP, would otherwise wait for ever.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(2);
+const PEEK_BYTES: usize = 1024;
 const MAX_HEADER_COUNT: usize = 1024;
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -59,7 +60,7 @@ fn serve_stream(
         let has_request = AtomicBool::new(false);
         let connection = Arc::new(Connection { server, dialed, is_origin, is_proxy, has_request });
         // Reads larger than the buffer bypass it.
-        let result = connection.serve_protocol(BufReader::with_capacity(1, stream)).await;
+        let result = connection.serve_protocol(BufReader::with_capacity(PEEK_BYTES, stream)).await;
         let reason = if connection.is_declared() {
             result.err()
         } else {
@@ -86,18 +87,22 @@ impl Connection {
             Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => {
                 let result = self.server.tls_configs.accept(stream, &self.dialed.host).await;
                 let stream = result.map_err(|_| RefusalReason::TlsHandshakeFailed)?;
-                self.serve_http(stream, Scheme::Https).await
+                self.serve_http(BufReader::with_capacity(PEEK_BYTES, stream), Scheme::Https).await
             }
-            Ok(Ok([_, ..])) => self.serve_http(stream, Scheme::Http).await,
-            _ => Ok(()),
+            Ok(Ok([]) | Err(_)) | Err(_) => Ok(()),
+            Ok(Ok(_)) => self.serve_http(stream, Scheme::Http).await,
         }
     }
 
     async fn serve_http(
         self: &Arc<Self>,
-        stream: impl Stream + 'static,
+        mut stream: BufReader<impl Stream + 'static>,
         scheme: Scheme,
     ) -> Result<(), RefusalReason> {
+        // hyper would wait for an empty line, which a client of another protocol never sends.
+        if stream.fill_buf().await.is_ok_and(|prefix| !could_start_http(prefix)) {
+            return Err(RefusalReason::UnsupportedProtocol);
+        }
         let service = service_fn(|request: http::Request<Incoming>| {
             let connection = self.clone();
             connection.has_request.store(true, Ordering::Relaxed);
@@ -139,5 +144,30 @@ impl Connection {
             }
         });
         Ok(http::Response::default())
+    }
+}
+
+/// Whether `prefix` is the start of a request line, or contains a whole one.
+fn could_start_http(prefix: &[u8]) -> bool {
+    let mut lines = prefix.split(|&byte| byte == b'\n');
+    let (first_line, is_complete) = (lines.next().unwrap_or_default(), lines.next().is_some());
+    let mut words = first_line.split(|&byte| byte == b' ');
+    let method = words.next().unwrap_or_default();
+    method.iter().all(|&byte| byte.is_ascii_alphabetic() || byte == b'-')
+        && (!is_complete || words.next_back().is_some_and(|word| word.starts_with(b"HTTP/")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tells_http_from_other_protocols_by_any_prefix() {
+        for head in [&b"GET /a HTTP/1.1\r\nhost: a"[..], b"PRI * HTTP/2.0\r\n\r\nSM"] {
+            assert!((0..=head.len()).all(|length| could_start_http(&head[..length])));
+        }
+        for prefix in [&b"*1\r\n"[..], b"EHLO mail.test\r\n", b"\0\0\0\x08", b"AMQP\0\0\x09\x01"] {
+            assert!(!could_start_http(prefix), "{prefix:?}");
+        }
     }
 }

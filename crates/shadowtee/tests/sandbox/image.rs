@@ -1,0 +1,107 @@
+//! A service from an OCI image.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
+
+use crate::support::*;
+
+const BUILD_LAYERS: &str = "
+mkdir -p base/bin base/etc base/srv base/sdk top/srv
+cp /bin/busybox base/bin/ && for name in sh ls cat cmp; do ln -s busybox base/bin/$name; done
+ln -s /run/systemd/resolv.conf base/etc/resolv.conf
+echo public roots >base/sdk/cacert.pem
+touch base/srv/deleted top/srv/.wh.deleted top/srv/added
+chmod 555 base/srv
+tar -C base -czf base.layer . && tar -C top -cf top.layer .";
+const ENTRY_POINT: &str = "echo $GREETING; ls; ls /usr; cat /etc/resolv.conf; cmp /sdk/cacert.pem $SSL_CERT_FILE && echo ok >/srv/new";
+const EXPECTED_OUTPUT: &str = "hello\nadded\nnameserver 127.0.0.53\n";
+
+/// Writes the layout `image` and the archive `image.tar`. Returns the path of a layer's blob.
+fn build_image(workspace: &Workspace) -> String {
+    let run_script = |script: &str| {
+        get_successful_stdout(
+            &Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(workspace.path())
+                .output()
+                .unwrap(),
+        )
+    };
+    let get_blob_path = |descriptor: &Value| {
+        format!("image/blobs/{}", descriptor["digest"].as_str().unwrap().replace(':', "/"))
+    };
+    let add_blob = |contents: Vec<u8>| {
+        let descriptor = json!({"digest": format!("sha256:{:x}", Sha256::digest(&contents)), "size": contents.len()});
+        workspace.write_file(&get_blob_path(&descriptor), contents);
+        descriptor
+    };
+    let add_document = |document: Value| add_blob(document.to_string().into());
+    run_script(BUILD_LAYERS);
+    let layers = ["base.layer", "top.layer"]
+        .map(|name| add_blob(std::fs::read(workspace.path().join(name)).unwrap()));
+    let config = add_document(json!({"config": {
+        "Entrypoint": ["sh", "-c"], "Cmd": [ENTRY_POINT], "Env": ["GREETING=hello"], "WorkingDir": "/srv",
+    }}));
+    let manifest = add_document(json!({"schemaVersion": 2, "config": config, "layers": layers}));
+    let attestation =
+        json!({"digest": "sha256:0", "platform": {"os": "unknown", "architecture": "unknown"}});
+    let inner_index =
+        add_document(json!({"schemaVersion": 2, "manifests": [attestation, manifest]}));
+    workspace.write_file(
+        "image/index.json",
+        json!({"schemaVersion": 2, "manifests": [inner_index]}).to_string(),
+    );
+    run_script("tar -C image -cf image.tar . && chmod 644 image.tar");
+    get_blob_path(&layers[1])
+}
+
+#[test]
+fn runs_the_entry_point_of_a_layout_and_of_an_archive() {
+    for user in USERS {
+        let workspace = Workspace::create(user);
+        build_image(&workspace);
+        for image in ["image", "image.tar"] {
+            let output = workspace.create_exec_command(&["--image", image]).output().unwrap();
+            assert_eq!(get_successful_stdout(&output), EXPECTED_OUTPUT);
+            assert_contains(&get_stderr(&output), "/usr: No such file");
+        }
+    }
+}
+
+#[test]
+fn refuses_a_corrupt_image() {
+    let workspace = Workspace::create(User::Root);
+    workspace.write_file(&build_image(&workspace), "corrupt");
+    for (image, expected) in [
+        ("image", "does not match its digest"),
+        ("top.layer", "index.json"),
+        ("base.layer", "uncompressed tar"),
+    ] {
+        let output = workspace.run_script(&["--image", image], "echo started");
+        assert_eq!(output.status.code(), Some(2));
+        assert_contains(&get_stderr(&output), expected);
+    }
+}
+
+#[tokio::test]
+async fn unpacks_once_into_a_hidden_cache_that_no_run_changes() {
+    let workspace = Workspace::create(User::Root);
+    build_image(&workspace);
+    let data_directory = workspace.path().join("data");
+    let spec = SandboxSpec {
+        image_directory: Some(data_directory.join("images")),
+        hidden_paths: vec![data_directory.clone()],
+        ..build_sandbox_spec("")
+    };
+    let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+    for image in ["image", "image.tar"].map(Path::new) {
+        let spec =
+            ProcessSpec { image: Some(workspace.path().join(image)), ..ProcessSpec::default() };
+        assert_eq!(get_successful_stdout(&run_process(&sandbox, spec).await), EXPECTED_OUTPUT);
+    }
+    assert_eq!(std::fs::read_dir(data_directory.join("images")).unwrap().count(), 1);
+}

@@ -1,0 +1,15 @@
+//! The sandbox and its interceptor, with real processes.
+//!
+//! These tests need root: they create network namespaces for their canary servers, and repeat
+//! their checks as an ordinary user.
+
+mod canaries;
+mod containment;
+mod exec;
+mod image;
+mod interception;
+mod limits;
+mod postgres;
+mod processes;
+mod service;
+mod support;

@@ -1,0 +1,154 @@
+//! Supervised services, sandbox services and data directories.
+
+use shadowtee_config::ServiceConfig;
+use shadowtee_sandbox::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::support::*;
+
+/// Counts its starts in Redis. It is ready at the third probe, and `/crash` ends it.
+const SERVER: &str = r#"
+import http.server, os, subprocess
+start_count = subprocess.check_output("redis-cli -h cache.test -p 7000 incr starts".split(), text=True)
+print("start", start_count.strip(), open("/etc/service/secret").read(), flush=True)
+probe_statuses = [503, 503]
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path == "/crash":
+            os._exit(3)
+        self.send_response_only(probe_statuses.pop() if probe_statuses else 200)
+        self.end_headers()
+http.server.HTTPServer(("", 80), Handler).serve_forever()
+"#;
+const REDIS: &str = "
+[service.cache]
+command = ['redis-server', '--save', '']
+port = 6379
+addresses = ['cache.test:7000', '192.0.2.7:6379']";
+
+fn build_config(command: &[&str]) -> ServiceConfig {
+    ServiceConfig {
+        command: command.iter().map(|&word| word.into()).collect(),
+        port: 80,
+        ..Default::default()
+    }
+}
+
+async fn request_path(service: &Service, path: &str) -> String {
+    let mut stream = service.connect().await.unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    let mut response = String::new();
+    let _ = stream.read_to_string(&mut response).await;
+    response
+}
+
+#[tokio::test]
+async fn migrates_once_waits_for_readiness_and_restarts_after_a_crash() {
+    let config = ServiceConfig {
+        migration_command: "redis-cli -h cache.test -p 7000 incrby starts 100"
+            .split(' ')
+            .map(String::from)
+            .collect(),
+        readiness_path: Some("/ready".into()),
+        ..build_config(&[PYTHON, "-c", SERVER])
+    };
+    let spec = SandboxSpec { service: Some(config.clone()), ..build_sandbox_spec(REDIS) };
+    let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+    let files = vec![GeneratedFile::new("/etc/service/secret", "generated")];
+    let service = Service::start(&sandbox, &config, files).await.unwrap();
+    assert_contains(&request_path(&service, "/").await, "200 OK");
+    assert_eq!(
+        service.get_status(),
+        ServiceStatus { is_ready: true, crash_count: 0, last_exit: None }
+    );
+
+    assert_eq!(request_path(&service, "/crash").await, "");
+    let mut status = service.subscribe();
+    let crashed_status = *timeout(TIMEOUT, status.wait_for(|status| status.crash_count == 1))
+        .await
+        .unwrap()
+        .unwrap();
+    assert_eq!(crashed_status.last_exit.unwrap().code(), Some(3));
+    timeout(TIMEOUT, service.wait_until_ready()).await.unwrap();
+    assert_contains(&request_path(&service, "/").await, "200 OK");
+    assert_eq!(
+        service.take_log_lines().lines,
+        ["100", "start 101 generated", "start 102 generated"]
+    );
+
+    service.stop().await;
+    let result = sandbox.connect(([127, 0, 0, 1], 80).into()).await;
+    assert!(matches!(result, Err(SandboxError::Connect { .. })));
+    assert_eq!(sandbox.take_kernel_refusals().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_failed_start_names_the_cause_and_shows_the_output() {
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let failing_command = ["sh", "-c", "echo $((6 * 7)) >&2; exit 4"];
+    let failing_migration = ServiceConfig {
+        migration_command: build_config(&failing_command).command,
+        ..build_config(&["true"])
+    };
+    let silent_service = ServiceConfig {
+        startup_timeout: std::time::Duration::from_millis(200),
+        ..build_config(&["sleep", "600"])
+    };
+    for (config, expected) in [
+        (
+            build_config(&failing_command),
+            "ended before it was ready (exit status: 4); its last output:\n42",
+        ),
+        (failing_migration, "failed (exit status: 4); its last output:\n42"),
+        (
+            silent_service,
+            "`sleep 600` was not ready at 127.0.0.1:80 within startup_timeout (200ms)",
+        ),
+    ] {
+        let error = Service::start(&sandbox, &config, Vec::new()).await.err().unwrap();
+        assert!(matches!(error, SandboxError::Startup { .. }));
+        assert_contains(&error.to_string(), expected);
+    }
+}
+
+#[tokio::test]
+async fn each_sandbox_has_its_own_redis_and_fails_when_that_ends() {
+    let create_sandbox = || Sandbox::create(build_sandbox_spec(REDIS));
+    let ((first, _), (second, _)) = tokio::try_join!(create_sandbox(), create_sandbox()).unwrap();
+    let script = "test \"$(ip -brief link show up | cut -d' ' -f1)\" = lo && redis-cli -h cache.test -p 7000 incr key && redis-cli -h 192.0.2.7 incr key";
+    for (sandbox, expected) in [(&first, "1\n2\n"), (&second, "1\n2\n"), (&first, "3\n4\n")] {
+        assert_eq!(
+            get_successful_stdout(&run_process(sandbox, build_shell_spec(script)).await),
+            expected
+        );
+    }
+    run_process(&first, build_shell_spec("redis-cli shutdown")).await;
+    let error = timeout(TIMEOUT, first.wait_for_failure()).await.unwrap();
+    assert_contains(&error.to_string(), "egress.service.cache ended");
+}
+
+#[tokio::test]
+async fn only_its_own_process_sees_a_data_directory() {
+    let parent = tempfile::tempdir().unwrap();
+    set_mode(parent.path(), 0o700);
+    let directory = parent.path().join("data");
+    std::fs::create_dir(&directory).unwrap();
+    let user = get_sandbox_user();
+    std::os::unix::fs::chown(&directory, Some(user.uid), Some(user.gid)).unwrap();
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let spec = ProcessSpec {
+        data_directories: vec![DataDirectory {
+            source: DataSource::Host(directory.clone()),
+            target: "/data".into(),
+        }],
+        ..build_shell_spec("echo row >/data/table; echo ready; exec sleep 600")
+    };
+    let mut server = sandbox.spawn_process(spec).await.unwrap();
+    server.take_stdout().unwrap().read_u8().await.unwrap();
+    assert_eq!(std::fs::read_to_string(directory.join("table")).unwrap(), "row\n");
+    let output =
+        run_process(&sandbox, build_shell_spec("! ls /data && cat /proc/[0-9]*/comm")).await;
+    assert_eq!(get_successful_stdout(&output), "bwrap\nsh\n");
+    server.kill().await.unwrap();
+}
