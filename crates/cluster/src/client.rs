@@ -105,7 +105,22 @@ impl ControllerClient {
 
     /// Stops, cancels or deletes a run.
     pub async fn change_run(&self, id: RunId, change: RunChange) -> Result<(), ControllerError> {
-        self.call(protocol::CHANGE_RUN, (id, change)).await
+        self.call(protocol::CHANGE_RUN, (id, change, None)).await
+    }
+
+    /// Changes a run on behalf of `user`, whom the audit log names beside the caller.
+    pub async fn change_run_for(
+        &self,
+        user: String,
+        id: RunId,
+        change: RunChange,
+    ) -> Result<(), ControllerError> {
+        self.call(protocol::CHANGE_RUN, (id, change, Some(user))).await
+    }
+
+    /// Returns the latest administrative changes, oldest first.
+    pub async fn get_audit_log(&self) -> Result<Vec<AuditEntry>, ControllerError> {
+        self.call(protocol::GET_AUDIT_LOG, ()).await
     }
 
     /// Returns the run `id`, or the newest run.

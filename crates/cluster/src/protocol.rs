@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shadowtee_capture::{GenerationId, RunId};
-use shadowtee_rpc::Role::{Admin, Agent, Worker};
+use shadowtee_rpc::Role::{Admin, Agent, Controller, Worker};
 use shadowtee_rpc::{CodecError, Message, Method, Role};
 
 use crate::*;
@@ -59,17 +59,21 @@ pub const REMOVE_GENERATION: ControllerMethod<GenerationId, ()> =
 /// See [`ControllerClient::start_run`]. The number is random, and makes a retry recognizable.
 pub const START_RUN: ControllerMethod<(u64, RunRequest), Run> =
     declare("controller.start_run", &[Admin]);
-/// See [`ControllerClient::change_run`].
-pub const CHANGE_RUN: ControllerMethod<(RunId, RunChange), ()> =
-    declare("controller.change_run", &[Admin]);
+/// See [`ControllerClient::change_run_for`].
+pub const CHANGE_RUN: ControllerMethod<(RunId, RunChange, Option<String>), ()> =
+    declare("controller.change_run", &[Admin, Controller]);
 /// See [`ControllerClient::get_run`].
 pub const GET_RUN: ControllerMethod<Option<RunId>, Run> =
-    declare("controller.get_run", &[Admin, Worker]);
+    declare("controller.get_run", &[Admin, Controller, Worker]);
 /// See [`ControllerClient::get_report`].
 pub const GET_REPORT: ControllerMethod<Option<RunId>, RunReport> =
-    declare("controller.get_report", &[Admin]);
+    declare("controller.get_report", &[Admin, Controller]);
 /// See [`ControllerClient::list_runs`].
-pub const LIST_RUNS: ControllerMethod<(), Vec<Run>> = declare("controller.list_runs", &[Admin]);
+pub const LIST_RUNS: ControllerMethod<(), Vec<Run>> =
+    declare("controller.list_runs", &[Admin, Controller]);
 /// See [`ControllerClient::get_status`].
 pub const GET_STATUS: ControllerMethod<(), ClusterStatus> =
-    declare("controller.get_status", &[Admin]);
+    declare("controller.get_status", &[Admin, Controller]);
+/// See [`ControllerClient::get_audit_log`].
+pub const GET_AUDIT_LOG: ControllerMethod<(), Vec<AuditEntry>> =
+    declare("controller.get_audit_log", &[Admin, Controller]);

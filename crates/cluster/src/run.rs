@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, RunId, SessionId, SlotRange, Timestamp};
-use shadowtee_config::{CompareConfig, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig};
+use shadowtee_config::{
+    CompareConfig, CompareRule, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig,
+};
 
 use crate::ActivePolicy;
 
@@ -74,6 +76,8 @@ pub struct Run {
     pub end: Option<Timestamp>,
     /// Whether the run started without an end. Only such a run sheds sessions past `max_lag`.
     pub is_live: bool,
+    /// The `accept` rules that were added after the run started. They affect only its report.
+    pub accepted_rules: Vec<CompareRule>,
     /// Whether workers still have work on it.
     pub state: RunState,
     /// Disjoint slot ranges, each inside one shard.
@@ -97,6 +101,10 @@ pub enum RunChange {
     Cancel,
     /// Removes the run and its verdicts.
     Delete,
+    /// Adds an `accept` rule to [`Run::accepted_rules`].
+    Accept(CompareRule),
+    /// Removes a rule from [`Run::accepted_rules`].
+    Revoke(CompareRule),
 }
 
 /// The progress of a run.

@@ -1,7 +1,7 @@
 //! The health of the cluster.
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::Fingerprint;
+use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_log::ShardHealth;
 
 use crate::{AgentHeartbeat, Assignment, WorkerHeartbeat};
@@ -48,4 +48,15 @@ pub struct PartitionFailure {
     pub attempt_count: u32,
     /// The latest reason.
     pub reason: String,
+}
+
+/// One change that an administrator made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditEntry {
+    /// The leader's wall clock.
+    pub time: Timestamp,
+    /// The interface and the address that the request came from.
+    pub actor: String,
+    /// What changed.
+    pub action: String,
 }

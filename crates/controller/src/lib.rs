@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use shadowtee_capture::{RunId, Timestamp};
+use shadowtee_cluster::Run;
 use shadowtee_config::Config;
 use shadowtee_log::{LogClient, LogError, ShardStatus};
 use shadowtee_replication::{Group, GroupOptions, Member, Node};
@@ -110,6 +112,14 @@ impl Controller {
     async fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Result<T, Status> {
         self.group.wait_for_read_barrier().await?;
         Ok(self.group.read_state(read))
+    }
+
+    async fn get_run(&self, id: Option<RunId>) -> Result<Run, Status> {
+        self.read_state(|state| state.find_run(id).cloned()).await?.map_err(Status::Rejected)
+    }
+
+    async fn get_cluster_time(&self) -> Result<Timestamp, Status> {
+        self.log.get_cluster_time().await.map_err(convert_log_error)
     }
 
     /// Returns each shard's status, by shard index.

@@ -1,62 +1,54 @@
 //! The handlers of the controller's RPC methods.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, RunId, Timestamp};
+use shadowtee_capture::{GenerationId, RunId};
 use shadowtee_cluster::protocol::{self, ControllerMethod, Json};
 use shadowtee_cluster::{
-    AgentHeartbeat, Run, RunChange, RunRequest, Settings, VersionedSettings, WorkerHeartbeat,
-    WorkerPlan,
+    AgentHeartbeat, AuditEntry, Generation, Run, RunChange, RunRequest, Settings,
+    VersionedSettings, WorkerHeartbeat, WorkerPlan,
 };
-use shadowtee_rpc::{Router, Status};
+use shadowtee_rpc::{Caller, Router, Status};
 
+use crate::Controller;
 use crate::report::find_earliest_cursor;
 use crate::state::{Command, NewRun, State};
-use crate::{Controller, convert_log_error};
 
 /// How long `apply_settings` waits for every shard before it asks the caller to retry.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// One call on the leader.
+struct Call {
+    controller: Arc<Controller>,
+    caller: Caller,
+}
+
 pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     let mut methods = Methods { router, controller };
-    methods.add(protocol::AGENT_HEARTBEAT, |controller, heartbeat| async move {
-        controller.handle_agent_heartbeat(heartbeat).await
-    });
-    methods.add(protocol::WORKER_HEARTBEAT, |controller, heartbeat| async move {
-        controller.handle_worker_heartbeat(heartbeat).await
-    });
-    methods.add(protocol::GET_SETTINGS, |controller, ()| async move {
-        controller.read_state(|state| Some(state.settings.as_ref()?.settings.clone())).await
-    });
-    methods.add(protocol::APPLY_SETTINGS, |controller, settings| async move {
-        controller.apply_settings(settings).await
-    });
-    methods.add(protocol::ADD_GENERATION, |controller, generation| async move {
-        controller.propose(Command::AddGeneration(generation)).await.map(GenerationId)
-    });
-    methods.add(protocol::LIST_GENERATIONS, |controller, ()| async move {
-        controller.read_state(|state| state.generations.clone()).await
-    });
-    methods.add(protocol::REMOVE_GENERATION, |controller, id| async move {
-        controller.remove_generation(id).await
-    });
-    methods.add(protocol::START_RUN, |controller, (request_id, request)| async move {
-        controller.start_run(request_id, request).await
-    });
-    methods.add(protocol::CHANGE_RUN, |controller, (run, change)| async move {
-        controller.change_run(run, change).await
-    });
-    methods.add(protocol::GET_RUN, |controller, id| async move { controller.get_run(id).await });
-    methods.add(protocol::LIST_RUNS, |controller, ()| async move {
-        controller.read_state(|state| state.runs.values().cloned().collect()).await
+    methods.add(protocol::AGENT_HEARTBEAT, Call::handle_agent_heartbeat);
+    methods.add(protocol::WORKER_HEARTBEAT, Call::handle_worker_heartbeat);
+    methods.add(protocol::APPLY_SETTINGS, Call::apply_settings);
+    methods.add(protocol::ADD_GENERATION, Call::add_generation);
+    methods.add(protocol::REMOVE_GENERATION, Call::remove_generation);
+    methods.add(protocol::START_RUN, Call::start_run);
+    methods.add(protocol::CHANGE_RUN, Call::change_run);
+    methods.add(protocol::GET_SETTINGS, |call, ()| {
+        call.read(|state| Some(state.settings.as_ref()?.settings.clone()))
     });
     methods
-        .add(protocol::GET_REPORT, |controller, id| async move { controller.get_report(id).await });
+        .add(protocol::LIST_GENERATIONS, |call, ()| call.read(|state| state.generations.clone()));
+    methods.add(protocol::LIST_RUNS, |call, ()| {
+        call.read(|state| state.runs.values().cloned().collect())
+    });
     methods
-        .add(protocol::GET_STATUS, |controller, ()| async move { controller.get_status().await });
+        .add(protocol::GET_AUDIT_LOG, |call, ()| call.read(|state| state.audit_log.clone().into()));
+    methods.add(protocol::GET_RUN, |call, id| async move { call.controller.get_run(id).await });
+    methods
+        .add(protocol::GET_REPORT, |call, id| async move { call.controller.get_report(id).await });
+    methods.add(protocol::GET_STATUS, |call, ()| async move { call.controller.get_status().await });
 }
 
 struct Methods<'a> {
@@ -69,90 +61,112 @@ impl Methods<'_> {
     fn add<Request, Response, F>(
         &mut self,
         method: ControllerMethod<Request, Response>,
-        handler: fn(Arc<Controller>, Request) -> F,
+        handler: fn(Call, Request) -> F,
     ) where
         Request: Serialize + DeserializeOwned + Send + 'static,
         Response: Serialize + DeserializeOwned + Send + 'static,
         F: Future<Output = Result<Response, Status>> + Send + 'static,
     {
-        self.router.add_with_state(
-            method,
-            self.controller,
-            move |controller, Json(request)| async move {
-                let leadership = controller.group.watch_leadership().borrow().clone();
+        let controller = Arc::clone(self.controller);
+        self.router.add(method, move |Json(request), caller| {
+            let leadership = controller.group.watch_leadership().borrow().clone();
+            let call = Call { controller: Arc::clone(&controller), caller };
+            async move {
                 if !leadership.is_leader {
                     return Err(Status::NotLeader {
                         leader_address: leadership.leader.map(|leader| leader.address),
                     });
                 }
-                handler(controller, request).await.map(Json)
-            },
-        );
+                handler(call, request).await.map(Json)
+            }
+        });
     }
 }
 
-impl Controller {
+impl Call {
+    async fn read<T>(self, read: fn(&State) -> T) -> Result<T, Status> {
+        self.controller.read_state(read).await
+    }
+
+    /// Proposes an administrator's `command`, and logs it as `action`.
+    async fn propose_audited(&self, action: String, command: Command) -> Result<u64, Status> {
+        let actor = format!("{} at {}", self.caller.role, self.caller.address.ip());
+        let entry = AuditEntry { time: SystemTime::now().into(), actor, action };
+        let id =
+            self.controller.propose(Command::Audited(entry.clone(), Box::new(command))).await?;
+        tracing::info!(actor = entry.actor, action = entry.action, "audit");
+        Ok(id)
+    }
+
     async fn handle_agent_heartbeat(
-        &self,
+        self,
         heartbeat: AgentHeartbeat,
     ) -> Result<Option<VersionedSettings>, Status> {
-        let agent_version = heartbeat.settings_version;
-        self.registry.lock().record_agent(heartbeat, Instant::now());
+        let (controller, agent_version) = (self.controller, heartbeat.settings_version);
+        controller.registry.lock().record_agent(heartbeat, Instant::now());
         let get_other_settings = |state: &State| {
             state.settings.as_ref().filter(|active| active.version != agent_version).cloned()
         };
         // Nearly every heartbeat finds no change, which needs no quorum.
-        match self.group.read_state(get_other_settings) {
-            Some(_) => self.read_state(get_other_settings).await,
+        match controller.group.read_state(get_other_settings) {
+            Some(_) => controller.read_state(get_other_settings).await,
             None => Ok(None),
         }
     }
 
     async fn handle_worker_heartbeat(
-        &self,
+        self,
         heartbeat: WorkerHeartbeat,
     ) -> Result<WorkerPlan, Status> {
         let worker = heartbeat.worker.clone();
-        self.registry.lock().record_worker(heartbeat, Instant::now());
-        self.read_state(|state| {
+        self.controller.registry.lock().record_worker(heartbeat, Instant::now());
+        let build_plan = |state: &State| {
             let owned = state.iter_open_partitions().filter(|(_, owner)| *owner == Some(&worker));
             let assignments: Vec<_> = owned.map(|(assignment, _)| assignment).collect();
             let is_assigned =
                 |run: &&Run| assignments.iter().any(|assignment| assignment.run == run.id);
             let runs = state.runs.values().filter(is_assigned).cloned().collect();
             WorkerPlan { assignments, runs, generations: state.generations.clone() }
-        })
-        .await
+        };
+        self.controller.read_state(build_plan).await
     }
 
-    async fn apply_settings(&self, settings: Settings) -> Result<u64, Status> {
-        // The kill switch must work while the log is down. Only a new fingerprint needs the log.
-        let fingerprint = settings.policy.fingerprint;
-        let has_fingerprint = |state: &State| {
-            state
-                .settings
-                .as_ref()
-                .is_some_and(|active| active.settings.policy.fingerprint == fingerprint)
+    async fn apply_settings(self, settings: Settings) -> Result<u64, Status> {
+        let controller = &self.controller;
+        let version = match controller.read_state(|state| state.settings.clone()).await? {
+            Some(active) if active.settings == settings => active.version,
+            active => {
+                // The kill switch must work while the log is down, so only a new fingerprint reads it.
+                let fingerprint = settings.policy.fingerprint;
+                let has_fingerprint =
+                    active.is_some_and(|active| active.settings.policy.fingerprint == fingerprint);
+                let shards = if has_fingerprint {
+                    Vec::new()
+                } else {
+                    controller.read_every_shard().await?
+                };
+                let closed_timestamp =
+                    shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
+                let log_version = shards
+                    .iter()
+                    .filter_map(|shard| Some(shard.active_fingerprint?.version))
+                    .max()
+                    .unwrap_or(0);
+                let action = format!(
+                    "applied fingerprint {fingerprint}, enabled = {}, sample_ratio = {}",
+                    settings.capture.enabled, settings.capture.sample_ratio
+                );
+                self.propose_audited(
+                    action,
+                    Command::ApplySettings { settings, closed_timestamp, log_version },
+                )
+                .await?
+            }
         };
-        let shards = if self.read_state(has_fingerprint).await? {
-            Vec::new()
-        } else {
-            self.read_every_shard().await?
-        };
-        let closed_timestamp =
-            shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
-        let log_version = shards
-            .iter()
-            .filter_map(|shard| Some(shard.active_fingerprint?.version))
-            .max()
-            .unwrap_or(0);
-        let version = self
-            .propose(Command::ApplySettings { settings, closed_timestamp, log_version })
-            .await?;
 
-        let mut applied = self.group.watch_applied_end_index();
+        let mut applied = controller.group.watch_applied_end_index();
         let confirmation = async {
-            while !self.group.read_state(State::is_policy_confirmed) {
+            while !controller.group.read_state(State::is_policy_confirmed) {
                 applied.changed().await.ok()?;
             }
             Some(version)
@@ -164,34 +178,51 @@ impl Controller {
         })
     }
 
-    async fn remove_generation(&self, id: GenerationId) -> Result<(), Status> {
-        let shards = self.read_every_shard().await?;
-        let cursors = self.read_state(|state| {
-            state.runs.values().map(|run| (run.id, find_earliest_cursor(run, &shards))).collect()
-        });
-        self.propose(Command::RemoveGeneration { id, cursors: cursors.await? }).await.map(drop)
+    async fn add_generation(self, generation: Generation) -> Result<GenerationId, Status> {
+        let action = format!("added the snapshot of {}", generation.timestamp);
+        self.propose_audited(action, Command::AddGeneration(generation)).await.map(GenerationId)
     }
 
-    async fn start_run(&self, request_id: u64, request: RunRequest) -> Result<Run, Status> {
-        let shards = self.read_every_shard().await?;
+    async fn remove_generation(self, id: GenerationId) -> Result<(), Status> {
+        let shards = self.controller.read_every_shard().await?;
+        let get_cursors = |state: &State| {
+            state.runs.values().map(|run| (run.id, find_earliest_cursor(run, &shards))).collect()
+        };
+        let command = Command::RemoveGeneration {
+            id,
+            cursors: self.controller.read_state(get_cursors).await?,
+        };
+        self.propose_audited(format!("removed generation {id}"), command).await.map(drop)
+    }
+
+    async fn start_run(self, (request_id, request): (u64, RunRequest)) -> Result<Run, Status> {
+        let controller = &self.controller;
+        let shards = controller.read_every_shard().await?;
         let last_log_run_id =
             shards.iter().flat_map(|shard| shard.runs.keys().copied()).max().unwrap_or_default();
-        let (now, shard_map) = (self.get_cluster_time().await?, self.log.shard_map());
+        let (now, shard_map) = (controller.get_cluster_time().await?, controller.log.shard_map());
+        let action = format!("started a run of {}", request.spec.candidate.name);
         let new_run = NewRun { request_id, request, now, shard_map, last_log_run_id };
-        let id = self.propose(Command::StartRun(Box::new(new_run))).await?;
-        self.get_run(Some(RunId(id))).await
+        let id = self.propose_audited(action, Command::StartRun(Box::new(new_run))).await?;
+        controller.get_run(Some(RunId(id))).await
     }
 
-    async fn change_run(&self, run: RunId, change: RunChange) -> Result<(), Status> {
-        let now = self.get_cluster_time().await?;
-        self.propose(Command::ChangeRun { run, change, now }).await.map(drop)
-    }
-
-    pub(crate) async fn get_run(&self, id: Option<RunId>) -> Result<Run, Status> {
-        self.read_state(|state| state.find_run(id).cloned()).await?.map_err(Status::Rejected)
-    }
-
-    pub(crate) async fn get_cluster_time(&self) -> Result<Timestamp, Status> {
-        self.log.get_cluster_time().await.map_err(convert_log_error)
+    async fn change_run(
+        self,
+        (run, change, user): (RunId, RunChange, Option<String>),
+    ) -> Result<(), Status> {
+        let mut action = match &change {
+            RunChange::Stop => format!("stopped run {run}"),
+            RunChange::Cancel => format!("cancelled run {run}"),
+            RunChange::Delete => format!("deleted run {run}"),
+            RunChange::Accept(rule) => format!(
+                "added to run {run} the rule `{rule}`: {}",
+                rule.reason.as_deref().unwrap_or_default()
+            ),
+            RunChange::Revoke(rule) => format!("removed from run {run} the rule `{rule}`"),
+        };
+        action.extend(user.map(|user| format!(" (for {user})")));
+        let now = self.controller.get_cluster_time().await?;
+        self.propose_audited(action, Command::ChangeRun { run, change, now }).await.map(drop)
     }
 }

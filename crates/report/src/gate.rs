@@ -54,11 +54,8 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     if report.verdicts.conclusive() == 0 {
         return Some("no request has a conclusive verdict".into());
     }
-    // Drops before saving have no timestamp, so the run is charged their share of all requests.
-    let (cluster, run) = (input.cluster_ledger, input.run_ledger);
-    let saved_ratio =
-        cluster.saved as f64 / (cluster.saved + cluster.dropped.total()).max(1) as f64;
-    let compared_ratio = saved_ratio * run.compared as f64 / run.saved.max(1) as f64;
+    let ledger = &report.ledger;
+    let compared_ratio = ledger.compared as f64 / (ledger.copied - ledger.in_flight).max(1) as f64;
     let minimum = input.compare.gate.min_compared_ratio;
     (compared_ratio < minimum).then(|| {
         format!(

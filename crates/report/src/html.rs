@@ -10,7 +10,8 @@ use crate::sections::{
 };
 use crate::{Group, Report};
 
-const STYLE: &str = include_str!("report.css");
+/// The style sheet of the markup.
+pub const STYLE: &str = include_str!("report.css");
 
 /// Returns the report as a complete HTML document.
 pub fn render_html(report: &Report) -> String {
@@ -39,6 +40,19 @@ pub fn render_html(report: &Report) -> String {
         }
     };
     document.into_string()
+}
+
+/// Returns the sections of the report that have one of `titles`, for use in another page.
+pub fn render_sections(report: &Report, titles: &[&str]) -> Markup {
+    let mut blocks = build_sections(report, usize::MAX);
+    let mut is_selected = false;
+    blocks.retain(|block| {
+        if let Block::Heading(title) = block {
+            is_selected = titles.contains(&title.as_str());
+        }
+        is_selected
+    });
+    html! { @for block in &blocks { (render_block(block)) } }
 }
 
 fn render_block(block: &Block) -> Markup {
@@ -98,7 +112,8 @@ fn render_example(example: &Example) -> Markup {
     }
 }
 
-fn render_evidence(evidence: &Evidence) -> Markup {
+/// Returns one request on every side and channel.
+pub fn render_evidence(evidence: &Evidence) -> Markup {
     let sides = [
         ("production", Some(&evidence.production)),
         ("control", evidence.control.as_ref()),

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use shadowtee_capture::{DropCounts, Fingerprint, RunId, Timestamp};
-use shadowtee_cluster::{NamedService, Run, RunState};
+use shadowtee_capture::{Fingerprint, RunId, Timestamp};
+use shadowtee_cluster::{NamedService, ReportLedger, Run, RunReport, RunState};
 use shadowtee_config::CompareConfig;
 use shadowtee_diff::matches_pattern;
-use shadowtee_log::{ClusterLedger, RunLedger};
+use shadowtee_log::ClusterLedger;
 use shadowtee_verdict::{
     InconclusiveReason, NoiseCounts, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
 };
@@ -18,18 +18,11 @@ use crate::{AcceptedGroup, FirstCause, Gate, Group, Proposal};
 
 /// What a report is built from.
 #[derive(Clone, Copy)]
-pub struct ReportInput<'a> {
-    /// The run.
-    pub run: &'a Run,
-    /// Its verdicts.
-    pub summary: &'a RunSummary,
-    /// Its ledger.
-    pub run_ledger: &'a RunLedger,
-    /// The cluster's ledger.
-    pub cluster_ledger: &'a ClusterLedger,
-    /// The current `[compare]`. Its gate and its `accept` rules apply even if they are newer than
-    /// the run.
-    pub compare: &'a CompareConfig,
+pub(crate) struct ReportInput<'a> {
+    pub(crate) run: &'a Run,
+    pub(crate) summary: &'a RunSummary,
+    pub(crate) cluster_ledger: &'a ClusterLedger,
+    pub(crate) compare: &'a CompareConfig,
 }
 
 /// Everything that is known about a run.
@@ -99,23 +92,6 @@ pub struct ServiceDescription {
     pub name: String,
     /// Its program and arguments.
     pub command: Vec<String>,
-}
-
-/// `copied = compared + pending + in_flight + dropped`.
-#[derive(Clone, Debug, Serialize)]
-pub struct ReportLedger {
-    /// The copied requests, except those that were saved outside the run's range.
-    pub copied: u64,
-    /// The requests that were saved in the run's range.
-    pub saved: u64,
-    /// The requests with a verdict.
-    pub compared: u64,
-    /// The saved requests that are not replayed yet.
-    pub pending: u64,
-    /// The requests on their way to the log.
-    pub in_flight: u64,
-    /// The run's drops, and all of the cluster's drops before saving, which have no timestamp.
-    pub dropped: DropCounts,
 }
 
 /// The refused attempts of one side to reach one destination.
@@ -190,15 +166,19 @@ impl RouteReport {
 }
 
 impl Report {
-    /// Builds the report and evaluates its gate.
-    pub fn new(input: ReportInput) -> Self {
-        let ReportInput { run, summary, compare, .. } = input;
+    /// Builds the report and evaluates its gate. `compare` is the current `[compare]`: its gate and
+    /// its `accept` rules apply even if they are newer than the run.
+    pub fn new(results: &RunReport, compare: &CompareConfig) -> Self {
+        let RunReport { run, summary, ledger, cluster_ledger, .. } = results;
+        let rules = [compare.rules.as_slice(), &run.accepted_rules].concat();
+        let compare = &CompareConfig { rules, ..compare.clone() };
+        let input = ReportInput { run, summary, cluster_ledger, compare };
         let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &compare.rules);
         let routes = list_routes(run, summary);
         let rule_names = run.spec.compare.rules.iter().map(ToString::to_string);
         let mut report = Self {
             run: describe_run(run),
-            ledger: combine_ledgers(input.cluster_ledger, input.run_ledger),
+            ledger: ledger.clone(),
             verdicts: summary.verdicts,
             inconclusive_reasons: summary.count_inconclusive_reasons(),
             calibration: propose_changes(run, summary, &causes, &unattributed),
@@ -240,19 +220,6 @@ fn describe_run(run: &Run) -> RunDescription {
         end: run.end.as_ref().map(Timestamp::to_string),
         masking_fingerprint: run.policy.fingerprint,
         policy: run.policy.text.clone(),
-    }
-}
-
-fn combine_ledgers(cluster: &ClusterLedger, run: &RunLedger) -> ReportLedger {
-    let mut dropped = cluster.dropped.clone();
-    dropped.merge(&run.dropped);
-    ReportLedger {
-        copied: cluster.copied.saturating_sub(cluster.saved.saturating_sub(run.saved)),
-        saved: run.saved,
-        compared: run.compared,
-        pending: run.pending,
-        in_flight: cluster.in_flight,
-        dropped,
     }
 }
 

@@ -34,14 +34,15 @@ impl Table {
     }
 }
 
-pub(crate) fn format_count(count: u64) -> String {
+/// Returns `count` with a comma between groups of three digits.
+pub fn format_count(count: u64) -> String {
     let digits = count.to_string();
     let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
     groups.join(",")
 }
 
 /// Returns a percentage. It is 0% or 100% only if `ratio` is exactly that.
-pub(crate) fn format_ratio(ratio: f64) -> String {
+pub fn format_ratio(ratio: f64) -> String {
     if ratio == 0.0 || ratio == 1.0 {
         return format!("{}%", ratio * 100.0);
     }
@@ -50,7 +51,7 @@ pub(crate) fn format_ratio(ratio: f64) -> String {
 }
 
 /// Returns the channel, field and kind, such as `response body.total changed`.
-pub(crate) fn describe_group(group: &Group) -> String {
+pub fn describe_group(group: &Group) -> String {
     let kind = match group.kind {
         DifferenceKind::TypeChanged => "changed type",
         kind => kind.as_str(),
@@ -59,7 +60,7 @@ pub(crate) fn describe_group(group: &Group) -> String {
 }
 
 /// Returns the name and value of each side that has one. The candidate is always listed.
-pub(crate) fn list_values(example: &Example) -> Vec<(&'static str, &str)> {
+pub fn list_values(example: &Example) -> Vec<(&'static str, &str)> {
     let references = [("production", &example.production), ("control", &example.control)];
     let references =
         references.into_iter().filter_map(|(name, value)| Some((name, value.as_deref()?)));

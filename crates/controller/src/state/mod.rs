@@ -8,17 +8,19 @@ mod settings;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, Timestamp};
 use shadowtee_cluster::{
-    Assignment, Generation, Run, RunChange, Settings, VersionedSettings, WorkerId,
+    Assignment, AuditEntry, Generation, Run, RunChange, Settings, VersionedSettings, WorkerId,
 };
 
 use self::drop_history::DropHistory;
 pub use self::runs::NewRun;
 use self::settings::PolicyPeriod;
+
+const MAX_AUDIT_ENTRY_COUNT: usize = 1000;
 
 /// Everything that the controllers agree on.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct State {
     run_requests: BTreeMap<u64, RunId>,
     pub deleted_runs: BTreeSet<RunId>,
     pub drop_history: DropHistory,
+    /// Oldest first.
+    pub audit_log: VecDeque<AuditEntry>,
 }
 
 /// A change of [`State`]. Commands are stored as JSON in the Raft log.
@@ -75,6 +79,8 @@ pub enum Command {
         run: RunId,
         slots: SlotRange,
     },
+    /// Adds the entry to the audit log if the command succeeds.
+    Audited(AuditEntry, Box<Command>),
     /// The cluster's cumulative drops before saving.
     RecordDrops {
         timestamp: Timestamp,
@@ -90,6 +96,14 @@ impl State {
         match command {
             Command::ApplySettings { settings, closed_timestamp, log_version } => {
                 return self.apply_settings(settings, closed_timestamp, log_version);
+            }
+            Command::Audited(entry, command) => {
+                let id = self.execute(*command)?;
+                if self.audit_log.len() == MAX_AUDIT_ENTRY_COUNT {
+                    self.audit_log.pop_front();
+                }
+                self.audit_log.push_back(entry);
+                return Ok(id);
             }
             Command::AddGeneration(generation) => return self.add_generation(generation),
             Command::StartRun(new_run) => return self.start_run(*new_run),

@@ -77,6 +77,7 @@ impl State {
             start,
             end,
             is_live: end.is_none(),
+            accepted_rules: Vec::new(),
             state: RunState::Running,
             partitions,
         };
@@ -109,10 +110,19 @@ impl State {
             return Ok(());
         }
         let run = self.get_run_mut(id)?;
-        run.end = Some(run.end.unwrap_or(Timestamp::MAX).min(now).max(run.start));
+        let end = run.end.unwrap_or(Timestamp::MAX).min(now).max(run.start);
         match change {
-            RunChange::Cancel if run.is_running() => run.state = RunState::Cancelled,
-            RunChange::Stop | RunChange::Cancel => {}
+            RunChange::Stop => run.end = Some(end),
+            RunChange::Cancel if run.is_running() => {
+                (run.end, run.state) = (Some(end), RunState::Cancelled)
+            }
+            RunChange::Cancel => {}
+            RunChange::Accept(rule) if run.accepted_rules.contains(&rule) => {}
+            RunChange::Accept(rule) => {
+                rule.validate("rule").map_err(|error| error.to_string())?;
+                run.accepted_rules.push(rule);
+            }
+            RunChange::Revoke(rule) => run.accepted_rules.retain(|accepted| *accepted != rule),
             RunChange::Delete => {
                 self.runs.remove(&id);
                 self.run_requests.retain(|_, run| *run != id);

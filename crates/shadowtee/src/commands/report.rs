@@ -6,13 +6,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use shadowtee_capture::{PayloadDecoder, RunId, SlotRange};
-use shadowtee_cluster::ControllerClient;
 use shadowtee_log::{LogClient, TimeRange, VerdictPageToken};
-use shadowtee_report::{Report, ReportInput};
-use shadowtee_rpc::{Role, Transport};
+use shadowtee_report::Report;
 use shadowtee_verdict::Verdict;
 
-use super::options::ConfigOption;
+use super::options::{Admin, ConfigOption};
 
 /// Verdicts further apart than this are joined with their captures by separate reads.
 const MAX_JOIN_GAP: Duration = Duration::from_secs(5);
@@ -62,20 +60,8 @@ enum Format {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let config = arguments.config.load()?;
-    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
-    let (controller, log) =
-        (ControllerClient::new(&config, &transport), LogClient::new(&transport, &config));
-    let run = controller.get_run(arguments.run).await?;
-    // The summary is read last, so that it covers at least the requests that count as compared.
-    let mut ledger = log.get_ledger().await?;
-    let report = Report::new(ReportInput {
-        run: &run,
-        summary: &log.get_run_summary(run.id).await?,
-        run_ledger: &ledger.runs.remove(&run.id).unwrap_or_default(),
-        cluster_ledger: &ledger.cluster,
-        compare: &config.compare,
-    });
+    let Admin { config, controller, log } = Admin::connect(&arguments.config)?;
+    let report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
 
     // A reader that closes the pipe early, such as `head`, does not change the gate's result.
     if let Err(error) = write_report(&arguments, &report, &log).await
