@@ -42,6 +42,7 @@ mod mask;
 mod report;
 mod run;
 mod sandbox;
+mod snapshot;
 mod status;
 mod up;
 mod worker;
@@ -62,6 +63,7 @@ define_commands! {
     Report => report,
     Run => run,
     Sandbox => sandbox,
+    Snapshot => snapshot,
     Status => status,
     Up => up,
     Worker => worker,

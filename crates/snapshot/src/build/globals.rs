@@ -1,0 +1,120 @@
+//! What `pg_dump` leaves out: roles, the database itself and parameters. No password is read.
+
+use std::collections::BTreeMap;
+
+use shadowtee_database::{ADMIN_ROLE, SqlContext, describe_sql_error};
+use tokio_postgres::Row;
+use tokio_postgres::error::SqlState;
+
+use super::{SourceView, Target};
+use crate::error::{Result, SnapshotError};
+
+/// The parameters that are copied, from the server, the database and its roles. They change what a
+/// statement does. Any other parameter could hold a secret or lead back to production.
+const COPIED_PARAMETERS: [&str; 19] = [
+    "array_nulls",
+    "bytea_output",
+    "datestyle",
+    "default_text_search_config",
+    "default_transaction_isolation",
+    "extra_float_digits",
+    "idle_in_transaction_session_timeout",
+    "intervalstyle",
+    "jit",
+    "lock_timeout",
+    "max_locks_per_transaction",
+    "max_prepared_transactions",
+    "plan_cache_mode",
+    "random_page_cost",
+    "role",
+    "search_path",
+    "standard_conforming_strings",
+    "statement_timeout",
+    "timezone",
+];
+
+pub(super) struct Globals {
+    pub(super) server_settings: BTreeMap<String, String>,
+    pub(super) foreign_server_statements: String,
+    role_statements: String,
+    /// The row of `database.sql`.
+    database: Row,
+    /// The rows of `role_settings.sql`.
+    role_settings: Vec<Row>,
+}
+
+impl Globals {
+    pub(super) async fn read(view: &SourceView) -> Result<Self> {
+        let parameters = &&COPIED_PARAMETERS[..];
+        let (roles, database, role_settings) = async {
+            let client = &view.client;
+            Ok((
+                client.query(include_str!("roles.sql"), &[]).await?,
+                client.query_one(include_str!("database.sql"), &[&ADMIN_ROLE]).await?,
+                client.query(include_str!("role_settings.sql"), &[parameters]).await?,
+            ))
+        }
+        .await
+        .describe_sql("read production's roles")?;
+        if database.get("has_admin_role") {
+            return Err(SnapshotError::Refused(format!(
+                "production has a role named {ADMIN_ROLE}, which snapshots reserve. Rename it"
+            )));
+        }
+        if database.get("has_large_objects") {
+            tracing::warn!("production has large objects, which snapshots do not copy");
+        }
+        // The usual connection options would hide the server's values.
+        let query = "SELECT lower(name), setting FROM pg_settings WHERE lower(name) = ANY ($1) \
+                     AND source IN ('environment variable', 'configuration file', 'command line')";
+        let result = view.source.connect_with_options("").await?.query(query, &[parameters]).await;
+        let settings = result.describe_sql("read production's parameters")?;
+        Ok(Self {
+            server_settings: settings.iter().map(|row| (row.get(0), row.get(1))).collect(),
+            foreign_server_statements: database.get("foreign_server_statements"),
+            role_statements: roles.iter().map(|row| row.get::<_, &str>(0)).collect(),
+            database,
+            role_settings,
+        })
+    }
+
+    pub(super) async fn create_database(&self, target: &Target) -> Result<()> {
+        let client = target.connector().connect("template1").await?;
+        client.batch_execute(&self.role_statements).await.describe_sql("create the roles")?;
+        // `template1` is enough for maintenance, and production's database may have this name.
+        client.batch_execute("DROP DATABASE postgres").await.describe_sql("drop a database")?;
+
+        let statement: &str = self.database.get("create_statement");
+        let locale: &str = self.database.get("locale_clause");
+        let mut result = client.batch_execute(&format!("{statement} {locale}")).await;
+        if let Err(error) = &result
+            && error.code() == Some(&SqlState::WRONG_OBJECT_TYPE)
+        {
+            tracing::warn!(
+                "{}. The snapshot uses the locale C.UTF-8, so text may sort differently from \
+                 production. Install production's locale here and on the workers",
+                describe_sql_error(error)
+            );
+            let fallback = "LC_COLLATE 'C.UTF-8' LC_CTYPE 'C.UTF-8' ENCODING 'UTF8'";
+            result = client.batch_execute(&format!("{statement} {fallback}")).await;
+        }
+        result.describe_sql("create the database")?;
+        let result = client.batch_execute(self.database.get("grant_statements")).await;
+        Ok(result.describe_sql("grant privileges on the database")?)
+    }
+
+    pub(super) async fn apply_role_settings(&self, target: &Target) -> Result<()> {
+        // ALTER ROLE would need each list, such as search_path, parsed and quoted again.
+        let statement = "INSERT INTO pg_db_role_setting (setdatabase, setrole, setconfig) VALUES ( \
+            coalesce((SELECT oid FROM pg_database WHERE $1 AND datname = current_database()), 0), \
+            coalesce((SELECT oid FROM pg_roles WHERE rolname = $2::text), 0), $3)";
+        let client = target.connect().await?;
+        for row in &self.role_settings {
+            let (is_for_database, role): (bool, Option<&str>) = (row.get(0), row.get(1));
+            let settings: Vec<&str> = row.get(2);
+            let result = client.execute(statement, &[&is_for_database, &role, &settings]).await;
+            result.describe_sql("set the roles' parameters")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,195 @@
+//! Builds a masked cluster from one transaction snapshot of production.
+
+mod archive;
+mod globals;
+mod rows;
+mod sequences;
+mod target;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use shadowtee_capture::Timestamp;
+use shadowtee_config::DatabaseConfig;
+use shadowtee_database::{
+    Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext, find_programs, run_blocking,
+};
+use shadowtee_masking::Masker;
+use tokio_postgres::Client;
+
+use self::archive::SchemaArchive;
+use self::globals::Globals;
+pub(crate) use self::sequences::Sequences;
+pub(crate) use self::target::Target;
+use crate::error::{Result, SnapshotError};
+use crate::schema::{DatabaseSchema, Table, read_major_version};
+use crate::{Phase, Progress, Source};
+
+/// Returns the current cluster time, or the reason why it cannot.
+pub type ClusterClock =
+    Arc<dyn Fn() -> BoxFuture<'static, Result<Timestamp, String>> + Send + Sync>;
+
+/// Everything that building a snapshot needs. It must run on a multi-threaded runtime.
+#[derive(Clone)]
+pub struct SnapshotBuilder {
+    /// `[database]`
+    pub config: DatabaseConfig,
+    /// Masks every row.
+    pub masker: Masker,
+    /// Where the snapshot goes.
+    pub store: SnapshotStore,
+    /// Stamps the snapshot.
+    pub clock: ClusterClock,
+    /// The `shadowtee` binary, for the sandbox's helpers.
+    pub helper_program: PathBuf,
+    /// Reports how far the snapshot has got.
+    pub progress: Progress,
+}
+
+/// A session in production that holds a transaction snapshot open for other sessions.
+pub(crate) struct SourceView {
+    pub(crate) source: Source,
+    pub(crate) client: Client,
+    pub(crate) snapshot_name: String,
+}
+
+/// A running cluster that holds production's masked rows.
+pub(crate) struct LoadedCluster {
+    pub(crate) target: Target,
+    pub(crate) schema: DatabaseSchema,
+    pub(crate) settings: BTreeMap<String, String>,
+    pub(crate) timestamp: Timestamp,
+}
+
+impl SourceView {
+    /// Imports the snapshot `imported_name`, or exports a new one.
+    pub(crate) async fn open(source: &Source, imported_name: Option<&str>) -> Result<Self> {
+        let client = source.connect().await?;
+        begin_transaction(&client, imported_name).await?;
+        let row = client.query_one("SELECT pg_export_snapshot()", &[]).await;
+        let snapshot_name = row.describe_sql("export a snapshot of production")?.get(0);
+        Ok(Self { source: source.clone(), client, snapshot_name })
+    }
+}
+
+async fn begin_transaction(client: &Client, snapshot_name: Option<&str>) -> Result<()> {
+    let import = snapshot_name.map(|name| format!("SET TRANSACTION SNAPSHOT '{name}'"));
+    let query = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", import.unwrap_or_default());
+    Ok(client.batch_execute(&query).await.describe_sql("start a transaction in production")?)
+}
+
+impl SnapshotBuilder {
+    /// Builds a snapshot and adds it to the store. If it fails, is cancelled or is killed, the store
+    /// gains nothing.
+    pub async fn create_snapshot(&self) -> Result<Snapshot> {
+        let source = Source::new(&self.config)?;
+        let programs = self.select_programs(&source).await?;
+        let store = self.store.clone();
+        let partial = run_blocking(move || store.create_partial()).await?;
+        let directories = (partial.get_data_directory(), partial.get_scratch_directory());
+        let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
+        let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
+        let description = self.finish_cluster(&source, cluster).await?;
+        self.progress.start_phase(Phase::Checksums);
+        Ok(run_blocking(move || partial.publish(description)).await?)
+    }
+
+    pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
+        let major_versions = read_major_version(&source.connect().await?).await?..=u32::MAX;
+        let bin_directory = self.config.bin_directory.clone();
+        Ok(run_blocking(move || find_programs(bin_directory.as_deref(), Some(major_versions)))
+            .await?)
+    }
+
+    pub(crate) async fn create_target(
+        &self,
+        source: &Source,
+        programs: Programs,
+        data_directory: &Path,
+        scratch_directory: &Path,
+    ) -> Result<Target> {
+        self.progress.update(|report| *report = Default::default());
+        let database_name = source.database_name();
+        Target::start(self, programs, database_name, data_directory, scratch_directory).await
+    }
+
+    /// Copies the schema and rows that `view` sees into the empty `target`.
+    pub(crate) async fn load_cluster(
+        &self,
+        view: SourceView,
+        target: Target,
+    ) -> Result<LoadedCluster> {
+        // Read after the snapshot was taken, so a request that starts later has no write in it.
+        let timestamp = self.read_clock().await?;
+        let (schema, globals, archive) = tokio::try_join!(
+            DatabaseSchema::read(&view.client),
+            Globals::read(&view),
+            SchemaArchive::dump(&view, &target.programs),
+        )?;
+        let tables = self.select_tables(&schema)?;
+        let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
+        globals.create_database(&target).await?;
+        let archive = archive.restore_definitions(&target, &globals).await?;
+        target.prepare_tables().await?;
+
+        self.progress.start_phase(Phase::Rows);
+        rows::copy_chunks(self, &view, &target, chunks).await?;
+        // An open snapshot holds back production's vacuum.
+        drop(view);
+
+        self.progress.start_phase(Phase::Indexes);
+        archive.restore_constraints(&target, self.config.snapshot.stream_count).await?;
+        globals.apply_role_settings(&target).await?;
+        Ok(LoadedCluster { target, schema, settings: globals.server_settings, timestamp })
+    }
+
+    /// Makes `cluster` ready for shadow databases, and stops it.
+    pub(crate) async fn finish_cluster(
+        &self,
+        source: &Source,
+        cluster: LoadedCluster,
+    ) -> Result<SnapshotDescription> {
+        let LoadedCluster { target, settings, timestamp, .. } = cluster;
+        let client = source.connect().await?;
+        let sequences = Sequences::read(&client, &self.config.snapshot).await?;
+        sequences.apply(&target).await?;
+        target.refresh_materialized_views(&client).await?;
+        drop(client);
+        self.progress.start_phase(Phase::Vacuum);
+        target.vacuum(self.config.snapshot.stream_count).await?;
+        let description = SnapshotDescription {
+            timestamp,
+            fingerprint: self.masker.fingerprint(),
+            database_name: target.database_name.clone(),
+            major_version: target.programs.major_version,
+            settings,
+        };
+        target.stop().await?;
+        Ok(description)
+    }
+
+    pub(crate) async fn read_clock(&self) -> Result<Timestamp> {
+        (self.clock)().await.map_err(SnapshotError::Clock)
+    }
+
+    /// Returns the tables and partitions whose rows are copied.
+    pub(crate) fn select_tables<'a>(&self, schema: &'a DatabaseSchema) -> Result<Vec<&'a Table>> {
+        let patterns = &self.config.snapshot.empty_tables;
+        let matches = |table: &Table, pattern: &str| {
+            table.name.matches(pattern) || table.root_name.matches(pattern)
+        };
+        for pattern in patterns {
+            if !schema.tables.iter().any(|table| matches(table, pattern)) {
+                return Err(SnapshotError::Refused(format!(
+                    "database.snapshot.empty_tables has {pattern:?}, which matches no table"
+                )));
+            }
+        }
+        let is_copied = |table: &&Table| {
+            table.has_storage && !patterns.iter().any(|pattern| matches(table, pattern))
+        };
+        Ok(schema.tables.iter().filter(is_copied).collect())
+    }
+}

@@ -1,0 +1,225 @@
+//! Streams `COPY` from production through the masker into the target.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use parking_lot::Mutex;
+use shadowtee_database::{SqlContext, describe_sql_error};
+use shadowtee_masking::Masker;
+use shadowtee_overlay::check_free_space;
+use tokio::task::JoinSet;
+use tokio_postgres::Client;
+
+use super::{SourceView, Target, begin_transaction};
+use crate::error::{Result, SnapshotError};
+use crate::masking::RowMasker;
+use crate::schema::{DatabaseSchema, Table, quote_identifier};
+use crate::{Progress, SnapshotBuilder};
+
+/// A table is read in parts of this many pages (128 MiB), each in its own transaction. So one table
+/// can use every stream, and a production `ALTER TABLE` waits for one part, not for the snapshot.
+const CHUNK_PAGE_COUNT: u64 = 16_384;
+/// The first release that reads a range of pages without scanning the whole table.
+const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
+const BATCH_BYTES: usize = 64 << 10;
+
+/// A range of one table's pages.
+pub(super) struct Chunk {
+    table: Arc<Table>,
+    first_page: u64,
+    /// Absent for the last chunk.
+    end_page: Option<u64>,
+    size_bytes: u64,
+}
+
+/// Splits `tables` into chunks, smallest first, and checks that the snapshot will fit.
+pub(super) async fn plan_chunks(
+    builder: &SnapshotBuilder,
+    view: &SourceView,
+    schema: &DatabaseSchema,
+    tables: &[&Table],
+    target: &Target,
+) -> Result<Vec<Chunk>> {
+    let query = "SELECT coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
+                        coalesce(pg_table_size(oid), 0), coalesce(pg_indexes_size(oid), 0), \
+                        pg_is_in_recovery() \
+                 FROM unnest($1::oid[]) WITH ORDINALITY AS tables (oid, position) ORDER BY position";
+    let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
+    let rows =
+        view.client.query(query, &[&oids]).await.describe_sql("measure production's tables")?;
+    let (mut chunks, mut total_index_bytes) = (Vec::new(), 0);
+    for (&table, row) in tables.iter().zip(rows) {
+        let [page_count, table_bytes, index_bytes] =
+            [0, 1, 2].map(|index| row.get::<_, i64>(index) as u64);
+        if table.is_unlogged && row.get(3) {
+            tracing::warn!(
+                "{} is empty in the snapshot: a standby cannot read an unlogged table",
+                table.name
+            );
+            continue;
+        }
+        let is_split = schema.major_version >= RANGE_SCAN_MAJOR_VERSION;
+        let chunk_count = if is_split { page_count.div_ceil(CHUNK_PAGE_COUNT).max(1) } else { 1 };
+        let table = Arc::new(table.clone());
+        chunks.extend((0..chunk_count).rev().map(|index| Chunk {
+            table: table.clone(),
+            first_page: index * CHUNK_PAGE_COUNT,
+            end_page: (index + 1 < chunk_count).then_some((index + 1) * CHUNK_PAGE_COUNT),
+            size_bytes: table_bytes / chunk_count,
+        }));
+        total_index_bytes += index_bytes;
+    }
+    chunks.sort_by_key(|chunk| chunk.size_bytes);
+    let total_table_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
+    check_free_space(&target.data_directory, total_table_bytes + total_index_bytes)?;
+    builder.progress.update(|report| {
+        (report.table_count, report.total_table_bytes) = (tables.len() as u64, total_table_bytes);
+    });
+    Ok(chunks)
+}
+
+/// Copies `chunks`, last first, on `database.snapshot.stream_count` streams.
+pub(super) async fn copy_chunks(
+    builder: &SnapshotBuilder,
+    view: &SourceView,
+    target: &Target,
+    chunks: Vec<Chunk>,
+) -> Result<()> {
+    let stream_count = builder.config.snapshot.stream_count.min(chunks.len());
+    let queue = Arc::new(Mutex::new(chunks));
+    let mut tasks = JoinSet::new();
+    for _ in 0..stream_count {
+        let (source_client, target_client) =
+            tokio::try_join!(view.source.connect(), target.connect())?;
+        let mut stream = CopyStream {
+            source_client,
+            target_client,
+            snapshot_name: view.snapshot_name.clone(),
+            masker: builder.masker.clone(),
+            progress: builder.progress.clone(),
+        };
+        let queue = queue.clone();
+        let take_chunk = move || queue.lock().pop();
+        tasks.spawn(async move {
+            while let Some(chunk) = take_chunk() {
+                let result = stream.copy_chunk(&chunk).await;
+                result.map_err(|cause| SnapshotError::Table {
+                    table: chunk.table.name.to_string(),
+                    cause,
+                })?;
+            }
+            Result::<()>::Ok(())
+        });
+    }
+    while let Some(result) = tasks.join_next().await {
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
+    }
+    Ok(())
+}
+
+struct CopyStream {
+    source_client: Client,
+    target_client: Client,
+    snapshot_name: String,
+    masker: Masker,
+    progress: Progress,
+}
+
+impl CopyStream {
+    async fn copy_chunk(&mut self, chunk: &Chunk) -> Result<(), String> {
+        self.lock_table(&chunk.table).await?;
+        let (source_statement, target_statement) = chunk.format_statements();
+        let mut row_masker = RowMasker::new(&self.masker, &chunk.table);
+        let mut rows = pin!(
+            self.source_client.copy_out(&source_statement).await.map_err(describe_source_error)?
+        );
+        let mut sink = pin!(
+            self.target_client.copy_in(&target_statement).await.map_err(describe_target_error)?
+        );
+        let mut is_finished = false;
+        while !is_finished {
+            let mut batch = String::with_capacity(2 * BATCH_BYTES);
+            let (mut row_count, mut byte_count) = (0, 0);
+            while !is_finished && batch.len() < BATCH_BYTES {
+                // The server sends each row as one message.
+                match rows.try_next().await.map_err(describe_source_error)? {
+                    Some(row) => {
+                        row_masker.mask_row(&row, &mut batch)?;
+                        (row_count, byte_count) = (row_count + 1, byte_count + row.len() as u64);
+                    }
+                    None => is_finished = true,
+                }
+            }
+            if sink.feed(Bytes::from(batch)).await.is_err() {
+                break;
+            }
+            self.progress.update(|report| {
+                report.row_count += row_count;
+                report.byte_count += byte_count;
+            });
+        }
+        // After a failed `feed`, this returns the server's reason.
+        sink.finish().await.map_err(describe_target_error)?;
+        if !is_finished {
+            return Err("the snapshot's server stopped reading".into());
+        }
+        self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
+        self.source_client.batch_execute("COMMIT").await.map_err(describe_source_error)
+    }
+
+    /// Starts a transaction in the snapshot. `TRUNCATE` and a rewrite ignore snapshots, so it checks
+    /// that neither has happened since.
+    async fn lock_table(&self, table: &Table) -> Result<(), String> {
+        let client = &self.source_client;
+        begin_transaction(client, Some(&self.snapshot_name))
+            .await
+            .map_err(|error| error.to_string())?;
+        let name = table.name.quote();
+        let statement = format!("LOCK TABLE ONLY {name} IN ACCESS SHARE MODE");
+        client.batch_execute(&statement).await.map_err(describe_source_error)?;
+        let result =
+            client.query_one("SELECT pg_relation_filenode($1::text::regclass)", &[&name]).await;
+        if result.map_err(describe_source_error)?.get::<_, Option<u32>>(0) != Some(table.file_node)
+        {
+            return Err("production truncated, rewrote or replaced it during the snapshot. Try \
+                        again, or list it in database.snapshot.empty_tables"
+                .into());
+        }
+        Ok(())
+    }
+}
+
+impl Chunk {
+    fn format_statements(&self) -> (String, String) {
+        let columns: Vec<_> =
+            self.table.list_stored_columns().map(|column| quote_identifier(&column.name)).collect();
+        let (columns, name) = (columns.join(", "), self.table.name.quote());
+        let condition = match (self.first_page, self.end_page) {
+            (0, None) => String::new(),
+            (first_page, None) => format!("WHERE ctid >= '({first_page},0)'"),
+            (first_page, Some(end_page)) => {
+                format!("WHERE ctid >= '({first_page},0)' AND ctid < '({end_page},0)'")
+            }
+        };
+        let column_list = if columns.is_empty() { String::new() } else { format!("({columns})") };
+        (
+            format!("COPY (SELECT {columns} FROM ONLY {name} {condition}) TO STDOUT"),
+            // A masked partition key can belong in another partition.
+            format!("COPY {} {column_list} FROM STDIN", self.table.root_name.quote()),
+        )
+    }
+}
+
+fn describe_source_error(error: tokio_postgres::Error) -> String {
+    format!("production: {}", describe_sql_error(&error))
+}
+
+fn describe_target_error(error: tokio_postgres::Error) -> String {
+    // The classes of data exceptions and of constraint violations.
+    let is_invalid_row = error.code().is_some_and(|code| matches!(&code.code()[..2], "22" | "23"));
+    let fix =
+        if is_invalid_row { ". A masked row is invalid; run `shadowtee policy check`" } else { "" };
+    format!("{}{fix}", describe_sql_error(&error))
+}

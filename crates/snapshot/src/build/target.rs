@@ -1,0 +1,145 @@
+//! The sandboxed cluster that a snapshot is built in.
+
+use std::path::{Path, PathBuf};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use shadowtee_database::{Connector, Programs, Server, ServerSpec, SqlContext, initialize_cluster};
+use shadowtee_overlay::OwnedDirectory;
+use shadowtee_sandbox::{Sandbox, SandboxSpec};
+use tokio_postgres::Client;
+
+use crate::SnapshotBuilder;
+use crate::error::Result;
+
+/// A failed build is discarded, and the finished one is flushed once, so nothing is flushed here.
+const SETTINGS: [(&str, &str); 12] = [
+    ("autovacuum", "off"),
+    ("fsync", "off"),
+    ("full_page_writes", "off"),
+    ("log_checkpoints", "off"),
+    ("maintenance_work_mem", "256MB"),
+    ("max_locks_per_transaction", "1024"),
+    ("max_wal_senders", "0"),
+    ("max_wal_size", "1GB"),
+    ("shared_buffers", "256MB"),
+    ("wal_init_zero", "off"),
+    ("wal_level", "minimal"),
+    ("wal_recycle", "off"),
+];
+
+pub(crate) struct Target {
+    pub(crate) programs: Programs,
+    pub(crate) database_name: String,
+    pub(crate) data_directory: PathBuf,
+    server: Server,
+    pub(crate) scratch_directory: OwnedDirectory,
+    _sandbox: Sandbox,
+}
+
+impl Target {
+    /// Starts the cluster in `data_directory`, after creating it if it does not exist.
+    pub(crate) async fn start(
+        builder: &SnapshotBuilder,
+        programs: Programs,
+        database_name: &str,
+        data_directory: &Path,
+        scratch_directory: &Path,
+    ) -> Result<Self> {
+        let spec = SandboxSpec {
+            helper_program: builder.helper_program.clone(),
+            ..SandboxSpec::default()
+        };
+        let (sandbox, _) = Sandbox::create(spec).await?;
+        let scratch_directory = OwnedDirectory::create(scratch_directory)?;
+        if !data_directory.exists() {
+            initialize_cluster(&sandbox, &programs, data_directory).await?;
+        }
+        // An extension can need its library before its tables are loaded.
+        let preloaded_libraries = builder.config.settings.get_key_value("shared_preload_libraries");
+        let settings = SETTINGS.iter().map(|&(name, value)| (name.into(), value.into()));
+        let spec = ServerSpec {
+            programs: &programs,
+            data_directory,
+            relations: None,
+            socket_directory: &scratch_directory.path().join("socket"),
+            listen_address: None,
+            settings: settings
+                .chain(preloaded_libraries.map(|(name, value)| (name.clone(), value.clone())))
+                .collect(),
+        };
+        let server = Server::start(&sandbox, spec).await?;
+        let (database_name, data_directory) = (database_name.into(), data_directory.into());
+        Ok(Self {
+            programs,
+            database_name,
+            data_directory,
+            server,
+            scratch_directory,
+            _sandbox: sandbox,
+        })
+    }
+
+    pub(crate) fn connector(&self) -> &Connector {
+        self.server.connector()
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        let client = self.connector().connect(&self.database_name).await?;
+        // Functions in constraints, indexes and views often name things without their schema.
+        let result = client.batch_execute("SET search_path = pg_catalog, public").await;
+        result.describe_sql("set the search path")?;
+        Ok(client)
+    }
+
+    /// Makes logical decoding report whole rows of every present and future table.
+    pub(super) async fn prepare_tables(&self) -> Result<()> {
+        let client = self.connect().await?;
+        for script in [include_str!("prepare_tables.sql"), include_str!("track_new_tables.sql")] {
+            client.batch_execute(script).await.describe_sql("set the tables' replica identity")?;
+        }
+        Ok(())
+    }
+
+    /// Fills the materialized views that are populated in production, from the masked tables.
+    pub(super) async fn refresh_materialized_views(&self, source_client: &Client) -> Result<()> {
+        let result = source_client.query(include_str!("materialized_views.sql"), &[]).await;
+        let client = self.connect().await?;
+        for row in result.describe_sql("list production's materialized views")? {
+            let name: &str = row.get(0);
+            let result = client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&name]).await;
+            if result.describe_sql(format_args!("find {name}"))?.get(0) {
+                let result =
+                    client.batch_execute(&format!("REFRESH MATERIALIZED VIEW {name}")).await;
+                result.describe_sql(format_args!("refresh the materialized view {name}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Freezes every row, so that reading a page never writes it to an overlay.
+    pub(super) async fn vacuum(&self, stream_count: usize) -> Result<()> {
+        let query = "SELECT format(CASE relkind WHEN 'p' THEN 'ANALYZE %s' \
+                                   ELSE 'VACUUM (FREEZE, ANALYZE) %s' END, oid::regclass) \
+                     FROM pg_class WHERE relkind IN ('r', 'm', 'p') \
+                     ORDER BY oid >= 16384, pg_relation_size(oid)";
+        let rows = self.connect().await?.query(query, &[]).await.describe_sql("list the tables")?;
+        let queue = Mutex::new(rows);
+        let take_statement = || queue.lock().pop().map(|row| row.get::<_, String>(0));
+        let streams = (0..stream_count).map(|_| async {
+            let client = self.connect().await?;
+            while let Some(statement) = take_statement() {
+                client
+                    .batch_execute(&statement)
+                    .await
+                    .describe_sql(format_args!("run {statement}"))?;
+            }
+            Result::<()>::Ok(())
+        });
+        try_join_all(streams).await.map(drop)
+    }
+
+    pub(crate) async fn stop(mut self) -> Result<()> {
+        Ok(self.server.stop().await?)
+    }
+}

@@ -1,0 +1,49 @@
+//! The crate's error type.
+
+use shadowtee_database::DatabaseError;
+use shadowtee_overlay::OverlayError;
+use shadowtee_sandbox::SandboxError;
+
+/// A failure to read production or to build a snapshot. It never contains an unmasked value.
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    /// The configuration or production's database does not meet a requirement.
+    #[error("{0}")]
+    Refused(String),
+    /// Production cannot be reached.
+    #[error("cannot connect to database.source_url at {address}: {cause}")]
+    Connect {
+        /// The host and port.
+        address: String,
+        /// What failed.
+        cause: String,
+    },
+    /// A table's rows could not be masked or loaded.
+    #[error("cannot copy {table}: {cause}")]
+    Table {
+        /// The table.
+        table: String,
+        /// What failed.
+        cause: String,
+    },
+    /// The cluster's clock is unavailable.
+    #[error("cannot read the cluster time: {0}")]
+    Clock(String),
+    /// A statement, a program or the store failed.
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+}
+
+pub(crate) type Result<T, E = SnapshotError> = std::result::Result<T, E>;
+
+impl From<OverlayError> for SnapshotError {
+    fn from(error: OverlayError) -> Self {
+        Self::Database(error.into())
+    }
+}
+
+impl From<SandboxError> for SnapshotError {
+    fn from(error: SandboxError) -> Self {
+        Self::Database(error.into())
+    }
+}

@@ -1,0 +1,102 @@
+//! Masks the rows of a table in `COPY` text format.
+
+mod value;
+
+use shadowtee_masking::Masker;
+
+pub(crate) use self::value::ValueMasker;
+use crate::schema::Table;
+
+const NULL_FIELD: &str = "\\N";
+/// Each character that `COPY TO` escapes, and the letter that follows the backslash.
+const ESCAPES: [(char, char); 7] = [
+    ('\\', '\\'),
+    ('\n', 'n'),
+    ('\r', 'r'),
+    ('\t', 't'),
+    ('\x08', 'b'),
+    ('\x0c', 'f'),
+    ('\x0b', 'v'),
+];
+
+/// Masks the stored columns of one table. Its errors contain no value.
+pub(crate) struct RowMasker {
+    columns: Vec<ValueMasker>,
+    unescaped_value: String,
+}
+
+impl RowMasker {
+    pub(crate) fn new(masker: &Masker, table: &Table) -> Self {
+        let columns =
+            table.list_stored_columns().map(|column| ValueMasker::new(masker, table, column));
+        Self { columns: columns.collect(), unescaped_value: String::new() }
+    }
+
+    /// Appends the masked form of `row`, which ends with a newline, to `output`.
+    pub(crate) fn mask_row(&mut self, row: &[u8], output: &mut String) -> Result<(), String> {
+        let row = str::from_utf8(row).ok().and_then(|row| row.strip_suffix('\n'));
+        let row = row.ok_or("a row is not one line of UTF-8")?;
+        let mut field_ends = memchr::memchr_iter(b'\t', row.as_bytes()).chain([row.len()]);
+        let mut start = 0;
+        for column in &mut self.columns {
+            let end = field_ends.next().ok_or("a row has too few columns")?;
+            if start > 0 {
+                output.push('\t');
+            }
+            mask_field(column, &row[start..end], &mut self.unescaped_value, output)?;
+            start = end + 1;
+        }
+        output.push('\n');
+        if start < row.len() { Err("a row has too many columns".into()) } else { Ok(()) }
+    }
+}
+
+fn mask_field(
+    column: &mut ValueMasker,
+    field: &str,
+    scratch: &mut String,
+    output: &mut String,
+) -> Result<(), String> {
+    if column.is_identity() || field == NULL_FIELD {
+        output.push_str(field);
+        return Ok(());
+    }
+    let start = output.len();
+    if field.as_bytes().contains(&b'\\') {
+        scratch.clear();
+        unescape_field(field, scratch);
+        column.mask_value(scratch, output)?;
+    } else {
+        column.mask_value(field, output)?;
+    }
+    // Without a branch per byte, this loop is vectorized.
+    let bytes = output.as_bytes()[start..].iter();
+    if bytes.fold(false, |needs_escape, &byte| needs_escape | (byte < b' ') | (byte == b'\\')) {
+        scratch.clear();
+        scratch.push_str(&output[start..]);
+        output.truncate(start);
+        escape_field(scratch, output);
+    }
+    Ok(())
+}
+
+fn unescape_field(mut field: &str, output: &mut String) {
+    while let Some((plain, escaped)) = field.split_once('\\') {
+        output.push_str(plain);
+        let mut characters = escaped.chars();
+        output.extend(characters.next().map(|letter| {
+            ESCAPES.iter().find(|escape| escape.1 == letter).map_or(letter, |escape| escape.0)
+        }));
+        field = characters.as_str();
+    }
+    output.push_str(field);
+}
+
+fn escape_field(value: &str, output: &mut String) {
+    for character in value.chars() {
+        match ESCAPES.iter().find(|escape| escape.0 == character) {
+            Some(escape) => output.extend(['\\', escape.1]),
+            None => output.push(character),
+        }
+    }
+}

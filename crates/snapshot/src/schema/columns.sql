@@ -1,0 +1,24 @@
+-- The columns of every table, view and composite type outside the system's schemas.
+SELECT attrelid AS table_oid,
+       attname::text AS name,
+       format_type(atttypid, atttypmod) AS type_name,
+       atttypid AS type_oid,
+       atttypmod AS type_modifier,
+       attgenerated <> '' AS is_generated,
+       attidentity <> '' OR coalesce(pg_get_expr(adbin, adrelid) LIKE 'nextval(%', false)
+           AS is_serial,
+       coalesce(attnum = ANY (partattrs), false) AS is_partition_key,
+       EXISTS (SELECT FROM pg_index
+               WHERE indrelid = attrelid AND indimmediate
+                 AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
+                 AND CASE relreplident WHEN 'i' THEN indisreplident
+                                       ELSE indisprimary AND relreplident <> 'n' END)
+           AS is_replica_identity
+FROM pg_attribute
+JOIN pg_class ON pg_class.oid = attrelid
+JOIN pg_namespace ON pg_namespace.oid = relnamespace
+LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+LEFT JOIN pg_partitioned_table ON partrelid = attrelid
+WHERE attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'c', 'v', 'm', 'f')
+  AND nspname !~ '^pg_' AND nspname <> 'information_schema'
+ORDER BY attrelid, attnum

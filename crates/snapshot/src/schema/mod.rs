@@ -1,0 +1,234 @@
+//! What production's catalog says about its tables.
+
+mod types;
+
+use std::collections::HashMap;
+use std::fmt;
+
+use shadowtee_config::DatabaseConfig;
+use shadowtee_database::SqlContext;
+use tokio_postgres::{Client, Row};
+
+use self::types::TypeCatalog;
+pub use self::types::ValueType;
+use crate::Source;
+use crate::error::{Result, SnapshotError};
+
+const MIN_MAJOR_VERSION: u32 = 12;
+
+/// The unquoted name of a table or sequence. It displays as `schema.name`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QualifiedName {
+    /// The schema.
+    pub schema: String,
+    /// The name within the schema.
+    pub name: String,
+}
+
+impl QualifiedName {
+    pub(crate) fn from_row(row: &Row, schema_column: &str, name_column: &str) -> Option<Self> {
+        let schema = row.get::<_, Option<String>>(schema_column)?;
+        Some(Self { schema, name: row.get(name_column) })
+    }
+
+    /// Returns the name as SQL.
+    pub fn quote(&self) -> String {
+        format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))
+    }
+
+    /// Whether `pattern` is this name, `SCHEMA.*`, or the bare name of something in `public`.
+    pub(crate) fn matches(&self, pattern: &str) -> bool {
+        let name = pattern.strip_prefix(&self.schema).and_then(|rest| rest.strip_prefix('.'));
+        let name = name.or((self.schema == "public").then_some(pattern));
+        name.is_some_and(|name| name == "*" || name == self.name)
+    }
+}
+
+impl fmt::Display for QualifiedName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.schema, self.name)
+    }
+}
+
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// The tables of a database, except those of the system and of extensions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DatabaseSchema {
+    /// The server's major version.
+    pub major_version: u32,
+    /// Tables, partitioned tables and partitions, in order of name.
+    pub tables: Vec<Table>,
+}
+
+/// A table, a partitioned table or a partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Table {
+    /// Its own name.
+    pub name: QualifiedName,
+    /// The name under which the policy knows it: for a partition, that of its root table.
+    pub root_name: QualifiedName,
+    /// False for a partitioned table, whose rows are in its partitions.
+    pub has_storage: bool,
+    /// The columns, in order.
+    pub columns: Vec<Column>,
+    /// The primary key, unique, foreign key and check constraints, and the unique indexes.
+    pub constraints: Vec<Constraint>,
+    pub(crate) oid: u32,
+    /// Changes when the table is truncated or rewritten.
+    pub(crate) file_node: u32,
+    pub(crate) is_unlogged: bool,
+    /// Whether the WAL identifies the row that an update or delete changes.
+    pub(crate) has_replica_identity: bool,
+}
+
+impl Table {
+    /// Whether it is a partition of another table.
+    pub fn is_partition(&self) -> bool {
+        self.name != self.root_name
+    }
+
+    /// Iterates over the columns that `COPY` carries.
+    pub fn list_stored_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| !column.is_generated)
+    }
+}
+
+/// A column.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    /// The unquoted name.
+    pub name: String,
+    /// The declared type as SQL, such as `character varying(20)`.
+    pub type_name: String,
+    /// How its values are masked.
+    pub value_type: ValueType,
+    /// Whether it is `GENERATED ALWAYS AS`. The snapshot computes it from the masked columns.
+    pub is_generated: bool,
+    /// Whether it is an identity column or its default calls a sequence.
+    pub is_serial: bool,
+    /// Whether it is part of the table's partition key.
+    pub is_partition_key: bool,
+    pub(crate) is_replica_identity: bool,
+}
+
+/// A constraint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Constraint {
+    /// The unquoted name.
+    pub name: String,
+    /// The columns that it constrains.
+    pub columns: Vec<String>,
+    /// What it requires.
+    pub kind: ConstraintKind,
+}
+
+/// What a constraint requires.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConstraintKind {
+    /// The primary key.
+    PrimaryKey,
+    /// A unique constraint or index.
+    Unique,
+    /// A foreign key.
+    ForeignKey {
+        /// The referenced table.
+        table: QualifiedName,
+        /// The referenced columns, in the order of the constraint's own.
+        columns: Vec<String>,
+    },
+    /// A check constraint.
+    Check {
+        /// A boolean SQL expression over the table's columns.
+        expression: String,
+    },
+}
+
+/// Reads the schema of the database at `database.source_url`. It reads no row.
+pub async fn read_schema(config: &DatabaseConfig) -> Result<DatabaseSchema> {
+    let client = Source::new(config)?.connect().await?;
+    let result = client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    result.describe_sql("start a transaction in production")?;
+    DatabaseSchema::read(&client).await
+}
+
+/// Returns the server's major version, unless it is too old.
+pub(crate) async fn read_major_version(client: &Client) -> Result<u32> {
+    let query = "SELECT current_setting('server_version_num')::int / 10000";
+    let row = client.query_one(query, &[]).await.describe_sql("read production's version")?;
+    match row.get::<_, i32>(0) as u32 {
+        version @ MIN_MAJOR_VERSION.. => Ok(version),
+        version => Err(SnapshotError::Refused(format!(
+            "production runs PostgreSQL {version}, and snapshots need {MIN_MAJOR_VERSION} or newer"
+        ))),
+    }
+}
+
+impl DatabaseSchema {
+    /// `client` must be in a repeatable read transaction.
+    pub(crate) async fn read(client: &Client) -> Result<Self> {
+        let major_version = read_major_version(client).await?;
+        let (type_rows, column_rows, constraint_rows, table_rows) = tokio::try_join!(
+            client.query(include_str!("types.sql"), &[]),
+            client.query(include_str!("columns.sql"), &[]),
+            client.query(include_str!("constraints.sql"), &[]),
+            client.query(include_str!("tables.sql"), &[]),
+        )
+        .describe_sql("read production's schema")?;
+        let (columns, constraints) =
+            (group_by_table(&column_rows), group_by_table(&constraint_rows));
+        let types = TypeCatalog::new(&type_rows, &columns);
+        let tables = table_rows.iter().filter_map(|row| {
+            let oid = row.get("oid");
+            let columns = columns.get(&oid).into_iter().flatten();
+            let constraints = constraints.get(&oid).into_iter().flatten();
+            Some(Table {
+                name: QualifiedName::from_row(row, "schema", "name")?,
+                root_name: QualifiedName::from_row(row, "root_schema", "root_name")?,
+                has_storage: row.get("has_storage"),
+                columns: columns.map(|row| convert_column(row, &types)).collect(),
+                constraints: constraints.map(|row| convert_constraint(row)).collect(),
+                oid,
+                file_node: row.get("file_node"),
+                is_unlogged: row.get("is_unlogged"),
+                has_replica_identity: row.get("has_replica_identity"),
+            })
+        });
+        Ok(Self { major_version, tables: tables.collect() })
+    }
+}
+
+fn group_by_table(rows: &[Row]) -> HashMap<u32, Vec<&Row>> {
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for row in rows {
+        groups.entry(row.get("table_oid")).or_default().push(row);
+    }
+    groups
+}
+
+fn convert_column(row: &Row, types: &TypeCatalog<'_>) -> Column {
+    Column {
+        name: row.get("name"),
+        type_name: row.get("type_name"),
+        value_type: types.resolve_column(row),
+        is_generated: row.get("is_generated"),
+        is_serial: row.get("is_serial"),
+        is_partition_key: row.get("is_partition_key"),
+        is_replica_identity: row.get("is_replica_identity"),
+    }
+}
+
+fn convert_constraint(row: &Row) -> Constraint {
+    let referenced_table = QualifiedName::from_row(row, "referenced_schema", "referenced_name");
+    let kind = match (row.get("kind"), referenced_table) {
+        (_, Some(table)) => {
+            ConstraintKind::ForeignKey { table, columns: row.get("referenced_columns") }
+        }
+        ("c", _) => ConstraintKind::Check { expression: row.get("expression") },
+        ("p", _) => ConstraintKind::PrimaryKey,
+        _ => ConstraintKind::Unique,
+    };
+    Constraint { name: row.get("name"), columns: row.get("columns"), kind }
+}

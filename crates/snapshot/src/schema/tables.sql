@@ -1,0 +1,24 @@
+-- Tables, partitioned tables and partitions, except those of the system and of extensions.
+SELECT class.oid,
+       namespace.nspname::text AS schema,
+       class.relname::text AS name,
+       root_namespace.nspname::text AS root_schema,
+       root.relname::text AS root_name,
+       class.relkind = 'r' AS has_storage,
+       class.relfilenode AS file_node,
+       class.relpersistence = 'u' AS is_unlogged,
+       class.relreplident = 'f'
+           OR EXISTS (SELECT FROM pg_index
+                      WHERE indrelid = class.oid AND indimmediate
+                        AND CASE class.relreplident WHEN 'd' THEN indisprimary
+                                                    WHEN 'i' THEN indisreplident END)
+           AS has_replica_identity
+FROM pg_class class
+JOIN pg_namespace namespace ON namespace.oid = class.relnamespace
+JOIN pg_class root ON root.oid = coalesce(pg_partition_root(class.oid), class.oid)
+JOIN pg_namespace root_namespace ON root_namespace.oid = root.relnamespace
+WHERE class.relkind IN ('r', 'p')
+  AND namespace.nspname !~ '^pg_' AND namespace.nspname <> 'information_schema'
+  AND NOT EXISTS (SELECT FROM pg_depend
+                  WHERE classid = 'pg_class'::regclass AND objid = class.oid AND deptype = 'e')
+ORDER BY namespace.nspname, class.relname

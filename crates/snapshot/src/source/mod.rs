@@ -1,0 +1,191 @@
+//! Connections to production.
+
+mod tls;
+
+use std::path::Path;
+use std::time::Duration;
+
+use shadowtee_config::DatabaseConfig;
+use shadowtee_database::replication::Socket;
+use shadowtee_database::{TEXT_FORMAT_OPTIONS, describe_sql_error};
+use tokio::net::{TcpStream, UnixStream};
+use tokio::process::Command;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::{Client, NoTls};
+
+use self::tls::TlsOptions;
+use crate::error::{Result, SnapshotError};
+
+const DEFAULT_PORT: u16 = 5432;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+const READ_ONLY_OPTION: &str = "-c default_transaction_read_only=on";
+
+/// Production's database, as `database.source_url` describes it. Every session is read-only.
+#[derive(Clone)]
+pub struct Source {
+    config: tokio_postgres::Config,
+    host: Host,
+    port: u16,
+    role: String,
+    database_name: String,
+    tls: TlsOptions,
+}
+
+impl Source {
+    /// Parses `database.source_url`. Without a password in it, `PGPASSWORD` is used.
+    pub fn new(config: &DatabaseConfig) -> Result<Self> {
+        let url = config.source_url.as_deref().ok_or_else(|| "is not set".to_owned());
+        // The URL can hold a password, so no message quotes it.
+        url.and_then(Self::parse).map_err(|reason| {
+            SnapshotError::Refused(format!(
+                "database.source_url {reason}. Its form is postgresql://ROLE:PASSWORD@HOST:PORT/DATABASE"
+            ))
+        })
+    }
+
+    fn parse(url: &str) -> Result<Self, String> {
+        if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
+            return Err("is not a URL".into());
+        }
+        let (base, query) = url.split_once('?').unwrap_or((url, ""));
+        let mut tls = TlsOptions::default();
+        let mut other_parameters = Vec::new();
+        for parameter in query.split('&') {
+            if let Some((name, value)) = form_urlencoded::parse(parameter.as_bytes()).next()
+                && !tls.set_parameter(&name, &value)?
+            {
+                other_parameters.push(parameter);
+            }
+        }
+        let mut config: tokio_postgres::Config = format!("{base}?{}", other_parameters.join("&"))
+            .parse()
+            .map_err(|error| format!("is invalid: {}", describe_sql_error(&error)))?;
+        let [host] = config.get_hosts() else { return Err("must name exactly one host".into()) };
+        let host = host.clone();
+        let port = config.get_ports().last().copied().unwrap_or(DEFAULT_PORT);
+        let role = config.get_user().ok_or("names no role")?.to_owned();
+        let database_name = config.get_dbname().unwrap_or(&role).to_owned();
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        // `connect_socket` has already negotiated TLS.
+        config.ssl_mode(SslMode::Disable).application_name("shadowtee");
+        Ok(Self { config, host, port, role, database_name, tls })
+    }
+
+    /// The name of production's database.
+    pub fn database_name(&self) -> &str {
+        &self.database_name
+    }
+
+    /// Connects with [`TEXT_FORMAT_OPTIONS`]. A query that row-level security would filter fails.
+    pub async fn connect(&self) -> Result<Client> {
+        self.connect_with_options(&format!("{TEXT_FORMAT_OPTIONS} -c row_security=off")).await
+    }
+
+    pub(crate) async fn connect_with_options(&self, options: &str) -> Result<Client> {
+        let mut config = self.config.clone();
+        let user_options = self.config.get_options().unwrap_or_default();
+        config.options(format!("{user_options} {options} {READ_ONLY_OPTION}"));
+        let (client, connection) = self
+            .limit_connect_time(async {
+                let socket = self.connect_socket().await?;
+                config.connect_raw(socket, NoTls).await.map_err(|error| describe_sql_error(&error))
+            })
+            .await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    async fn limit_connect_time<T>(
+        &self,
+        connect: impl Future<Output = Result<T, String>>,
+    ) -> Result<T> {
+        let timeout = self.config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
+        let result = tokio::time::timeout(timeout, connect).await;
+        result.unwrap_or_else(|_| Err(format!("no answer within {timeout:?}"))).map_err(|cause| {
+            SnapshotError::Connect {
+                address: format!("{}:{}", self.format_host(), self.port),
+                cause,
+            }
+        })
+    }
+
+    async fn connect_socket(&self) -> Result<Box<dyn Socket>, String> {
+        let connect = async {
+            match &self.host {
+                Host::Unix(directory) => {
+                    let path = directory.join(format!(".s.PGSQL.{}", self.port));
+                    Ok(Box::new(UnixStream::connect(path).await?) as Box<dyn Socket>)
+                }
+                Host::Tcp(host) => {
+                    let stream = TcpStream::connect((host.as_str(), self.port)).await?;
+                    stream.set_nodelay(true)?;
+                    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME);
+                    socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+                    self.tls.negotiate(stream, host).await
+                }
+            }
+        };
+        connect.await.map_err(|error: std::io::Error| error.to_string())
+    }
+
+    fn format_host(&self) -> String {
+        match &self.host {
+            Host::Tcp(host) => host.clone(),
+            Host::Unix(directory) => directory.to_string_lossy().into(),
+        }
+    }
+
+    /// Returns a command that runs the client program at `path`, connected to production. The
+    /// password is in its environment, not in its arguments, which every user can read.
+    pub(crate) fn create_client_command(&self, path: &Path) -> Command {
+        let mut command = Command::new(path);
+        let user_options = self.config.get_options().unwrap_or_default();
+        command
+            .env_clear()
+            .envs([("PGUSER", &self.role), ("PGDATABASE", &self.database_name)])
+            .envs([("PGHOST", self.format_host()), ("PGPORT", self.port.to_string())])
+            .env("PGOPTIONS", format!("{user_options} {READ_ONLY_OPTION}"))
+            .env("PGAPPNAME", "shadowtee")
+            .envs(self.tls.list_environment())
+            .kill_on_drop(true);
+        if let Some(password) = self.config.get_password() {
+            command.env("PGPASSWORD", &*String::from_utf8_lossy(password));
+        }
+        command
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_source(url: &str) -> Result<Source> {
+        Source::new(&DatabaseConfig { source_url: Some(url.into()), ..DatabaseConfig::default() })
+    }
+
+    #[test]
+    fn parses_escapes_and_tls_parameters() {
+        let url = "postgresql://reader:p%40ss@db.test:6432/my%20shop?sslmode=verify-full&connect_timeout=3";
+        let source = parse_source(url).unwrap();
+        assert_eq!((source.port, source.database_name()), (6432, "my shop"));
+        assert_eq!(source.config.get_password(), Some(&b"p@ss"[..]));
+        assert_eq!(source.config.get_connect_timeout(), Some(&Duration::from_secs(3)));
+    }
+
+    #[test]
+    fn errors_name_the_key_but_not_the_password() {
+        for url in [
+            "host=db.test password=hunter2",
+            "postgres://reader:hunter2@a.test,b.test/shop",
+            "postgres://reader:hunter2@db.test:port/shop",
+            "postgres://reader:hunter2@db.test/shop?sslmode=maybe",
+            "postgres://reader:hunter2@db.test/shop?unknown=1",
+        ] {
+            let message = parse_source(url).err().unwrap().to_string();
+            assert!(message.starts_with("database.source_url ") && !message.contains("hunter2"));
+        }
+    }
+}
