@@ -1,7 +1,7 @@
 //! Runs and their partitions.
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{Epoch, RunId, SessionId, SlotRange, Timestamp};
+use shadowtee_capture::{Epoch, RunId, SlotRange, Timestamp};
 use shadowtee_config::{
     CompareConfig, CompareRule, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig,
 };
@@ -38,8 +38,6 @@ pub struct RunSpec {
     pub control: Option<NamedService>,
     /// How fast to replay.
     pub pace: Pace,
-    /// If set, the run replays only this session.
-    pub session: Option<SessionId>,
     /// `[replay]`
     pub replay: ReplayConfig,
     /// `[egress]`

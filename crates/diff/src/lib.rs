@@ -28,6 +28,7 @@ mod value;
 mod walk;
 
 pub use body::{DecodeError, Format};
+pub use channel::get_idempotency_key;
 pub use comparator::{Comparator, PendingComparison};
 pub use document::{Document, compare_documents};
 pub use identifier::{SessionState, echo_generated_values};

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use shadowtee_capture::{Capture, FormatError, PayloadDecoder, Record, Timestamp};
+use shadowtee_capture::{
+    Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
+};
 use shadowtee_cluster::{NamedService, Run};
 use shadowtee_diff::{Comparator, Production, TextMasker};
 use shadowtee_interceptor::SharedRecordings;
@@ -15,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::credentials::TokenSigner;
 use crate::intake::RecordedRequest;
-use crate::stall::StallDetector;
+use crate::stall::{StallDetector, TICK_INTERVAL};
 use crate::{Host, ReplayError};
 
 struct ComparisonMasker(Masker);
@@ -42,7 +44,10 @@ pub(crate) struct RunContext {
     masker: Masker,
     pub comparator: Comparator,
     pub signer: Option<TokenSigner>,
-    pub shared_recordings: RefCell<SharedRecordings>,
+    /// Indexed by side, because each side uses an uncorrelated recording once.
+    pub shared_recordings: [RefCell<SharedRecordings>; 2],
+    /// Whether production or a side has made a call without context.
+    pub has_uncorrelated_calls: Cell<bool>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
@@ -82,7 +87,8 @@ impl RunContext {
                 comparator
             },
             signer: TokenSigner::create(&run.spec.replay.jwt)?,
-            shared_recordings: RefCell::default(),
+            shared_recordings: Default::default(),
+            has_uncorrelated_calls: Cell::new(false),
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),
             stalls: RefCell::new(StallDetector::new(Instant::now())),
@@ -113,9 +119,34 @@ impl RunContext {
 
     /// Adds a context-free or uncorrelated call. One that cannot be decoded answers nothing.
     pub fn add_shared_recording(&self, record: &Record) {
-        if let Ok(recording) = self.decode_record(record) {
-            self.shared_recordings.borrow_mut().add(Arc::new(recording));
+        let Ok(recording) = self.decode_record(record).map(Arc::new) else { return };
+        if record.header.kind == CaptureKind::UncorrelatedCall {
+            self.has_uncorrelated_calls.set(true);
         }
+        for recordings in &self.shared_recordings {
+            recordings.borrow_mut().add(recording.clone());
+        }
+    }
+
+    pub fn remove_shared_recordings(&self, before: Timestamp) {
+        for recordings in &self.shared_recordings {
+            recordings.borrow_mut().remove_before(before);
+        }
+    }
+
+    pub fn derive_session_id(&self, session: SessionHash) -> SessionId {
+        self.masker.derive_session_id(session)
+    }
+
+    /// Keeps `stalls` current in the background.
+    pub fn watch_for_stalls(self: &Rc<Self>) {
+        let context = self.clone();
+        self.spawn(async move {
+            loop {
+                context.stalls.borrow_mut().record_tick(Instant::now());
+                tokio::time::sleep(TICK_INTERVAL).await;
+            }
+        });
     }
 
     /// Makes text that a sandboxed process chose safe to store.
@@ -123,12 +154,11 @@ impl RunContext {
         self.masker.scrub_text(text)
     }
 
-    /// Counts refusals that belong to no request.
+    /// Counts refusals that belong to no request. `destination` must be scrubbed.
     pub fn count_refusals(&self, side: Side, destination: &str, refusal_count: u64) {
-        let destination = self.scrub_text(destination);
         let mut summary = self.summary.borrow_mut();
         for _ in 0..refusal_count {
-            summary.add_refusal(side, &destination, None, self.replay_position.get());
+            summary.add_refusal(side, destination, None, self.replay_position.get());
         }
     }
 

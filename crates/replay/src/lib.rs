@@ -17,8 +17,10 @@ mod attribution;
 mod content_coding;
 mod context;
 mod credentials;
+mod debug;
 mod environment;
 mod error;
+mod generations;
 mod history;
 mod host;
 mod http_client;
@@ -32,6 +34,7 @@ mod stall;
 mod worker;
 
 pub use crate::credentials::KeyGenerationError;
+pub use crate::debug::{RequestResult, SessionReplay, SessionSelector, replay_session};
 pub use crate::error::ReplayError;
 use crate::host::Host;
 pub use crate::worker::run_worker;

@@ -98,6 +98,27 @@ impl RunLog {
         .await
     }
 
+    /// Returns the context-free and uncorrelated calls in `range`.
+    pub async fn fetch_shared_calls(
+        &self,
+        slot: Slot,
+        range: TimeRange,
+    ) -> Result<Vec<Record>, ReplayError> {
+        let slots = SlotRange { start: slot.index(), end: slot.index() + 1 };
+        let mut reader = self.client.create_reader(slots, range);
+        let mut records = Vec::new();
+        while !reader.is_finished() {
+            let chunk = retry_call(async || reader.read_chunk().await).await?;
+            records.extend(chunk.records.into_iter().filter(|record| {
+                matches!(
+                    record.header.kind,
+                    CaptureKind::ContextFreeCall | CaptureKind::UncorrelatedCall
+                )
+            }));
+        }
+        Ok(records)
+    }
+
     pub async fn commit(&self, commit: &Commit) -> Result<(), ReplayError> {
         match retry_call(async || self.client.commit(commit).await).await? {
             CommitOutcome::Committed => Ok(()),

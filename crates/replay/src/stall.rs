@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer interval between two ticks is a stall.
 const MIN_STALL: Duration = Duration::from_secs(1);
 const MAX_STALL_COUNT: usize = 64;
@@ -20,7 +21,7 @@ impl StallDetector {
         Self { last_tick: now, stalls: VecDeque::new() }
     }
 
-    /// Records that the process is running. Must be called several times per `MIN_STALL`.
+    /// Records that the process is running. Call it every [`TICK_INTERVAL`].
     pub fn record_tick(&mut self, now: Instant) {
         if now.duration_since(self.last_tick) > MIN_STALL {
             self.stalls.truncate(MAX_STALL_COUNT - 1);

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use shadowtee_cluster::{
-    Assignment, ControllerClient, Generation, HEARTBEAT_INTERVAL, Run, WorkerHeartbeat, WorkerId,
-    WorkerPlan,
+    Assignment, ControllerClient, HEARTBEAT_INTERVAL, WorkerHeartbeat, WorkerId, WorkerPlan,
 };
 use shadowtee_config::Config;
 use shadowtee_rpc::Transport;
 
 use crate::error::format_error_chain;
+use crate::generations::filter_generations;
 use crate::partition::{PartitionPlan, PartitionThread};
 use crate::{Host, ReplayError};
 
@@ -96,7 +96,7 @@ impl Worker {
         self.stopping_threads.extend(revoked.map(|(_, partition)| partition.stop()));
         for &assignment in &plan.assignments {
             let Some(run) = plan.runs.iter().find(|run| run.id == assignment.run) else { continue };
-            let generations = filter_generations(run, &plan.generations);
+            let generations = filter_generations(run, &plan.generations).unwrap_or_default();
             let partition_plan = PartitionPlan { end: run.end, generations };
             if let Some(partition) = self.partitions.get(&assignment) {
                 partition.update_plan(partition_plan);
@@ -112,12 +112,4 @@ impl Worker {
             }
         }
     }
-}
-
-/// Returns the generations that `run` can use.
-pub(crate) fn filter_generations(run: &Run, generations: &[Generation]) -> Vec<Generation> {
-    let is_usable = |generation: &&Generation| {
-        run.spec.database.is_some() && generation.fingerprint == run.policy.fingerprint
-    };
-    generations.iter().filter(is_usable).cloned().collect()
 }

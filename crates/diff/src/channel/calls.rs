@@ -42,7 +42,8 @@ fn is_retryable(outcome: &Outcome) -> bool {
     outcome.response().is_none_or(|response| matches!(response.status, 408 | 429 | 500..))
 }
 
-fn get_idempotency_key(request: &Request) -> Option<&[u8]> {
+/// Returns the header value by which a provider recognizes a retry of `request`.
+pub fn get_idempotency_key(request: &Request) -> Option<&[u8]> {
     IDEMPOTENCY_HEADERS
         .iter()
         .find_map(|name| request.headers.get(name))

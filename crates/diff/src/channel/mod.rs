@@ -13,6 +13,7 @@ pub(crate) use self::rows::{RowComparison, format_table_name};
 use crate::findings::Findings;
 use crate::identifier::SessionState;
 use crate::walk::{Delta, Walker};
+pub use calls::get_idempotency_key;
 
 /// Returns the deltas that `visit` finds between production and `side`.
 fn walk_side<'v>(

@@ -1,10 +1,10 @@
-//! The values that tie a transaction to a request, as hashes of alphanumeric tokens.
+//! The values that tie an effect to a request, as hashes of alphanumeric tokens.
 
 use std::cell::Cell;
 use std::hash::{Hash, Hasher};
 
 use shadowtee_capture::{Headers, Request, Response, RowChange};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::credentials::decode_jwt_claims;
 
@@ -13,7 +13,7 @@ pub(super) type TokenHash = u32;
 /// Only the start of a longer text is searched for keys.
 const MAX_TEXT_BYTES: usize = 16 << 10;
 /// The limit for key tokens, and the limit for other tokens.
-const MAX_TRANSACTION_TOKEN_COUNT: usize = 32;
+const MAX_EFFECT_TOKEN_COUNT: usize = 32;
 const MIN_IDENTIFIER_LENGTH: usize = 4;
 const MAX_IDENTIFIER_COUNT: usize = 32;
 const MAX_WEIGHTED_LENGTH: usize = 10;
@@ -71,7 +71,7 @@ impl RequestTokens {
     }
 
     /// Adds the key of a row that the request wrote, which its messages need not contain.
-    pub fn add_key(&mut self, token: &RowToken) {
+    pub fn add_key(&mut self, token: &EffectToken) {
         if !self.contains(token.hash) {
             self.hashes.push(token.hash);
             self.identifiers.extend(token.is_identifier.then_some(token.hash));
@@ -111,8 +111,8 @@ impl RequestTokens {
     }
 }
 
-/// A token of a column value.
-pub(super) struct RowToken {
+/// A token of a column value or of a call.
+pub(super) struct EffectToken {
     pub hash: TokenHash,
     /// Roughly the bits of evidence that a match gives.
     pub weight: u32,
@@ -121,10 +121,9 @@ pub(super) struct RowToken {
 }
 
 /// Returns the distinct tokens of the changed rows, those of key columns first.
-pub(super) fn extract_row_tokens(changes: &[RowChange]) -> Vec<RowToken> {
-    let mut tokens: Vec<RowToken> = Vec::new();
+pub(super) fn extract_row_tokens(changes: &[RowChange]) -> Vec<EffectToken> {
+    let mut tokens: Vec<EffectToken> = Vec::new();
     for is_key in [true, false] {
-        let max_token_count = tokens.len() + MAX_TRANSACTION_TOKEN_COUNT;
         let values = changes.iter().flat_map(|change| {
             let values =
                 if change.new_values.is_empty() { &change.old_values } else { &change.new_values };
@@ -134,25 +133,53 @@ pub(super) fn extract_row_tokens(changes: &[RowChange]) -> Vec<RowToken> {
             .filter(|(column, _)| is_key == (column.is_key || column.is_foreign_key))
             .filter(|(column, _)| !column.type_name.starts_with("time"))
             .filter_map(|(_, value)| value.as_deref());
-        for token in texts.flat_map(|text| split_tokens(text.as_bytes())) {
-            let hash = hash_token(token);
-            if tokens.len() == max_token_count {
-                break;
-            }
-            if tokens.iter().all(|earlier| earlier.hash != hash) {
-                let length = token.len().min(MAX_WEIGHTED_LENGTH) as u32;
-                let weight = if is_key { length * KEY_WEIGHT_PER_BYTE } else { length };
-                tokens.push(RowToken { hash, weight, is_key, is_identifier: is_identifier(token) });
-            }
-        }
+        add_distinct_tokens(
+            &mut tokens,
+            texts.flat_map(|text| split_tokens(text.as_bytes())),
+            is_key,
+        );
     }
     tokens
 }
 
-/// A digest of which operations a transaction applied to which tables.
+/// Returns the distinct tokens of a call. Its identifiers count as keys.
+pub(super) fn extract_call_tokens(call: &Request) -> Vec<EffectToken> {
+    let mut tokens = Vec::new();
+    for is_key in [true, false] {
+        let texts = [call.target.as_bytes(), &call.body].into_iter().flat_map(split_tokens);
+        add_distinct_tokens(
+            &mut tokens,
+            texts.filter(|token| is_identifier(token) == is_key),
+            is_key,
+        );
+    }
+    tokens
+}
+
+fn add_distinct_tokens<'a>(
+    tokens: &mut Vec<EffectToken>,
+    texts: impl Iterator<Item = &'a [u8]>,
+    is_key: bool,
+) {
+    let max_token_count = tokens.len() + MAX_EFFECT_TOKEN_COUNT;
+    for text in texts {
+        let hash = hash_token(text);
+        if tokens.len() == max_token_count {
+            break;
+        }
+        if tokens.iter().all(|earlier| earlier.hash != hash) {
+            let length = text.len().min(MAX_WEIGHTED_LENGTH) as u32;
+            let weight = if is_key { length * KEY_WEIGHT_PER_BYTE } else { length };
+            tokens.push(EffectToken { hash, weight, is_key, is_identifier: is_identifier(text) });
+        }
+    }
+}
+
+/// A digest of which operations a transaction applied to which tables, or of a call's
+/// method and destination.
 pub(super) type Shape = u64;
 
-pub(super) fn get_shape(changes: &[RowChange]) -> Shape {
+pub(super) fn get_row_shape(changes: &[RowChange]) -> Shape {
     let mut operations: Vec<_> = changes
         .iter()
         .map(|change| (&change.table.schema, &change.table.name, change.operation))
@@ -162,6 +189,10 @@ pub(super) fn get_shape(changes: &[RowChange]) -> Shape {
     let mut hasher = Xxh3Default::new();
     operations.hash(&mut hasher);
     hasher.finish()
+}
+
+pub(super) fn get_call_shape(call: &Request) -> Shape {
+    xxh3_64_with_seed(call.authority.as_bytes(), xxh3_64(call.method.as_bytes()))
 }
 
 /// What attribution remembers about a session.

@@ -1,24 +1,36 @@
 //! Answers the outbound calls of both sides, and records them for the comparison.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use shadowtee_capture::{Capture, Outcome, Request};
-use shadowtee_diff::{CallAnswer, ObservedCall, echo_generated_values};
+use shadowtee_diff::{CallAnswer, ObservedCall, echo_generated_values, get_idempotency_key};
 use shadowtee_interceptor::{
     InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
 };
 use shadowtee_verdict::Side;
 
 use super::{Environment, OpenRequest};
+use crate::attribution::CallResult;
 use crate::content_coding::decode_body;
 
 impl OpenRequest {
-    /// Returns the index of the recording that corresponds to `call`, if it has answered no other.
-    fn find_unused_recording(&self, side: Side, call: &Request) -> Option<usize> {
+    /// Returns the index of the unused recording that corresponds to `call`. Without one, a retry
+    /// with the same idempotency key gets the same answer again, as it would from the provider.
+    fn find_recording_index(&self, side: Side, call: &Request) -> Option<usize> {
         let calls = &self.effects[side as usize].calls;
         let is_used = |index| calls.iter().any(|call| call.answer == CallAnswer::Recording(index));
         let recordings = self.recordings.iter().enumerate();
-        find_recording(call, recordings.map(|(index, recording)| (recording, is_used(index))))
+        let recordings = recordings.map(|(index, recording)| (recording, is_used(index)));
+        find_recording(call, recordings).or_else(|| {
+            let key = get_idempotency_key(call)?;
+            calls.iter().rev().find_map(|earlier| {
+                let CallAnswer::Recording(index) = earlier.answer else { return None };
+                let is_retry = get_idempotency_key(&earlier.request) == Some(key)
+                    && earlier.request.target == call.target;
+                is_retry.then_some(index)
+            })
+        })
     }
 }
 
@@ -40,12 +52,15 @@ impl Environment {
             drop(open_requests);
             return self.answer_orphan_call(side, request, responder);
         };
-        let answer = if let Some(index) = parent.find_unused_recording(side, &request) {
+        let answer = if let Some(index) = parent.find_recording_index(side, &request) {
             self.send_recording(side, parent, index, &request, responder);
             CallAnswer::Recording(index)
-        } else if let Some(recording) = self.find_context_free(&request) {
-            self.send_context_free(&recording, responder);
-            return;
+        } else if let Some(recording) = self.find_context_free(side, &request) {
+            return self.send_shared_recording(&recording, &request, responder);
+        } else if let Some(recording) = self.take_uncorrelated(side, &request) {
+            // This side propagates a context that production lost.
+            self.send_shared_recording(&recording, &request, responder);
+            return parent.correlated_calls.push((side, request, recording));
         } else {
             responder.refuse(RefusalReason::NoRecording);
             CallAnswer::Unanswered
@@ -53,22 +68,43 @@ impl Environment {
         parent.add_call(side, ObservedCall { request, answer });
     }
 
-    /// Answers a call that names no open request.
+    /// Answers a call that names no open request, and leaves it to attribution.
     fn answer_orphan_call(&self, side: Side, request: Request, responder: Responder) {
-        if let Some(recording) = self.find_context_free(&request) {
-            return self.send_context_free(&recording, responder);
+        if let Some(recording) = self.find_context_free(side, &request) {
+            return self.send_shared_recording(&recording, &request, responder);
         }
-        responder.refuse(RefusalReason::NoRecording);
-        self.context.count_refusals(side, &request.authority, 1);
+        let result = match self.take_uncorrelated(side, &request) {
+            Some(recording) => {
+                self.send_shared_recording(&recording, &request, responder);
+                CallResult::Answered(recording)
+            }
+            None => {
+                responder.refuse(RefusalReason::NoRecording);
+                CallResult::Unanswered
+            }
+        };
+        self.add_orphan_call(side, request, result);
     }
 
-    fn find_context_free(&self, call: &Request) -> Option<Arc<Capture>> {
-        let context = &self.context;
-        context.shared_recordings.borrow().find_context_free(call, context.replay_position.get())
+    fn add_orphan_call(&self, side: Side, request: Request, result: CallResult) {
+        self.context.has_uncorrelated_calls.set(true);
+        self.attribution.borrow_mut().add_call(side, Instant::now(), request, result);
     }
 
-    fn send_context_free(&self, recording: &Capture, responder: Responder) {
+    fn take_uncorrelated(&self, side: Side, call: &Request) -> Option<Arc<Capture>> {
+        self.context.shared_recordings[side as usize].borrow_mut().take_uncorrelated(call)
+    }
+
+    fn find_context_free(&self, side: Side, call: &Request) -> Option<Arc<Capture>> {
+        let recordings = self.context.shared_recordings[side as usize].borrow();
+        recordings.find_context_free(call, self.context.replay_position.get())
+    }
+
+    fn send_shared_recording(&self, recording: &Capture, call: &Request, responder: Responder) {
         let mut outcome = recording.exchange.outcome.clone();
+        if let Outcome::Response(response) = &mut outcome {
+            echo_generated_values(&recording.exchange.request, call, response);
+        }
         self.sign_answer(&mut outcome, recording);
         responder.answer(&outcome, recording.latency);
     }
@@ -108,9 +144,14 @@ impl Environment {
 
     fn record_refusal(&self, side: Side, refusal: Refusal) {
         let mut open_requests = self.open_requests.borrow_mut();
-        match refusal.context.and_then(|context| open_requests.get_mut(&context.parent)) {
-            Some(parent) => parent.add_refusal(side, self.context.scrub_text(&refusal.destination)),
-            None => self.context.count_refusals(side, &refusal.destination, 1),
+        let parent = refusal.context.and_then(|context| open_requests.get_mut(&context.parent));
+        let destination = self.context.scrub_text(&refusal.destination);
+        match (parent, refusal.request) {
+            (Some(parent), _) => parent.add_refusal(side, destination),
+            (None, Some(request)) => {
+                self.add_orphan_call(side, request, CallResult::Refused(destination));
+            }
+            (None, None) => self.context.count_refusals(side, &destination, 1),
         }
     }
 }

@@ -42,7 +42,7 @@ impl Execution {
         Self { production, session, caveats, sequence }
     }
 
-    pub fn get_route_key(&self) -> RouteKey {
+    fn get_route_key(&self) -> RouteKey {
         let capture = &self.production.capture;
         let seed = xxhash_rust::xxh3::xxh3_64(capture.exchange.request.method.as_bytes());
         xxhash_rust::xxh3::xxh3_64_with_seed(capture.route.as_bytes(), seed)
@@ -71,6 +71,7 @@ impl Environment {
             session: session.clone(),
             recordings: production.calls.clone(),
             effects: Default::default(),
+            correlated_calls: Vec::new(),
             window,
         };
         self.open_requests.borrow_mut().insert(capture_id, open_request);
@@ -143,10 +144,14 @@ impl Environment {
         requests: &[(Request, WireRequest)],
         sent_at: Instant,
     ) -> Option<WindowId> {
-        self.context.run.spec.database.as_ref()?;
+        if self.context.run.spec.database.is_none() && !self.context.has_uncorrelated_calls.get() {
+            return None;
+        }
+        let Capture { header, latency, .. } = &execution.production.capture;
         let mut attribution = self.attribution.borrow_mut();
         let window = attribution.open_window(WindowSpec {
             sent_at,
+            recorded_interval: header.timestamp - *latency..=header.timestamp,
             route: execution.get_route_key(),
             is_safe_method: requests[0].1.method().is_safe(),
             session: execution.session.clone(),

@@ -3,11 +3,14 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::DropReason;
+use shadowtee_capture::{Capture, DropReason};
+use shadowtee_database::ChangeBatch;
+use shadowtee_diff::{CallAnswer, ObservedCall};
 use shadowtee_verdict::{Comparison, InconclusiveReason, Side, Verdict, VerdictKind};
 
-use super::{AnsweredRequest, ComparedRequest, Environment, Instance, Settlement};
+use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
+use crate::attribution::{CallResult, Effect};
 use crate::scheduler::Sequence;
 
 /// A verdict waits at least this long, so that a failure of the sandbox is noticed before the
@@ -20,12 +23,9 @@ impl Environment {
         let mut observed_through = Instant::now();
         self.read_rows().await?;
         for instance in self.get_instances() {
-            if instance.get_database().is_some() {
-                let attributed_through =
-                    self.attribution.borrow().get_attributed_through(instance.side);
-                let Some(attributed_through) = attributed_through else { return Ok(Vec::new()) };
-                observed_through = observed_through.min(attributed_through);
-            }
+            let attributed_through =
+                self.attribution.borrow().get_attributed_through(instance.side);
+            observed_through = observed_through.min(attributed_through.unwrap_or(observed_through));
         }
         let delay = self.context.run.spec.replay.call_window.max(MIN_VERDICT_DELAY);
         self.context.stalls.borrow_mut().record_tick(Instant::now());
@@ -45,36 +45,87 @@ impl Environment {
     }
 
     async fn read_instance_rows(&self, instance: &Instance) -> Result<(), ReplayError> {
-        while let Some(batch) = instance.read_committed().await? {
-            let transactions = (batch.transactions.into_iter())
+        loop {
+            let ChangeBatch { transactions, caught_up_at } = instance.read_committed().await?;
+            let transactions = transactions
+                .into_iter()
                 .map(|transaction| (transaction.committed_at, transaction.changes));
             let unattributed = self.attribution.borrow_mut().add_transactions(
                 instance.side,
                 transactions,
-                batch.caught_up_at,
+                caught_up_at,
             );
-            let mut summary = self.context.summary.borrow_mut();
-            for change in unattributed {
-                summary.add_unattributed_rows(instance.side, &change.table.name, 1);
+            for effect in unattributed {
+                self.count_unattributed(instance.side, effect);
             }
-            if batch.caught_up_at.is_some() {
-                break;
+            if caught_up_at.is_some() {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
-    fn finalize_request(&self, request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
-        let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
-        let mut caveats = request.caveats;
-        if let Some(window) = open_request.window {
-            let rows = self.attribution.borrow_mut().close_window(window);
-            caveats.ambiguous_rows = rows.is_ambiguous;
-            for (effects, changes) in open_request.effects.iter_mut().zip(rows.changes) {
-                effects.rows = Some(changes);
+    fn count_unattributed(&self, side: Side, effect: Effect) {
+        match effect {
+            Effect::Transaction(changes) => {
+                let mut summary = self.context.summary.borrow_mut();
+                changes
+                    .iter()
+                    .for_each(|row| summary.add_unattributed_rows(side, &row.table.name, 1));
+            }
+            Effect::Call(_, CallResult::Answered(_)) => {}
+            Effect::Call(request, CallResult::Unanswered) => {
+                self.context.count_refusals(side, &self.context.scrub_text(&request.authority), 1);
+            }
+            Effect::Call(_, CallResult::Refused(destination)) => {
+                self.context.count_refusals(side, &destination, 1);
             }
         }
-        let sequence = request.sequence?;
+    }
+
+    /// Moves the effects that attribution found for the request into `open_request.effects`.
+    fn collect_effects(&self, open_request: &mut OpenRequest, request: &mut AnsweredRequest) {
+        if let Some(window) = open_request.window {
+            let attributed = self.attribution.borrow_mut().close_window(window);
+            request.caveats.ambiguous_rows = attributed.has_ambiguous_rows;
+            request.caveats.ambiguous_calls = attributed.has_ambiguous_calls;
+            for (&side, effects) in Side::ALL.iter().zip(attributed.effects) {
+                let mut rows = Vec::new();
+                for effect in effects {
+                    match effect {
+                        Effect::Transaction(changes) => rows.extend(changes),
+                        Effect::Call(call, CallResult::Answered(recording)) => {
+                            open_request.correlated_calls.push((side, *call, recording));
+                        }
+                        Effect::Call(call, CallResult::Unanswered) => {
+                            let answer = CallAnswer::Unanswered;
+                            open_request.add_call(side, ObservedCall { request: *call, answer });
+                        }
+                        Effect::Call(_, CallResult::Refused(destination)) => {
+                            open_request.add_refusal(side, destination);
+                        }
+                    }
+                }
+                let has_database = self.context.run.spec.database.is_some();
+                open_request.effects[side as usize].rows = has_database.then_some(rows);
+            }
+        }
+        let Some(pending) = &mut request.pending else { return };
+        // Production made the uncorrelated calls whose recordings either side used.
+        let mut correlated_calls = std::mem::take(&mut open_request.correlated_calls);
+        correlated_calls.sort_by_key(|(.., recording)| recording.header.timestamp);
+        for (side, call, recording) in correlated_calls {
+            let known_calls = &pending.production().calls;
+            let index = known_calls.iter().position(|known| known.header.id == recording.header.id);
+            let index = index.unwrap_or_else(|| pending.add_recording(Capture::clone(&recording)));
+            let answer = CallAnswer::Recording(index);
+            open_request.add_call(side, ObservedCall { request: call, answer });
+        }
+    }
+
+    fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
+        let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
+        self.collect_effects(&mut open_request, &mut request);
+        let (sequence, caveats) = (request.sequence?, request.caveats);
         let [candidate, control] = &open_request.effects;
         let comparison = request.pending.and_then(|pending| {
             let control = self.context.run.spec.control.is_some().then_some(control);

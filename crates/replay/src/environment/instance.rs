@@ -218,11 +218,16 @@ impl Instance {
         Ok(None)
     }
 
-    /// Returns the transactions since the last call, or `None` without a database.
-    pub(super) async fn read_committed(&self) -> Result<Option<ChangeBatch>, ReplayError> {
-        let Some(database) = &self.database else { return Ok(None) };
+    /// Returns the transactions since the last call.
+    pub(super) async fn read_committed(&self) -> Result<ChangeBatch, ReplayError> {
+        let Some(database) = &self.database else {
+            return Ok(ChangeBatch {
+                transactions: Vec::new(),
+                caught_up_at: Some(Instant::now()),
+            });
+        };
         let result = database.read_committed().await;
-        result.map(Some).map_err(|error| to_environment_error(&self.context, self.side, &error))
+        result.map_err(|error| to_environment_error(&self.context, self.side, &error))
     }
 
     /// Stores the service's output, and closes idle connections.
@@ -248,7 +253,8 @@ impl Instance {
         let to_error = |cause: &dyn Display| to_environment_error(&self.context, self.side, cause);
         let refusals = self.sandbox.sandbox.take_kernel_refusals().await;
         for refusal in refusals.map_err(|error| to_error(&error))? {
-            self.context.count_refusals(self.side, &refusal.destination, refusal.count);
+            let destination = self.context.scrub_text(&refusal.destination);
+            self.context.count_refusals(self.side, &destination, refusal.count);
         }
         if let Some(database) = &self.database {
             let connection_count =

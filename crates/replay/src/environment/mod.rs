@@ -10,10 +10,11 @@ mod service_log;
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use foldhash::HashMap;
-use shadowtee_capture::{Capture, CaptureId, DropReason};
+use shadowtee_capture::{Capture, CaptureId, DropReason, Request};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
 use shadowtee_verdict::{Comparison, RunSummary, Side};
@@ -22,7 +23,7 @@ pub(crate) use self::database::{ImageCache, InstanceDatabase};
 pub(crate) use self::execute::Execution;
 use self::instance::{Instance, Launcher};
 use crate::ReplayError;
-use crate::attribution::{RowAttribution, WindowId};
+use crate::attribution::{Attribution, WindowId};
 use crate::context::RunContext;
 use crate::credentials::ReplayTime;
 use crate::scheduler::Sequence;
@@ -76,6 +77,8 @@ struct OpenRequest {
     recordings: Vec<Capture>,
     /// Indexed by side.
     effects: [Effects; 2],
+    /// Calls that named this request, and that an uncorrelated recording answered.
+    correlated_calls: Vec<(Side, Request, Arc<Capture>)>,
     window: Option<WindowId>,
 }
 
@@ -113,7 +116,7 @@ pub(crate) struct Environment {
     open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
-    attribution: RefCell<RowAttribution>,
+    attribution: RefCell<Attribution>,
 }
 
 impl Environment {
@@ -123,7 +126,7 @@ impl Environment {
         generation: Option<&Generation>,
     ) -> Result<Rc<Self>, ReplayError> {
         let environment = Rc::new(Self {
-            attribution: RefCell::new(RowAttribution::new(context.run.spec.replay.call_window)),
+            attribution: RefCell::new(Attribution::new(context.run.spec.replay.call_window)),
             context: context.clone(),
             instances: OnceCell::new(),
             open_requests: RefCell::default(),

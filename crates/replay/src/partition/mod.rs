@@ -1,7 +1,6 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
 mod dispatch;
-mod generations;
 mod reader;
 mod serial_routes;
 mod supervisor;
@@ -19,13 +18,13 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
 use self::dispatch::Job;
-use self::generations::Generations;
 use self::serial_routes::SerialRoutes;
 pub(crate) use self::supervisor::PartitionThread;
 use self::suspects::Suspects;
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::environment::{InstanceDatabase, Settlement};
+use crate::generations::Generations;
 use crate::run_log::RunLog;
 use crate::scheduler::{LagLimit, OrderGate, Scheduler};
 use crate::session::Session;
@@ -121,6 +120,7 @@ impl Partition {
         if self.context.run.spec.database.is_some() && self.plan.borrow().generations.is_empty() {
             return Err(ReplayError::NoGeneration);
         }
+        self.context.watch_for_stalls();
         self.context.spawn(self.clone().run_maintenance());
         // A service may make context-free calls as it starts.
         let slot = self.assignment.slots.first();
@@ -233,7 +233,6 @@ impl Partition {
         let call_window = self.context.run.spec.replay.call_window;
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            self.context.stalls.borrow_mut().record_tick(Instant::now());
             let mut scheduler = self.scheduler.borrow_mut();
             scheduler.set_byte_limit(self.context.host.get_partition_buffer_bytes());
             self.sessions
@@ -241,7 +240,7 @@ impl Partition {
                 .remove_ended(scheduler.admitted_through(), SWEEP_SESSION_COUNT);
             let oldest_usable =
                 scheduler.executed_through() - call_window - SHARED_RECORDING_MARGIN;
-            self.context.shared_recordings.borrow_mut().remove_before(oldest_usable);
+            self.context.remove_shared_recordings(oldest_usable);
             self.generations.remove_drained();
             let environments = self.generations.get_ready_environments();
             environments.iter().for_each(|environment| environment.run_maintenance());

@@ -8,8 +8,8 @@ use shadowtee_capture::{CaptureKind, DropReason, SessionId, Timestamp};
 
 use super::Partition;
 use super::dispatch::Job;
-use super::generations::select_generation;
 use crate::ReplayError;
+use crate::generations::select_generation;
 use crate::history::{SessionHistory, fetch_histories};
 use crate::intake::{Intake, RecordedRequest};
 use crate::run_log::retry_call;

@@ -39,6 +39,7 @@ mod key;
 mod ledger;
 mod log;
 mod mask;
+mod replay;
 mod report;
 mod run;
 mod sandbox;
@@ -61,6 +62,7 @@ define_commands! {
     Log => log,
     Mask => mask,
     Report => report,
+    Replay => replay,
     Run => run,
     Sandbox => sandbox,
     Snapshot => snapshot,

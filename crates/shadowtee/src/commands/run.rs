@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
-use shadowtee_capture::{RunId, SessionId, Timestamp};
+use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{
     ControllerClient, ControllerError, NamedService, Pace, Run, RunChange, RunRequest, RunSpec,
 };
@@ -90,9 +90,6 @@ pub struct StartArguments {
     /// Replays one request at a time in each sandbox, so that no row or call is ambiguous.
     #[arg(long)]
     serial: bool,
-    /// Replays only this session.
-    #[arg(long, value_name = "ID")]
-    session: Option<SessionId>,
     /// Waits until the run has finished.
     #[arg(long)]
     wait: bool,
@@ -163,13 +160,14 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
     Ok(controller.start_run(request).await?)
 }
 
+pub fn find_service(config: &Config, name: &str) -> anyhow::Result<NamedService> {
+    let service = config.services.get(name).cloned();
+    let config =
+        service.with_context(|| format!("the configuration has no [service.{name}] section"))?;
+    Ok(NamedService { name: name.into(), config })
+}
+
 fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<RunSpec> {
-    let find_service = |name: &String| {
-        let config = config.services.get(name).cloned();
-        let config =
-            config.with_context(|| format!("the configuration has no [service.{name}] section"))?;
-        anyhow::Ok(NamedService { name: name.clone(), config })
-    };
     let candidate = arguments.candidate.as_ref().or(config.replay.candidate.as_ref());
     let candidate =
         candidate.context("no candidate is named: set replay.candidate or pass --candidate")?;
@@ -187,10 +185,9 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
         replay.concurrency = 1;
     }
     Ok(RunSpec {
-        candidate: find_service(candidate)?,
-        control: control.map(find_service).transpose()?,
+        candidate: find_service(config, candidate)?,
+        control: control.map(|name| find_service(config, name)).transpose()?,
         pace: arguments.speed.map_or(Pace::Maximum, Pace::Multiple),
-        session: arguments.session,
         replay,
         egress: config.egress.clone(),
         database: config.database.clone(),

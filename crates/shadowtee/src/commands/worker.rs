@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use shadowtee_rpc::{Role, Transport};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::options::ConfigOption;
+use super::shutdown::listen_for_shutdown;
 
 /// Runs a worker, which replays the partitions that the controller assigns to it.
 ///
@@ -24,14 +24,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     let transport = Transport::new(Role::Worker, config.cluster.credentials_directory.as_deref())?;
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let shutdown = async {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    };
+    let shutdown = listen_for_shutdown()?;
     let config_path = std::path::absolute(&arguments.config.config)?;
     shadowtee_replay::run_worker(&config, &config_path, &transport, &arguments.name, shutdown)
         .await?;

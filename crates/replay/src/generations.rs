@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shadowtee_capture::{GenerationId, Timestamp};
-use shadowtee_cluster::Generation;
+use shadowtee_cluster::{Generation, Run};
 use tokio::sync::SetOnce;
 
+use crate::ReplayError;
 use crate::context::RunContext;
 use crate::environment::Environment;
 use crate::session::{GenerationLease, Session};
@@ -16,6 +17,19 @@ struct Entry {
     timestamp: Timestamp,
     lease: GenerationLease,
     environment: Rc<SetOnce<Rc<Environment>>>,
+}
+
+/// Returns the generations that `run` can use. Fails if it has a database but no generation.
+pub(crate) fn filter_generations(
+    run: &Run,
+    catalog: &[Generation],
+) -> Result<Vec<Generation>, ReplayError> {
+    if run.spec.database.is_none() {
+        return Ok(Vec::new());
+    }
+    let is_usable = |generation: &&Generation| generation.fingerprint == run.policy.fingerprint;
+    let generations: Vec<_> = catalog.iter().filter(is_usable).cloned().collect();
+    if generations.is_empty() { Err(ReplayError::NoGeneration) } else { Ok(generations) }
 }
 
 /// Returns the newest generation of `catalog` that precedes `timestamp`, or else the oldest.
@@ -28,7 +42,7 @@ pub(crate) fn select_generation(
     preceding.max_by_key(get_timestamp).or_else(|| catalog.iter().min_by_key(get_timestamp))
 }
 
-pub(super) struct Generations {
+pub(crate) struct Generations {
     context: Rc<RunContext>,
     entries: RefCell<BTreeMap<Option<GenerationId>, Entry>>,
 }

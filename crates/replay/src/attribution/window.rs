@@ -1,0 +1,140 @@
+//! The time during which a request can have effects, and the effects that it has been given.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use shadowtee_capture::{Capture, Request, RowChange, Timestamp};
+
+use super::tokens::{
+    EffectToken, RequestTokens, Shape, WriteHistory, extract_call_tokens, extract_row_tokens,
+    get_call_shape, get_row_shape,
+};
+
+/// Identifies a request within one [`Attribution`](super::Attribution).
+pub(crate) type WindowId = u64;
+/// A digest of a request's method and route.
+pub(crate) type RouteKey = u64;
+
+/// What attribution knows about a request before it is sent.
+pub(crate) struct WindowSpec {
+    pub sent_at: Instant,
+    /// When the request was in flight in production.
+    pub recorded_interval: RangeInclusive<Timestamp>,
+    pub route: RouteKey,
+    /// Whether the method is one that should not write.
+    pub is_safe_method: bool,
+    pub session: Rc<dyn AsRef<WriteHistory>>,
+}
+
+/// Something that a side did without naming a request.
+#[derive(Debug)]
+pub(crate) enum Effect {
+    Transaction(Vec<RowChange>),
+    Call(Box<Request>, CallResult),
+}
+
+/// What a call without context got.
+#[derive(Debug)]
+pub(crate) enum CallResult {
+    Answered(Arc<Capture>),
+    Unanswered,
+    /// The interceptor refused this destination.
+    Refused(String),
+}
+
+pub(super) struct TimedEffect {
+    pub time: Instant,
+    pub shape: Shape,
+    pub effect: Effect,
+}
+
+impl TimedEffect {
+    pub fn new(time: Instant, effect: Effect) -> Self {
+        let shape = match &effect {
+            Effect::Transaction(changes) => get_row_shape(changes),
+            Effect::Call(request, _) => get_call_shape(request),
+        };
+        Self { time, shape, effect }
+    }
+
+    pub fn extract_tokens(&self) -> Vec<EffectToken> {
+        match &self.effect {
+            Effect::Transaction(changes) => extract_row_tokens(changes),
+            Effect::Call(request, _) => extract_call_tokens(request),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WindowSide {
+    pub responded_at: Option<Instant>,
+    pub tokens: RequestTokens,
+    pub effects: Vec<TimedEffect>,
+}
+
+pub(super) struct Window {
+    pub spec: WindowSpec,
+    /// The next request of the same session.
+    pub successor: Option<WindowId>,
+    pub sides: [WindowSide; 2],
+    pub has_ambiguous_rows: bool,
+    pub has_ambiguous_calls: bool,
+}
+
+impl Window {
+    /// Returns how many more effects of `shape` the side at `index` has than the other side.
+    pub fn get_surplus(&self, index: usize, shape: Shape) -> isize {
+        let count_effects = |side: &WindowSide| {
+            side.effects.iter().filter(|effect| effect.shape == shape).count() as isize
+        };
+        count_effects(&self.sides[index]) - count_effects(&self.sides[1 - index])
+    }
+}
+
+/// The open windows, in the order in which their requests were sent.
+#[derive(Default)]
+pub(super) struct Windows {
+    pub first_id: WindowId,
+    entries: VecDeque<Option<Window>>,
+}
+
+impl Windows {
+    pub fn push(&mut self, spec: WindowSpec) -> WindowId {
+        let id = self.end_id();
+        let previous_id = (*spec.session).as_ref().last_window.replace(Some(id));
+        if let Some(previous) = previous_id.and_then(|id| self.get_mut(id)) {
+            previous.successor = Some(id);
+        }
+        self.entries.push_back(Some(Window {
+            spec,
+            successor: None,
+            sides: Default::default(),
+            has_ambiguous_rows: false,
+            has_ambiguous_calls: false,
+        }));
+        id
+    }
+
+    pub fn get(&self, id: WindowId) -> Option<&Window> {
+        self.entries.get(id.checked_sub(self.first_id)? as usize)?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, id: WindowId) -> Option<&mut Window> {
+        self.entries.get_mut(id.checked_sub(self.first_id)? as usize)?.as_mut()
+    }
+
+    pub fn end_id(&self) -> WindowId {
+        self.first_id + self.entries.len() as WindowId
+    }
+
+    pub fn remove(&mut self, id: WindowId) -> Option<Window> {
+        let window = self.entries.get_mut(id.checked_sub(self.first_id)? as usize)?.take();
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.first_id += 1;
+        }
+        window
+    }
+}
