@@ -100,6 +100,16 @@ define_reasons! {
     }
 }
 
+impl DropReason {
+    /// Whether the request was saved, so that the drop is in a run's ledger and not the cluster's.
+    pub fn is_after_saving(self) -> bool {
+        matches!(
+            self,
+            Self::RetentionExpired | Self::ShadowLag | Self::OverlayLost | Self::Unreplayable
+        )
+    }
+}
+
 /// Counts of dropped requests by reason. A reason with a count of zero is absent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]

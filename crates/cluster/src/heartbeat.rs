@@ -73,6 +73,21 @@ pub struct PartitionStatus {
     pub is_over_quota: bool,
 }
 
+impl std::fmt::Display for PartitionStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let phase = match self.phase {
+            PartitionPhase::Starting => "starting",
+            PartitionPhase::Replaying => "replaying",
+            PartitionPhase::Finished => "finished",
+            PartitionPhase::Failed(_) => "failed",
+        };
+        write!(formatter, "run {}, slots {}: {phase}", self.assignment.run, self.assignment.slots)?;
+        self.overlay_backend
+            .iter()
+            .try_for_each(|backend| write!(formatter, " on a {backend} overlay"))
+    }
+}
+
 /// What a worker is doing with a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -55,4 +55,8 @@ pub struct ControllerConfig {
     pub address: String,
     /// The address to bind, if it differs from `address`.
     pub listen: Option<SocketAddr>,
+    /// The loopback address of the web UI. Default: no UI.
+    pub ui_listen: Option<SocketAddr>,
+    /// The address of `/metrics`, `/healthz` and `/livez`, which need no token. Default: none.
+    pub metrics_listen: Option<SocketAddr>,
 }

@@ -29,6 +29,16 @@ impl Config {
                 "a node's name must start with a letter or digit, and contain only those and - _ .";
             InvalidValue::check(is_valid, role, name, requirement)?;
         }
+        for (name, address) in
+            self.controllers.iter().filter_map(|(name, node)| Some((name, node.ui_listen?)))
+        {
+            InvalidValue::check(
+                address.ip().is_loopback(),
+                format_args!("controller.{name}.ui_listen"),
+                address,
+                "the UI is plain HTTP, so it must be a loopback address; reach it through a tunnel or a TLS proxy",
+            )?;
+        }
         self.capture.validate()?;
         self.compare.validate()?;
         self.egress.validate()?;

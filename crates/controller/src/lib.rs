@@ -17,10 +17,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::Run;
-use shadowtee_config::Config;
+use shadowtee_config::{Config, ControllerConfig};
 use shadowtee_log::{LogClient, LogError, ShardStatus};
 use shadowtee_replication::{Group, GroupOptions, Member, Node};
-use shadowtee_rpc::{Role, Router, Status, Transport};
+use shadowtee_rpc::{Router, Status, Transport};
 use tokio::sync::Notify;
 
 use crate::registry::Registry;
@@ -33,12 +33,6 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The controller could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// The configuration does not list the node.
-    #[error("the configuration has no [controller.{0}] section")]
-    UnknownName(String),
-    /// The credentials are unusable.
-    #[error(transparent)]
-    Credentials(#[from] shadowtee_rpc::CredentialsError),
     /// The address is unusable.
     #[error(transparent)]
     Bind(#[from] shadowtee_rpc::BindError),
@@ -59,19 +53,17 @@ struct Controller {
 
 /// Runs the controller called `name` until `shutdown` completes.
 pub async fn run(
-    config: Config,
+    config: &Config,
     name: &str,
+    node_config: &ControllerConfig,
+    transport: &Transport,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StartError> {
-    let node_config =
-        config.controllers.get(name).ok_or_else(|| StartError::UnknownName(name.into()))?;
-    let transport =
-        Transport::new(Role::Controller, config.cluster.credentials_directory.as_deref())?;
     let listen =
         node_config.listen.map_or_else(|| node_config.address.clone(), |listen| listen.to_string());
     let listener = transport.bind(&listen).await?;
 
-    let node = Node::open(name, &config.get_node_directory("controller", name), &transport)?;
+    let node = Node::open(name, &config.get_node_directory("controller", name), transport)?;
     let members = config
         .controllers
         .iter()
@@ -81,8 +73,8 @@ pub async fn run(
         .await?;
     let controller = Arc::new(Controller {
         name: name.into(),
-        log: LogClient::new(&transport, &config).with_timeout(LOG_TIMEOUT),
-        config,
+        log: LogClient::new(transport, config).with_timeout(LOG_TIMEOUT),
+        config: config.clone(),
         group,
         registry: Mutex::default(),
         changed: Notify::new(),

@@ -14,7 +14,7 @@ use crate::{
     TimeRange,
 };
 
-const READERS: &[Role] = &[Role::Worker, Role::Admin];
+const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
 const OBSERVERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
 const MANAGERS: &[Role] = &[Role::Controller, Role::Admin];
 

@@ -1,6 +1,5 @@
 //! The report as a list of blocks, which the text and HTML formats both render.
 
-use shadowtee_cluster::RunState;
 use shadowtee_verdict::{DifferenceKind, Example};
 
 use crate::{Group, Performance, Report, ServiceDescription};
@@ -132,11 +131,7 @@ fn build_identity(report: &Report) -> Block<'_> {
     let run = &report.run;
     let describe =
         |service: &ServiceDescription| format!("{} ({})", service.name, service.command.join(" "));
-    let state = match run.state {
-        RunState::Running => "running",
-        RunState::Finished => "finished",
-        RunState::Cancelled => "cancelled",
-    };
+    let state = run.state;
     let control = run
         .control
         .as_ref()

@@ -44,9 +44,12 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
         Key::generate().save(&config.masking.key_file)?;
         created_paths.push(config.masking.key_file);
     }
-    if let Some(path) = config.cluster.credentials_directory.filter(|path| !path.exists()) {
-        shadowtee_rpc::write_credentials_directory(&path)?;
-        created_paths.push(path);
+    if let Some(path) = config.cluster.credentials_directory {
+        if !path.exists() {
+            shadowtee_rpc::write_credentials_directory(&path)?;
+            created_paths.push(path.clone());
+        }
+        created_paths.extend(shadowtee_web::write_tokens(&path)?);
     }
     ensure!(!created_paths.is_empty(), "{} is already initialized", directory.display());
     for path in created_paths {

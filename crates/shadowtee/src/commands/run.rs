@@ -244,7 +244,7 @@ pub fn print_runs(runs: &[Run]) -> anyhow::Result<()> {
     let rows = runs.iter().map(|run| {
         [
             run.id.to_string(),
-            format!("{:?}", run.state).to_lowercase(),
+            run.state.to_string(),
             run.spec.candidate.name.clone(),
             run.spec.control.as_ref().map_or("none", |control| &control.name).into(),
             run.start.to_string(),

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
-use shadowtee_cluster::{ClusterStatus, PartitionPhase, PartitionStatus, Run};
+use shadowtee_cluster::{ClusterStatus, Run};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -69,7 +69,7 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
     print_table(["Agent", "State", "Tees", "Fingerprint"], agent_rows)?;
     let worker_rows = status.workers.iter().map(|worker| {
         let partitions: Vec<_> =
-            worker.heartbeat.partitions.iter().map(describe_partition).collect();
+            worker.heartbeat.partitions.iter().map(ToString::to_string).collect();
         [
             worker.heartbeat.worker.name.clone(),
             describe_liveness(worker.is_alive),
@@ -79,19 +79,4 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
     print_table(["Worker", "State", "Partitions"], worker_rows)?;
     print_runs(runs)?;
     print_table(["Problems"], status.problems.iter().map(|problem| [problem.clone()]))
-}
-
-fn describe_partition(status: &PartitionStatus) -> String {
-    let phase = match status.phase {
-        PartitionPhase::Starting => "starting",
-        PartitionPhase::Replaying => "replaying",
-        PartitionPhase::Finished => "finished",
-        PartitionPhase::Failed(_) => "failed",
-    };
-    let overlay = status
-        .overlay_backend
-        .as_ref()
-        .map(|backend| format!(" on a {backend} overlay"))
-        .unwrap_or_default();
-    format!("run {}, slots {}: {phase}{overlay}", status.assignment.run, status.assignment.slots)
 }

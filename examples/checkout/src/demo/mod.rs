@@ -55,11 +55,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_results(environment, &run, &checks, arguments.json).await?;
         exit_code = ExitCode::from(u8::from(checks.iter().any(|check| !check.passed)));
         if arguments.keep_running {
-            let config_path = environment.shadow.directory.join("shadowtee.toml");
-            eprintln!(
-                "The cluster runs until Ctrl-C. To explore it: export SHADOWTEE_CONFIG={}",
-                config_path.display()
-            );
+            let directory = environment.shadow.directory.display();
+            eprintln!("\nThe cluster runs until Ctrl-C.");
+            eprintln!("  Web UI:   {}", environment.ports.get_url("ui"));
+            eprintln!("  Token:    {directory}/credentials/ui-admin.token");
+            eprintln!("  Metrics:  {}/metrics", environment.ports.get_url("metrics"));
+            eprintln!("  Commands: export SHADOWTEE_CONFIG={directory}/shadowtee.toml");
             std::future::pending::<()>().await;
         }
         Ok(())

@@ -1,0 +1,155 @@
+//! Tokens, the login form, and the headers that restrict the browser.
+
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use axum::Form;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum_extra::extract::CookieJar;
+use axum_extra::extract::cookie::{Cookie, SameSite};
+use maud::html;
+use serde::Deserialize;
+use subtle::ConstantTimeEq;
+
+use crate::WebError;
+use crate::error::PageError;
+use crate::layout::Page;
+
+const COOKIE_NAME: &str = "shadowtee_token";
+const TOKEN_FILES: [(Access, &str); 2] =
+    [(Access::Admin, "ui-admin.token"), (Access::ReadOnly, "ui-read.token")];
+const MIN_TOKEN_LENGTH: usize = 32;
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'";
+
+/// What the holder of a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    Admin,
+}
+
+pub struct Tokens(Vec<(Access, String)>);
+
+/// Writes each UI token that `directory` lacks. Returns the paths of the new files.
+pub fn write_tokens(directory: &Path) -> Result<Vec<PathBuf>, WebError> {
+    let mut paths: Vec<_> = TOKEN_FILES.iter().map(|(_, name)| directory.join(name)).collect();
+    paths.retain(|path| !path.exists());
+    for path in &paths {
+        let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+        file.and_then(|mut file| writeln!(file, "{}", hex::encode(rand::random::<[u8; 24]>())))
+            .map_err(|source| WebError::Token { path: path.clone(), source })?;
+    }
+    Ok(paths)
+}
+
+impl Tokens {
+    pub fn load(directory: &Path) -> Result<Self, WebError> {
+        let read_token = |path: &Path| {
+            let token =
+                std::fs::read_to_string(path)?.trim_start_matches('\u{feff}').trim().to_owned();
+            if token.len() < MIN_TOKEN_LENGTH {
+                let reason = format!("it has fewer than {MIN_TOKEN_LENGTH} characters");
+                return Err(std::io::Error::new(ErrorKind::InvalidData, reason));
+            }
+            Ok(token)
+        };
+        let tokens = TOKEN_FILES.map(|(access, name)| {
+            let path = directory.join(name);
+            Ok((access, read_token(&path).map_err(|source| WebError::Token { path, source })?))
+        });
+        tokens.into_iter().collect::<Result<_, _>>().map(Self)
+    }
+
+    fn find_access(&self, token: &str) -> Option<Access> {
+        let mut tokens = self.0.iter();
+        tokens
+            .find(|(_, known)| known.as_bytes().ct_eq(token.as_bytes()).into())
+            .map(|(access, _)| *access)
+    }
+}
+
+/// Admits a request with a token in its cookie or `Authorization`. Only an admin may change anything.
+pub async fn require_token(
+    State(tokens): State<Arc<Tokens>>,
+    cookies: CookieJar,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let authorization = request.headers().get(header::AUTHORIZATION);
+    let bearer_token = authorization.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let token = bearer_token.or_else(|| cookies.get(COOKIE_NAME).map(Cookie::value));
+    match token.and_then(|token| tokens.find_access(token)) {
+        None => (StatusCode::UNAUTHORIZED, show_login().await).into_response(),
+        Some(Access::ReadOnly) if !request.method().is_safe() => {
+            PageError(StatusCode::FORBIDDEN, "This needs the admin token.".into()).into_response()
+        }
+        Some(access) => {
+            request.extensions_mut().insert(access);
+            next.run(request).await
+        }
+    }
+}
+
+/// Refuses a form that another origin submitted, and forbids scripts, frames and caching.
+pub async fn guard_browser(request: Request, next: Next) -> Response {
+    // SameSite cookies do not tell the ports of one host apart.
+    let is_foreign =
+        request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin");
+    let mut response = if is_foreign && !request.method().is_safe() {
+        PageError(StatusCode::FORBIDDEN, "The form came from another site.".into()).into_response()
+    } else {
+        next.run(request).await
+    };
+    let fields = [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response
+        .headers_mut()
+        .extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+#[derive(Deserialize)]
+pub struct LoginForm {
+    token: String,
+}
+
+pub async fn show_login() -> Page {
+    let content = html! {
+        p { "Paste " code { "ui-read.token" } " or " code { "ui-admin.token" } " from the credentials directory." }
+        form method="post" action="/login" {
+            input type="password" name="token" aria-label="Token" size="50" required autofocus;
+            button { "Sign in" }
+        }
+    };
+    Page::new("Sign in", content)
+}
+
+pub async fn log_in(
+    State(tokens): State<Arc<Tokens>>,
+    cookies: CookieJar,
+    Form(form): Form<LoginForm>,
+) -> Result<(CookieJar, Redirect), PageError> {
+    let token = form.token.trim();
+    tokens
+        .find_access(token)
+        .ok_or_else(|| PageError(StatusCode::UNAUTHORIZED, "The token is not valid.".into()))?;
+    let cookie = Cookie::build((COOKIE_NAME, token.to_owned()))
+        .path("/")
+        .http_only(true)
+        .same_site(SameSite::Strict);
+    Ok((cookies.add(cookie), Redirect::to("/")))
+}
+
+pub async fn log_out(cookies: CookieJar) -> (CookieJar, Redirect) {
+    (cookies.remove(Cookie::build(COOKIE_NAME).path("/")), Redirect::to("/login"))
+}

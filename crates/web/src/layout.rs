@@ -1,0 +1,70 @@
+//! The frame that every page shares.
+
+use axum::response::{Html, IntoResponse, Response};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+const REFRESH_SECONDS: u32 = 10;
+
+pub struct Page {
+    title: String,
+    content: Markup,
+    is_live: bool,
+}
+
+impl Page {
+    pub fn new(title: impl Into<String>, content: Markup) -> Self {
+        Self { title: title.into(), content, is_live: false }
+    }
+
+    /// Makes the browser reload the page periodically if `is_live`.
+    pub fn with_refresh(self, is_live: bool) -> Self {
+        Self { is_live, ..self }
+    }
+}
+
+impl IntoResponse for Page {
+    fn into_response(self) -> Response {
+        let document = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    @if self.is_live { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
+                    title { (self.title) " · shadowtee" }
+                    style { (PreEscaped(shadowtee_report::STYLE)) (PreEscaped(include_str!("ui.css"))) }
+                }
+                body {
+                    nav {
+                        strong { "shadowtee" }
+                        a href="/" { "Runs" }
+                        a href="/nodes" { "Nodes" }
+                        a href="/audit" { "Audit log" }
+                        form method="post" action="/logout" { button { "Sign out" } }
+                    }
+                    main { h1 { (self.title) } (self.content) }
+                }
+            }
+        };
+        Html(document.into_string()).into_response()
+    }
+}
+
+/// Returns a table with `headers`, or `empty_text` if there is no row. Each row is its cells.
+pub fn render_table(
+    headers: &[&str],
+    rows: impl IntoIterator<Item = Markup>,
+    empty_text: &str,
+) -> Markup {
+    let rows: Vec<_> = rows.into_iter().collect();
+    html! {
+        @if rows.is_empty() {
+            p.muted { (empty_text) }
+        } @else {
+            table {
+                tr { @for header in headers { th { (header) } } }
+                @for row in rows { tr { (row) } }
+            }
+        }
+    }
+}

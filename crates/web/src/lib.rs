@@ -1,0 +1,110 @@
+//! The controller's HTTP interfaces: the web UI, and Prometheus metrics with health endpoints.
+//!
+//! Both are clients of the controllers' leader and of the log, so any controller can serve them.
+//! Pages are rendered on the server, contain no script and load nothing from elsewhere.
+
+mod actions;
+mod auth;
+mod charts;
+mod error;
+mod layout;
+mod metrics;
+mod pages;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::routing::{get, post};
+use axum::{Router, middleware};
+use shadowtee_cluster::ControllerClient;
+use shadowtee_config::{CompareConfig, Config, ControllerConfig};
+use shadowtee_log::LogClient;
+use tokio::net::TcpListener;
+
+use crate::auth::Tokens;
+pub use crate::auth::write_tokens;
+
+/// An HTTP interface could not start or has failed.
+#[derive(Debug, thiserror::Error)]
+pub enum WebError {
+    /// The UI has no directory to read its tokens from.
+    #[error(
+        "ui_listen needs cluster.credentials_directory, where `shadowtee init` writes the tokens"
+    )]
+    NoCredentials,
+    /// A token file is unusable.
+    #[error("cannot use the UI token {path}: {source}")]
+    Token {
+        /// The file.
+        path: std::path::PathBuf,
+        /// The cause.
+        source: std::io::Error,
+    },
+    /// A listener failed.
+    #[error("cannot serve HTTP on {address}: {source}")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// The cause.
+        source: std::io::Error,
+    },
+}
+
+/// What every handler reads from.
+struct Backend {
+    controller: ControllerClient,
+    log: LogClient,
+    compare: CompareConfig,
+}
+
+/// Serves the interfaces that `node` has an address for. It returns only on a failure.
+pub async fn serve(
+    config: &Config,
+    node: &ControllerConfig,
+    controller: ControllerClient,
+    log: LogClient,
+) -> WebError {
+    let backend = Arc::new(Backend { controller, log, compare: config.compare.clone() });
+    let serve_ui = listen(node.ui_listen, || {
+        let directory =
+            config.cluster.credentials_directory.as_ref().ok_or(WebError::NoCredentials)?;
+        Ok(build_ui_router(Arc::new(Tokens::load(directory)?)).with_state(Arc::clone(&backend)))
+    });
+    let serve_metrics =
+        listen(
+            node.metrics_listen,
+            || Ok(metrics::build_router().with_state(Arc::clone(&backend))),
+        );
+    tokio::select! {
+        Err(error) = serve_ui => error,
+        Err(error) = serve_metrics => error,
+        else => std::future::pending().await,
+    }
+}
+
+async fn listen(
+    address: Option<SocketAddr>,
+    build_router: impl FnOnce() -> Result<Router, WebError>,
+) -> Result<(), WebError> {
+    let Some(address) = address else { return Ok(()) };
+    let service = build_router()?.into_make_service_with_connect_info::<SocketAddr>();
+    let result = async { axum::serve(TcpListener::bind(address).await?, service).await };
+    result.await.map_err(|source| WebError::Listen { address, source })
+}
+
+fn build_ui_router(tokens: Arc<Tokens>) -> Router<Arc<Backend>> {
+    Router::new()
+        .route("/", get(pages::runs::show_runs))
+        .route("/nodes", get(pages::nodes::show_nodes))
+        .route("/audit", get(pages::runs::show_audit_log))
+        .route("/runs/{run}", get(pages::overview::show_overview))
+        .route("/runs/{run}/difference", get(pages::difference::show_difference))
+        .route("/runs/{run}/sign-off.html", get(pages::overview::show_sign_off))
+        .route("/runs/{run}/accept", post(actions::accept_difference))
+        .route("/runs/{run}/revoke", post(actions::revoke_acceptance))
+        .route("/runs/{run}/stop", post(actions::stop_run))
+        .route_layer(middleware::from_fn_with_state(Arc::clone(&tokens), auth::require_token))
+        .route("/login", get(auth::show_login).post(auth::log_in).with_state(tokens))
+        .route("/logout", post(auth::log_out))
+        .layer(middleware::from_fn(auth::guard_browser))
+}

@@ -1,0 +1,69 @@
+//! Node health and fingerprints.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use bytesize::ByteSize;
+use maud::{Markup, html};
+use shadowtee_capture::Fingerprint;
+
+use crate::Backend;
+use crate::error::PageError;
+use crate::layout::{Page, render_table};
+
+pub async fn show_nodes(State(backend): State<Arc<Backend>>) -> Result<Page, PageError> {
+    let status = backend.controller.get_status().await?;
+    let render_fingerprint = |fingerprint: Option<Fingerprint>| {
+        html! { code.problem[fingerprint != status.fingerprint] { @if let Some(fingerprint) = fingerprint { (fingerprint) } @else { "none" } } }
+    };
+    let shard_rows = status.shards.iter().enumerate().map(|(index, shard)| {
+        html! {
+            td { (index) }
+            @if let Some(health) = shard {
+                td { (health.leader) }
+                td { (health.closed) }
+                td.figure { (ByteSize(health.stored_bytes)) }
+                td { @for replica in &health.replicas { div { (replica.node_name) ": " (describe_lag(replica.lag_entry_count)) } } }
+            } @else {
+                td.problem colspan="4" { "no leader" }
+            }
+        }
+    });
+    let agent_rows = status.agents.iter().map(|agent| {
+        let heartbeat = &agent.heartbeat;
+        html! { td { (heartbeat.name) } (render_liveness(agent.is_alive)) td { (heartbeat.tee_count) } td { (render_fingerprint(heartbeat.fingerprint)) } }
+    });
+    let worker_rows = status.workers.iter().map(|worker| {
+        html! {
+            td { (worker.heartbeat.worker.name) }
+            (render_liveness(worker.is_alive))
+            td { @for partition in &worker.heartbeat.partitions { div { (partition) } } }
+        }
+    });
+    let content = html! {
+        p.muted {
+            "Leader " (status.controller) " · settings version " (status.settings_version)
+            " · copying is " @if status.is_capture_enabled { "on" } @else { "off" }
+            " · fingerprint " (render_fingerprint(status.fingerprint))
+        }
+        section.gate.passed[status.problems.is_empty()] {
+            h2 { @if status.problems.is_empty() { "Healthy" } @else { "Problems" } }
+            ul { @for problem in &status.problems { li { (problem) } } }
+        }
+        h2 { "Log shards" }
+        (render_table(&["shard", "leader", "closed through", "size", "replicas"], shard_rows, "None."))
+        h2 { "Agents" }
+        (render_table(&["agent", "state", "tees", "fingerprint"], agent_rows, "No agent has reported."))
+        h2 { "Workers" }
+        (render_table(&["worker", "state", "partitions"], worker_rows, "No worker has reported."))
+    };
+    Ok(Page::new("Nodes", content).with_refresh(true))
+}
+
+fn render_liveness(is_alive: bool) -> Markup {
+    html! { @if is_alive { td { "up" } } @else { td.problem { "silent" } } }
+}
+
+fn describe_lag(lag_entry_count: Option<u64>) -> String {
+    lag_entry_count.map_or("no answer".into(), |count| format!("{count} entries behind"))
+}
