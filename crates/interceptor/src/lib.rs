@@ -12,6 +12,7 @@ mod channel;
 mod destinations;
 mod events;
 mod matching;
+mod pool;
 mod protocol;
 pub mod server;
 mod shared;

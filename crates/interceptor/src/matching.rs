@@ -56,7 +56,7 @@ pub(crate) fn select_route<T>(
     selected_items
 }
 
-fn has_same_origin(left: &Request, right: &Request) -> bool {
+pub(crate) fn has_same_origin(left: &Request, right: &Request) -> bool {
     let get_origin = |request: &Request| Origin::from_authority(request.scheme, &request.authority);
     left.scheme == right.scheme
         && (left.authority == right.authority

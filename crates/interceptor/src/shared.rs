@@ -1,16 +1,23 @@
 //! Recordings that belong to no request.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use shadowtee_capture::{Capture, CaptureKind, Request, Timestamp};
 
-use crate::matching::select_route;
-use crate::similarity::{Features, extract_identifiers};
+use crate::pool::{EntryKey, Pool, RoutePool};
+use crate::similarity::{Features, Identifier, extract_identifiers, hash_content};
 
-/// Each pool evicts its oldest recordings above this size.
-const MAX_POOL_BYTES: usize = 32 << 20;
-const ENTRY_OVERHEAD_BYTES: usize = 512;
+/// How many recordings on each side of the current time a context-free call is compared with.
+const CONTEXT_FREE_WINDOW: usize = 32;
+/// How many distinct context-free calls of one route outlive [`SharedRecordings::remove_before`].
+const MAX_RETAINED_CALL_COUNT: usize = 1024;
+/// A call with more recordings of equal content than this is ambiguous.
+const MAX_EQUAL_CALL_COUNT: usize = 256;
+/// An identifier that more than one in this many recordings of a route have is taken for a
+/// constant, such as an account number.
+const COMMON_IDENTIFIER_RATIO: usize = 4;
 
 /// The context-free and uncorrelated recordings that one sandbox may use.
 #[derive(Default)]
@@ -19,155 +26,122 @@ pub struct SharedRecordings {
     uncorrelated: Pool,
 }
 
-#[derive(Default)]
-struct Pool {
-    entries: VecDeque<Entry>,
-    byte_count: usize,
-}
-
-struct Entry {
-    recording: Arc<Capture>,
-    features: Features,
-    identifiers: Vec<u64>,
-    is_used: bool,
-}
-
-impl Entry {
-    fn request(&self) -> &Request {
-        &self.recording.exchange.request
-    }
-
-    fn byte_count(&self) -> usize {
-        let response = self.recording.exchange.outcome.response();
-        ENTRY_OVERHEAD_BYTES
-            + self.request().body.len()
-            + self.request().headers.as_bytes().len()
-            + response.map_or(0, |response| response.body.len() + response.headers.as_bytes().len())
-    }
-
-    fn has_content_of(&self, request: &Request) -> bool {
-        self.request().target == request.target && self.request().body == request.body
-    }
-}
-
-impl Pool {
-    fn retain(&mut self, predicate: impl FnMut(&Entry) -> bool) {
-        self.entries.retain(predicate);
-        self.byte_count = self.entries.iter().map(Entry::byte_count).sum();
-    }
-
-    fn select_route(&self, call: &Request) -> Vec<(usize, &Entry)> {
-        select_route(call, self.entries.iter().enumerate(), |(_, entry)| &entry.recording)
-    }
-}
-
 impl SharedRecordings {
-    /// Adds a context-free or uncorrelated call, in timestamp order. Other kinds are ignored.
+    /// Adds a context-free or uncorrelated call. Other kinds are ignored.
     pub fn add(&mut self, recording: Arc<Capture>) {
-        let pool = match recording.header.kind {
-            CaptureKind::ContextFreeCall => &mut self.context_free,
-            CaptureKind::UncorrelatedCall => &mut self.uncorrelated,
-            CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => return,
-        };
-        let request = &recording.exchange.request;
-        let (features, identifiers) = (Features::extract(request), extract_identifiers(request));
-        let entry = Entry { recording, features, identifiers, is_used: false };
-        pool.byte_count += entry.byte_count();
-        pool.entries.push_back(entry);
-        while pool.byte_count > MAX_POOL_BYTES
-            && let Some(evicted_entry) = pool.entries.pop_front()
-        {
-            pool.byte_count -= evicted_entry.byte_count();
+        match recording.header.kind {
+            CaptureKind::ContextFreeCall => self.context_free.add(recording),
+            CaptureKind::UncorrelatedCall => self.uncorrelated.add(recording),
+            CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {}
         }
     }
 
     /// Removes the recordings before `timestamp`, except the newest of each context-free call.
     pub fn remove_before(&mut self, timestamp: Timestamp) {
-        let is_old = |entry: &Entry| entry.recording.header.timestamp < timestamp;
-        if self.uncorrelated.entries.front().is_some_and(is_old) {
-            self.uncorrelated.retain(|entry| !is_old(entry));
-        }
-        let mut seen_calls = std::collections::HashSet::new();
-        let mut retain_flags: Vec<_> = (self.context_free.entries.iter().rev())
-            .map(|entry| {
-                let Request { method, authority, target, body, .. } = entry.request();
-                !is_old(entry) || seen_calls.insert((method, authority, target, body))
-            })
-            .collect();
-        self.context_free.retain(|_| retain_flags.pop().unwrap_or(true));
+        let old_range = ..(timestamp, 0);
+        self.uncorrelated
+            .remove_entries(|route| route.entries.range(old_range).map(|(&key, _)| key).collect());
+        self.context_free.remove_entries(|route| {
+            let mut retained_keys = HashMap::new();
+            let obsolete_entries = route.entries.range(old_range).rev().filter(|&(&key, entry)| {
+                retained_keys.len() >= MAX_RETAINED_CALL_COUNT
+                    || *retained_keys.entry(entry.content_hash).or_insert(key) != key
+            });
+            obsolete_entries.map(|(&key, _)| key).collect()
+        });
     }
 
     /// Returns the most similar context-free recording of the call's route. Among equals it is the
     /// last one up to `now`, or else the first one after it. Recordings are reusable.
     pub fn find_context_free(&self, call: &Request, now: Timestamp) -> Option<Arc<Capture>> {
-        let candidates = self.context_free.select_route(call);
-        if candidates.is_empty() {
-            return None;
-        }
+        let route = &self.context_free.routes[self.context_free.find_route(call)?];
+        let (earlier, later) = (..=(now, u64::MAX), (now, u64::MAX)..);
+        let keys: Vec<&EntryKey> = match route.index.get(&hash_content(call)) {
+            Some(keys) => take_window(keys.range(earlier), keys.range(later)).collect(),
+            None => take_window(route.entries.range(earlier), route.entries.range(later))
+                .map(|(key, _)| key)
+                .collect(),
+        };
         let features = Features::extract(call);
-        let (_, entry) = candidates.into_iter().max_by_key(|(_, entry)| {
-            let timestamp = entry.recording.header.timestamp;
-            let distance = std::cmp::Reverse(timestamp.0.abs_diff(now.0));
-            (features.compare(&entry.features), timestamp <= now, distance)
+        let best_key = keys.into_iter().max_by_key(|&key| {
+            let similarity = features.compare(&Features::extract(route.entries[key].request()));
+            (similarity, key.0 <= now, Reverse(key.0.0.abs_diff(now.0)))
         })?;
-        Some(entry.recording.clone())
+        Some(route.entries[best_key].recording.clone())
     }
 
     /// Consumes the uncorrelated recording that unambiguously corresponds to `call`: one with the
-    /// same target and body, or else the only one that shares most of its distinctive identifiers
-    /// with the call.
+    /// same target and body, or else the oldest that is about the same entities.
     pub fn take_uncorrelated(&mut self, call: &Request) -> Option<Arc<Capture>> {
-        let candidates = self.uncorrelated.select_route(call);
-        let index = if candidates.iter().any(|(_, entry)| entry.has_content_of(call)) {
-            find_by_content(call, &candidates)
-        } else {
-            find_by_identifiers(call, &candidates)
+        let route_index = self.uncorrelated.find_route(call)?;
+        let route = &mut self.uncorrelated.routes[route_index];
+        let key = match route.index.get(&hash_content(call)) {
+            Some(keys) if keys.len() > MAX_EQUAL_CALL_COUNT => None,
+            Some(keys) => find_by_content(route, call, keys.iter().copied().collect()),
+            None => find_by_identifiers(route, call),
         };
-        let entry = &mut self.uncorrelated.entries[index?];
+        let entry = route.entries.get_mut(&key?)?;
         entry.is_used = true;
         Some(entry.recording.clone())
     }
 }
 
-/// Calls with equal content may still be those of different customers, told apart by a header or
-/// not at all. So the best matches, used ones included, must all have the same outcome.
-fn find_by_content(call: &Request, candidates: &[(usize, &Entry)]) -> Option<usize> {
-    let features = Features::extract(call);
-    let equal_entries = || candidates.iter().filter(|(_, entry)| entry.has_content_of(call));
-    let best_similarity =
-        equal_entries().map(|(_, entry)| features.compare(&entry.features)).max()?;
-    let best_entries: Vec<_> = equal_entries()
-        .filter(|(_, entry)| features.compare(&entry.features) == best_similarity)
-        .collect();
-    let (index, chosen_entry) = best_entries.iter().find(|(_, entry)| !entry.is_used)?;
-    let get_answer = |entry: &Entry| {
-        let response = entry.recording.exchange.outcome.response();
-        response.map(|response| (response.status, response.body.clone()))
-    };
-    // A call that names an identifier is about that entity, so its repeats are answered in order.
-    let is_unambiguous = !chosen_entry.identifiers.is_empty()
-        && candidates.iter().any(|(_, entry)| entry.identifiers != chosen_entry.identifiers)
-        || best_entries.iter().all(|(_, entry)| get_answer(entry) == get_answer(chosen_entry));
-    is_unambiguous.then_some(*index)
+fn take_window<I: DoubleEndedIterator>(earlier: I, later: I) -> impl Iterator<Item = I::Item> {
+    earlier.rev().take(CONTEXT_FREE_WINDOW).chain(later.take(CONTEXT_FREE_WINDOW))
 }
 
-/// An identifier is distinctive if exactly one recording has it. With a single recording, a
-/// constant such as an account number cannot be told from a customer's value.
-fn find_by_identifiers(call: &Request, candidates: &[(usize, &Entry)]) -> Option<usize> {
-    if candidates.len() < 2 {
-        return None;
+/// Whether `identifier` separates some recordings of the route from most others. With a single
+/// recording, a constant cannot be told from a customer's value.
+fn is_distinctive(route: &RoutePool, identifier: u64) -> bool {
+    let (owner_count, entry_count) = (route.count_owners(identifier), route.entries.len());
+    owner_count < entry_count && owner_count <= (entry_count / COMMON_IDENTIFIER_RATIO).max(1)
+}
+
+/// Calls with equal content may be those of different customers. They are answered in order only
+/// if they name an entity, or if the order makes no difference.
+fn find_by_content(route: &RoutePool, call: &Request, mut keys: Vec<EntryKey>) -> Option<EntryKey> {
+    if keys.len() > 1 {
+        let features = Features::extract(call);
+        let compare =
+            |key: &EntryKey| features.compare(&Features::extract(route.entries[key].request()));
+        let best_similarity = keys.iter().map(compare).max()?;
+        keys.retain(|key| compare(key) == best_similarity);
     }
-    let find_only_owner = |identifier: &u64| {
-        let mut owners = (candidates.iter())
-            .filter(|(_, entry)| entry.identifiers.binary_search(identifier).is_ok());
-        owners.next().filter(|_| owners.next().is_none())
+    let chosen_key = *keys.iter().find(|key| !route.entries[key].is_used)?;
+    let get_answer = |key: &EntryKey| {
+        let response = route.entries[key].recording.exchange.outcome.response();
+        response.map(|response| (response.status, &response.body))
     };
-    let owners: Vec<_> = extract_identifiers(call).iter().filter_map(find_only_owner).collect();
-    let &&(index, entry) = owners.first()?;
-    let distinctive_count = entry.identifiers.iter().filter_map(find_only_owner).count();
-    let is_unambiguous =
-        owners.iter().all(|owner| owner.0 == index) && owners.len() * 2 >= distinctive_count;
-    (is_unambiguous && !entry.is_used).then_some(index)
+    let names_entity = (route.entries[&chosen_key].identifiers.iter())
+        .any(|identifier| identifier.is_contact || is_distinctive(route, identifier.hash));
+    (names_entity || keys.iter().all(|key| get_answer(key) == get_answer(&chosen_key)))
+        .then_some(chosen_key)
+}
+
+/// The recording must have every identifier of the call that production used at all, and the call
+/// every phone number and email address of the recording, and at least half of its distinctive
+/// identifiers. The rest are taken for generated values.
+fn find_by_identifiers(route: &RoutePool, call: &Request) -> Option<EntryKey> {
+    let mut known_identifiers = extract_identifiers(call);
+    known_identifiers.retain(|identifier| route.count_owners(identifier.hash) > 0);
+    let rarest_hash = (known_identifiers.iter())
+        .filter(|identifier| is_distinctive(route, identifier.hash) || identifier.is_contact)
+        .map(|identifier| identifier.hash)
+        .min_by_key(|&hash| route.count_owners(hash))?;
+    let is_match = |key: &&EntryKey| {
+        let entry = &route.entries[key];
+        if entry.is_used
+            || !known_identifiers.iter().all(|identifier| entry.identifiers.contains(identifier))
+        {
+            return false;
+        }
+        let (shared, missing): (Vec<_>, Vec<_>) = (entry.identifiers.iter())
+            .filter(|identifier| is_distinctive(route, identifier.hash) || identifier.is_contact)
+            .partition(|identifier| known_identifiers.contains(identifier));
+        shared.len() >= missing.len()
+            && !missing.iter().any(|identifier: &&Identifier| identifier.is_contact)
+    };
+    route.index[&rarest_hash].iter().find(is_match).copied()
 }
 
 #[cfg(test)]
@@ -176,6 +150,7 @@ mod tests {
 
     use super::*;
     use crate::matching::tests::{build_call, build_recording};
+    use crate::pool::MAX_POOL_BYTES;
 
     /// The recording at index `i` has timestamp `10 * i` and a response with the body `i`.
     fn build_pool(kind: CaptureKind, bodies: &[&str]) -> SharedRecordings {
@@ -206,7 +181,7 @@ mod tests {
         assert_eq!(find_timestamp(&pool, "a", 19), 10);
         assert_eq!(find_timestamp(&pool, "b", 0), 30);
         pool.remove_before(Timestamp(1000));
-        assert_eq!(pool.context_free.entries.len(), 2);
+        assert_eq!(pool.context_free.routes[0].entries.len(), 2);
         assert_eq!(find_timestamp(&pool, "a", 1000), 20);
     }
 
@@ -233,9 +208,30 @@ mod tests {
     }
 
     #[test]
+    fn a_frequent_customer_gets_its_own_answers_in_order() {
+        let format_body = |customer: u32, order: u32| {
+            format!("from=%2B15559999&to=%2B1555000{customer}&order={order}")
+        };
+        let bodies = [1, 2, 1, 1]
+            .into_iter()
+            .zip(100_000..)
+            .map(|(customer, order)| format_body(customer, order));
+        let bodies: Vec<_> = bodies.collect();
+        let mut pool = build_pool(
+            CaptureKind::UncorrelatedCall,
+            &bodies.iter().map(String::as_str).collect::<Vec<_>>(),
+        );
+        let indexes = [3, 1, 1, 2, 1, 1]
+            .map(|customer| take_index(&mut pool, &format_body(customer, 500_000)));
+        assert_eq!(indexes, [None, Some(0), Some(2), Some(1), Some(3), None]);
+        pool.remove_before(Timestamp(1000));
+        assert!(pool.uncorrelated.routes.is_empty());
+    }
+
+    #[test]
     fn a_pool_is_bounded() {
         let body = "x".repeat(MAX_POOL_BYTES / 3);
         let pool = build_pool(CaptureKind::UncorrelatedCall, &[body.as_str(); 4]);
-        assert_eq!(pool.uncorrelated.entries.len(), 2);
+        assert_eq!(pool.uncorrelated.routes[0].entries.len(), 2);
     }
 }

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Only this prefix of a body is compared, which bounds the cost of matching.
 const MAX_COMPARED_BYTES: usize = 64 << 10;
 const MIN_IDENTIFIER_LENGTH: usize = 6;
+const MAX_IDENTIFIER_COUNT: usize = 256;
 /// Fields that describe the transport or the trace, and are equal only by accident.
 const IGNORED_HEADERS: [&str; 6] =
     ["baggage", "connection", "content-length", "date", "traceparent", "tracestate"];
@@ -52,17 +53,36 @@ impl Features {
     }
 }
 
-/// Returns the sorted, distinct hashes of the words that look like identifiers: long, with a digit
-/// or an `@`.
-pub(crate) fn extract_identifiers(request: &Request) -> Vec<u64> {
-    let is_identifier = |word: &&[u8]| {
-        word.len() >= MIN_IDENTIFIER_LENGTH
-            && word.iter().any(|byte| byte.is_ascii_digit() || *byte == b'@')
+/// A word that may name an entity: long, with a digit or an `@`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Identifier {
+    pub(crate) hash: u64,
+    /// Whether it is an email address or an international phone number. Those are never generated.
+    pub(crate) is_contact: bool,
+}
+
+/// Returns the distinct identifiers among the first [`MAX_IDENTIFIER_COUNT`].
+pub(crate) fn extract_identifiers(request: &Request) -> Vec<Identifier> {
+    let to_identifier = |word: &[u8]| {
+        let digits =
+            [&b"+"[..], b"%2B", b"%2b"].iter().find_map(|prefix| word.strip_prefix(*prefix));
+        let is_contact = word.contains(&b'@')
+            || word.windows(3).any(|escape| escape == b"%40")
+            || digits.is_some_and(|digits| digits.iter().all(u8::is_ascii_digit));
+        let is_identifier = word.len() >= MIN_IDENTIFIER_LENGTH
+            && (is_contact || word.iter().any(u8::is_ascii_digit));
+        is_identifier.then(|| Identifier { hash: xxh3_64(word), is_contact })
     };
-    let mut identifiers: Vec<_> = split_words(request).filter(is_identifier).map(xxh3_64).collect();
+    let mut identifiers: Vec<_> =
+        split_words(request).filter_map(to_identifier).take(MAX_IDENTIFIER_COUNT).collect();
     identifiers.sort_unstable();
     identifiers.dedup();
     identifiers
+}
+
+/// Hashes the target and the body.
+pub(crate) fn hash_content(request: &Request) -> u64 {
+    xxh3_64_with_seed(&request.body, xxh3_64(request.target.as_bytes()))
 }
 
 fn split_words(request: &Request) -> impl Iterator<Item = &[u8]> {
