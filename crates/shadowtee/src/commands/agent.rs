@@ -23,6 +23,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
+    let _lock = super::teardown::lock_data_directory(&config)?;
     let host_warning = harden_process().context("cannot protect the agent's memory")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let shutdown = listen_for_shutdown()?;

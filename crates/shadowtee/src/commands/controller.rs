@@ -30,6 +30,7 @@ pub struct Arguments {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
+    let _lock = super::teardown::lock_data_directory(&config)?;
     let node = config.controllers.get(&arguments.name);
     let node = node.with_context(|| {
         format!("the configuration has no [controller.{}] section", arguments.name)

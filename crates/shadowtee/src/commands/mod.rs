@@ -30,6 +30,7 @@ macro_rules! define_commands {
 mod agent;
 mod apply;
 mod capture;
+mod completions;
 mod controller;
 mod demo;
 mod diff;
@@ -45,6 +46,7 @@ mod run;
 mod sandbox;
 mod snapshot;
 mod status;
+mod teardown;
 mod up;
 mod worker;
 
@@ -52,6 +54,7 @@ define_commands! {
     Agent => agent,
     Apply => apply,
     Capture => capture,
+    Completions => completions,
     Controller => controller,
     Demo => demo,
     Diff => diff,
@@ -61,12 +64,13 @@ define_commands! {
     Ledger => ledger,
     Log => log,
     Mask => mask,
-    Report => report,
     Replay => replay,
+    Report => report,
     Run => run,
     Sandbox => sandbox,
     Snapshot => snapshot,
     Status => status,
+    Teardown => teardown,
     Up => up,
     Worker => worker,
 }

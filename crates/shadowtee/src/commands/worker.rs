@@ -23,6 +23,7 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
+    let _lock = super::teardown::lock_data_directory(&config)?;
     let transport = Transport::new(Role::Worker, config.cluster.credentials_directory.as_deref())?;
     let shutdown = listen_for_shutdown()?;
     let config_path = std::path::absolute(&arguments.config.config)?;

@@ -1,0 +1,98 @@
+//! Checks that need no running cluster.
+
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Context, ensure};
+use shadowtee_config::{Config, DatabaseConfig};
+use shadowtee_masking::{Key, Policy};
+use shadowtee_sandbox::{Sandbox, SandboxSpec};
+use shadowtee_snapshot::Source;
+
+use super::{Check, Outcome};
+
+pub async fn check_sandbox() -> anyhow::Result<String> {
+    Sandbox::create(SandboxSpec::default()).await?;
+    Ok("the kernel supports it, and no canary was reachable from inside".into())
+}
+
+pub async fn check_setup(config: &Config) -> Vec<Check> {
+    let policy_file = &config.masking.policy_file;
+    let policy = Policy::load(policy_file).map(|_| policy_file.display().to_string());
+    let mut checks = vec![
+        Check::from_result("masking key", check_key(config)),
+        Check::from_result("policy", policy.map_err(Into::into)),
+        check_session_key(config),
+        Check::from_result("services", check_services(config)),
+    ];
+    if let Some(database) = &config.database {
+        checks.push(Check::from_result("PostgreSQL", check_database(database).await));
+        checks.push(check_fuse());
+    }
+    checks
+}
+
+fn check_key(config: &Config) -> anyhow::Result<String> {
+    let path = &config.masking.key_file;
+    Key::load(path)?;
+    let is_private = path.metadata()?.permissions().mode() & 0o007 == 0;
+    ensure!(is_private, "every user can access it: use `chmod o= {}`", path.display());
+    Ok(path.display().to_string())
+}
+
+fn check_session_key(config: &Config) -> Check {
+    match &config.capture.session_key {
+        Some(key) => Check::new("sessions", Outcome::Ok, format!("keyed by {key:?}")),
+        None => Check::new(
+            "sessions",
+            Outcome::Warning,
+            "each request is a session of its own, so it may not see its predecessor's writes: set capture.session_key",
+        ),
+    }
+}
+
+fn check_services(config: &Config) -> anyhow::Result<String> {
+    for (name, service) in &config.services {
+        for path in service.mounts.iter().chain(&service.image) {
+            ensure!(
+                path.exists(),
+                "[service.{name}] needs {}, which does not exist on this host",
+                path.display()
+            );
+        }
+    }
+    Ok(format!("{} declared, and their mounts exist", config.services.len()))
+}
+
+async fn check_database(config: &DatabaseConfig) -> anyhow::Result<String> {
+    let bin_directory = config.bin_directory.as_deref();
+    if config.source_url.is_none() {
+        let programs = shadowtee_database::find_programs(bin_directory, None)?;
+        return Ok(format!(
+            "release {} is installed; no source_url to check",
+            programs.major_version
+        ));
+    }
+    let client = Source::new(config)?.connect().await?;
+    let query = "SELECT current_setting('server_version_num')::int / 10000";
+    let row = client.query_one(query, &[]).await.context("cannot query production's database")?;
+    let version = row.get::<_, i32>(0).unsigned_abs();
+    let programs = shadowtee_database::find_programs(bin_directory, Some(version..=u32::MAX))?;
+    Ok(format!(
+        "production runs release {version}, and release {} is installed",
+        programs.major_version
+    ))
+}
+
+fn check_fuse() -> Check {
+    match std::fs::File::options().read(true).write(true).open("/dev/fuse") {
+        Ok(_) => Check::new("overlays", Outcome::Ok, "/dev/fuse is accessible"),
+        Err(error) => Check::new(
+            "overlays",
+            Outcome::Warning,
+            format!(
+                "/dev/fuse: {error}. Each sandbox gets a full copy of the snapshot unless the data directory is on \
+                 XFS or Btrfs: give this user read and write access to /dev/fuse"
+            ),
+        ),
+    }
+}

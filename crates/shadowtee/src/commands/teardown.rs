@@ -1,0 +1,95 @@
+//! `shadowtee teardown`
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use serde_json::json;
+use shadowtee_config::Config;
+
+use super::options::ConfigOption;
+use super::output::{print_json, print_table};
+
+/// What shadowtee keeps in `cluster.data_directory`. Anything else there is left alone.
+const SUBDIRECTORIES: [(&str, &str); 6] = [
+    ("log", "captures and verdicts"),
+    ("snapshots", "snapshots"),
+    ("worker", "overlays and the services' output"),
+    ("controller", "runs and settings"),
+    ("agent", "agents' sockets"),
+    ("output", "nodes' output"),
+];
+
+/// Removes this host's captures, verdicts, snapshots and overlays, and lists what it removed.
+///
+/// Stop the nodes first, and run it on each host. The configuration, key and credentials stay.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  shadowtee teardown\n  shadowtee teardown --yes")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// Removes the data. Without it, the command only lists it.
+    #[arg(long)]
+    yes: bool,
+    /// Prints the list as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Keeps `teardown` from running until the returned lock is dropped. Every node with data holds one.
+pub fn lock_data_directory(config: &Config) -> anyhow::Result<File> {
+    let directory = open_directory(&config.cluster.data_directory)?;
+    directory.lock_shared()?;
+    Ok(directory)
+}
+
+fn open_directory(path: &Path) -> anyhow::Result<File> {
+    std::fs::create_dir_all(path)
+        .and_then(|()| File::open(path))
+        .with_context(|| format!("cannot open cluster.data_directory, {}", path.display()))
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = arguments.config.load()?;
+    let data_directory = &config.cluster.data_directory;
+    let lock = open_directory(data_directory)?;
+    ensure!(
+        !arguments.config.config.canonicalize()?.starts_with(data_directory.canonicalize()?),
+        "cluster.data_directory, {}, contains the configuration, so it may hold files that are not \
+         shadowtee's: remove the nodes' directories by hand",
+        data_directory.display()
+    );
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("nodes are using {}: stop them first", data_directory.display())
+        }
+        result => result?,
+    }
+    let mut items = Vec::new();
+    for (name, content) in SUBDIRECTORIES {
+        let path = data_directory.join(name);
+        if path.exists() {
+            let size = ByteSize(shadowtee_overlay::get_directory_size(&path)?);
+            if arguments.yes {
+                std::fs::remove_dir_all(&path)
+                    .with_context(|| format!("cannot remove {}", path.display()))?;
+            }
+            items.push((content, path.display().to_string(), size));
+        }
+    }
+    if arguments.json {
+        let items: Vec<_> = items.iter().map(|(content, path, size)| json!({ "content": content, "path": path, "bytes": size.0 })).collect();
+        print_json(&json!({ "removed": arguments.yes, "items": items }))?;
+    } else if items.is_empty() {
+        println!("There is nothing to remove.");
+    } else {
+        let title = if arguments.yes { "Removed" } else { "With --yes, this removes" };
+        print_table(
+            [title, "Path", "Size"],
+            items.into_iter().map(|(content, path, size)| [content.into(), path, size.to_string()]),
+        )?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
