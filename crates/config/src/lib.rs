@@ -129,6 +129,8 @@ impl Config {
         .chain(self.database.iter_mut().flat_map(|database| &mut database.bin_directory))
         .chain(self.agents.values_mut().flat_map(|agent| &mut agent.socket))
         .chain(self.egress.services.values_mut().flat_map(ServiceConfig::host_paths_mut))
+        .chain(self.gateways.values_mut().flat_map(|gateway| gateway.proxy.paths_mut()))
+        .chain(self.recorders.values_mut().flat_map(RecorderConfig::paths_mut))
         .chain(self.services.values_mut().flat_map(ServiceConfig::host_paths_mut));
         for path in paths {
             *path = directory.join(&path);

@@ -43,6 +43,12 @@ impl Config {
         self.compare.validate()?;
         self.egress.validate()?;
         self.storage.validate()?;
+        for (name, gateway) in &self.gateways {
+            gateway.proxy.validate(&format!("gateway.{name}"))?;
+        }
+        for (name, recorder) in &self.recorders {
+            recorder.proxy.validate(&format!("recorder.{name}"))?;
+        }
         if let Some(database) = &self.database {
             database.validate()?;
         }

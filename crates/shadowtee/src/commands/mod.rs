@@ -5,6 +5,7 @@
 
 pub mod options;
 mod output;
+mod proxy;
 pub mod shutdown;
 
 use std::process::ExitCode;
@@ -35,11 +36,13 @@ mod controller;
 mod demo;
 mod diff;
 mod doctor;
+mod gateway;
 mod init;
 mod key;
 mod ledger;
 mod log;
 mod mask;
+mod recorder;
 mod replay;
 mod report;
 mod run;
@@ -59,11 +62,14 @@ define_commands! {
     Demo => demo,
     Diff => diff,
     Doctor => doctor,
+    Gateway => gateway,
     Init => init,
     Key => key,
     Ledger => ledger,
     Log => log,
     Mask => mask,
+    Recorder => recorder,
+    Report => report,
     Replay => replay,
     Report => report,
     Run => run,

@@ -1,0 +1,305 @@
+//! Forwards one request and its response, in both directions at once, and shows both to the tee.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::io;
+use std::pin::pin;
+
+use http::{Method, StatusCode};
+use shadowtee_tee::ExchangeCopy;
+
+use crate::error::ExchangeError;
+use crate::http1;
+use crate::message::{
+    BodySize, Frame, PumpError, Request, RequestSink, RequestSource, ResponseSink, ResponseSource,
+    pump_body,
+};
+use crate::route::{self, Origin};
+use crate::watchdog::Watchdog;
+use crate::worker::{Client, Worker};
+
+pub(crate) enum Completion {
+    Ended,
+    /// The upstream accepted an upgrade on this connection.
+    Switched(Box<http1::Connection>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Upload {
+    InProgress,
+    Complete,
+    /// The client closed its sending side after the request.
+    HalfClosed,
+    /// The upstream stopped reading. It may have responded early.
+    Rejected,
+}
+
+enum Download {
+    Ended { is_last: bool },
+    Switched,
+}
+
+struct Exchange<'a> {
+    worker: &'a Worker,
+    request: Request,
+    copy: RefCell<ExchangeCopy>,
+    upload: Cell<Upload>,
+    watchdog: Watchdog,
+}
+
+pub(crate) async fn forward_request(
+    client: &Client,
+    mut request: Request,
+    source: &mut impl RequestSource,
+    sink: &mut impl ResponseSink,
+) -> Result<Completion, ExchangeError> {
+    let worker = &*client.worker;
+    let origin = route::select_origin(client, &request)?;
+    let copy = client.start_copy(&request);
+    route::rewrite_request(client, &copy, &mut request);
+    let exchange = Exchange {
+        worker,
+        request,
+        copy: RefCell::new(copy),
+        upload: Cell::new(Upload::InProgress),
+        watchdog: Watchdog::new(worker.settings.config.stream_timeout),
+    };
+    let result = if exchange.needs_http2() {
+        Box::pin(exchange.forward_over_http2(&origin, source, sink)).await
+    } else {
+        exchange.forward_over_http1(&origin, source, sink).await
+    };
+    result.map_err(|error| exchange.record_error(error, &origin, source))
+}
+
+impl Exchange<'_> {
+    fn needs_http2(&self) -> bool {
+        let is_grpc = || {
+            let content_type =
+                self.request.fields.get_all("content-type").next().unwrap_or_default();
+            matches!(content_type.strip_prefix(b"application/grpc"), Some([] | [b'+' | b';', ..]))
+        };
+        self.request.upgrade.is_none() && (self.worker.settings.config.upstream_http2 || is_grpc())
+    }
+
+    /// A pooled connection can close just as a request is sent on it. A gateway then repeats a
+    /// request that is safe and has no body. A recorder repeats nothing.
+    fn is_repeatable(&self) -> bool {
+        self.worker.settings.is_gateway()
+            && matches!(self.request.method, Method::GET | Method::HEAD | Method::OPTIONS)
+            && self.request.body_size == BodySize::Empty
+            && self.upload.get() != Upload::HalfClosed
+    }
+
+    async fn forward_over_http1(
+        &self,
+        origin: &Origin,
+        source: &mut impl RequestSource,
+        sink: &mut impl ResponseSink,
+    ) -> Result<Completion, ExchangeError> {
+        let pool = &self.worker.pool;
+        let mut pooled = pool.take_http1(origin);
+        loop {
+            let is_reused = pooled.is_some();
+            let mut upstream = match pooled.take() {
+                Some(upstream) => upstream,
+                None => {
+                    Box::pin(pool.connect_http1(origin)).await.map_err(ExchangeError::Connect)?
+                }
+            };
+            let http1::Connection { reader, writer } = &mut *upstream;
+            reader.expect_response(self.request.method == Method::HEAD);
+            writer.push_request(&self.request);
+            match self.relay(source, sink, writer, reader).await {
+                Ok(Download::Switched) => return Ok(Completion::Switched(upstream)),
+                Ok(Download::Ended { .. }) => {
+                    if self.upload.get() == Upload::Complete && reader.is_reusable() {
+                        pool.put_http1(origin, upstream);
+                    }
+                    return Ok(Completion::Ended);
+                }
+                Err(ExchangeError::Upstream(_))
+                    if is_reused && !reader.has_received_data() && self.is_repeatable() =>
+                {
+                    self.upload.set(Upload::InProgress);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn forward_over_http2(
+        &self,
+        origin: &Origin,
+        source: &mut impl RequestSource,
+        sink: &mut impl ResponseSink,
+    ) -> Result<Completion, ExchangeError> {
+        let upstream = self.worker.pool.get_http2(origin).await.map_err(ExchangeError::Connect)?;
+        let (mut request_stream, mut response_stream) =
+            upstream.send_request(&self.request, origin.scheme).map_err(ExchangeError::Connect)?;
+        self.relay(source, sink, &mut request_stream, &mut response_stream).await?;
+        Ok(Completion::Ended)
+    }
+
+    async fn relay(
+        &self,
+        client_source: &mut impl RequestSource,
+        client_sink: &mut impl ResponseSink,
+        upstream_sink: &mut impl RequestSink,
+        upstream_source: &mut impl ResponseSource,
+    ) -> Result<Download, ExchangeError> {
+        let is_download_complete = Cell::new(false);
+        let mut upload = pin!(async {
+            self.upload_request(client_source, upstream_sink).await?;
+            if is_download_complete.get() {
+                return Ok(());
+            }
+            self.forward_close(client_source, upstream_sink).await
+        });
+        let mut expiry = pin!(self.watchdog.wait_for_expiry());
+        let download = tokio::select! {
+            biased;
+            Err(error) = &mut upload => return Err(ExchangeError::Client(error)),
+            result = self.download_response(upstream_source, client_sink) => result?,
+            () = &mut expiry => return Err(ExchangeError::Timeout),
+        };
+        // An upstream that responds early and keeps the connection still gets the whole request.
+        if self.upload.get() == Upload::InProgress
+            && !matches!(download, Download::Ended { is_last: true })
+        {
+            is_download_complete.set(true);
+            tokio::select! {
+                biased;
+                result = upload => result.map_err(ExchangeError::Client)?,
+                () = expiry => return Err(ExchangeError::Timeout),
+            }
+        }
+        Ok(download)
+    }
+
+    /// Fails only if the client does.
+    async fn upload_request(
+        &self,
+        source: &mut impl RequestSource,
+        sink: &mut impl RequestSink,
+    ) -> io::Result<()> {
+        let result = pump_body(source, sink, |frame| self.observe_request(frame)).await;
+        self.upload.set(match result {
+            Ok(()) => Upload::Complete,
+            Err(PumpError::Sink(_)) => Upload::Rejected,
+            Err(PumpError::Source(error)) => return Err(error),
+        });
+        Ok(())
+    }
+
+    fn observe_request(&self, frame: &Frame<'_>) {
+        match frame {
+            Frame::Data(bytes) => {
+                self.watchdog.record_activity();
+                self.copy.borrow_mut().push_request_body(bytes);
+            }
+            Frame::End(_) => self.copy.borrow_mut().end_request(),
+        }
+    }
+
+    /// A FIN may be an abort or a half-close. Passing it on lets the upstream decide, as it would
+    /// without a proxy. Returns only to fail.
+    async fn forward_close(
+        &self,
+        source: &mut impl RequestSource,
+        sink: &mut impl RequestSink,
+    ) -> io::Result<()> {
+        if self.upload.get() == Upload::Complete {
+            source.wait_for_close().await?;
+            self.upload.set(Upload::HalfClosed);
+            if !self.worker.settings.is_gateway() {
+                // Production has given up on the call, so a late answer must not be replayed.
+                self.copy.borrow_mut().cancel();
+            }
+            sink.half_close().await?;
+        }
+        pending().await
+    }
+
+    async fn download_response(
+        &self,
+        source: &mut impl ResponseSource,
+        sink: &mut impl ResponseSink,
+    ) -> Result<Download, ExchangeError> {
+        let response = loop {
+            let response = source.read_response().await.map_err(ExchangeError::Upstream)?;
+            self.watchdog.record_activity();
+            if !response.status.is_informational() {
+                break response;
+            }
+            let is_switch = response.status == StatusCode::SWITCHING_PROTOCOLS;
+            if is_switch && self.request.upgrade.is_none() {
+                return Err(ExchangeError::Upstream(io::Error::other(
+                    "status 101 without Upgrade",
+                )));
+            }
+            sink.push_response(&response, false).map_err(ExchangeError::Client)?;
+            sink.flush().await.map_err(ExchangeError::Client)?;
+            if is_switch {
+                return Ok(Download::Switched);
+            }
+        };
+        self.copy.borrow_mut().set_response_head(response.status.as_u16(), response.fields.iter());
+        let is_request_cut = match self.upload.get() {
+            Upload::InProgress => response.is_last,
+            upload => upload == Upload::Rejected,
+        };
+        let is_last = is_request_cut || self.worker.is_draining.get();
+        sink.push_response(&response, is_last).map_err(ExchangeError::Client)?;
+        match pump_body(source, sink, |frame| self.observe_response(frame)).await {
+            Ok(()) => Ok(Download::Ended { is_last: response.is_last }),
+            Err(PumpError::Sink(error)) => Err(ExchangeError::Client(error)),
+            Err(PumpError::Source(error)) => Err(ExchangeError::Upstream(error)),
+        }
+    }
+
+    fn observe_response(&self, frame: &Frame<'_>) {
+        let mut copy = self.copy.borrow_mut();
+        match frame {
+            Frame::Data(bytes) => {
+                self.watchdog.record_activity();
+                copy.push_response_body(bytes);
+            }
+            Frame::End(trailers) => {
+                trailers.iter().for_each(|trailers| copy.push_response_trailers(trailers.iter()));
+                copy.end_response();
+            }
+        }
+    }
+
+    /// Settles the copy, and returns `error` attributed to the side that caused it.
+    fn record_error(
+        &self,
+        error: ExchangeError,
+        origin: &Origin,
+        source: &mut impl RequestSource,
+    ) -> ExchangeError {
+        let error = match error {
+            ExchangeError::Upstream(error) if self.upload.get() == Upload::HalfClosed => {
+                ExchangeError::Client(io::Error::other(error))
+            }
+            error => error,
+        };
+        let Some(failure) = error.to_failure() else {
+            self.copy.borrow_mut().cancel();
+            return error;
+        };
+        // A call that could not connect is recorded if its request has already arrived.
+        while matches!(error, ExchangeError::Connect(_))
+            && let Ok(Some(frame)) = source.take_frame()
+        {
+            self.observe_request(&frame);
+            if matches!(frame, Frame::End(_)) {
+                break;
+            }
+        }
+        self.copy.borrow_mut().fail(failure);
+        self.worker.log_upstream_error(origin, &error);
+        error
+    }
+}

@@ -1,0 +1,32 @@
+//! HTTP/1.1 and HTTP/1.0. `journal/proxy.md` says why this is not hyper.
+//!
+//! Ambiguous framing is refused, and framing is always written anew, so the proxy and its upstream
+//! cannot disagree about where a message ends.
+
+mod head;
+mod reader;
+mod server;
+mod writer;
+
+pub(crate) use reader::Reader;
+pub(crate) use server::serve_connection;
+pub(crate) use writer::Writer;
+
+use crate::socket::Socket;
+
+pub(crate) struct Connection {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Connection {
+    pub fn new(socket: Socket) -> Self {
+        Self { reader: Reader::new(socket.clone()), writer: Writer::new(socket) }
+    }
+
+    /// Frees the buffers that a large body has grown.
+    pub fn shrink_buffers(&mut self) {
+        self.reader.shrink_buffer();
+        self.writer.shrink_buffer();
+    }
+}

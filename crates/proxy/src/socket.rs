@@ -1,0 +1,84 @@
+//! A byte stream, with or without TLS, that a reader and a writer on one thread share.
+
+use std::cell::RefCell;
+use std::io::{self, Cursor};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Chain, Join, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+pub(crate) trait Transport: AsyncRead + AsyncWrite + Unpin {
+    /// Makes the close of the connection a TCP reset.
+    fn reset_on_close(&self);
+}
+
+impl Transport for TcpStream {
+    fn reset_on_close(&self) {
+        let _ = socket2::SockRef::from(self).set_linger(Some(Duration::ZERO));
+    }
+}
+
+impl<T: Transport> Transport for TlsStream<T> {
+    fn reset_on_close(&self) {
+        self.get_ref().0.reset_on_close();
+    }
+}
+
+impl Transport for Join<Chain<Cursor<Vec<u8>>, Socket>, Socket> {
+    fn reset_on_close(&self) {
+        self.writer().reset_on_close();
+    }
+}
+
+/// Clones refer to one connection, which closes when the last is dropped.
+#[derive(Clone)]
+pub(crate) struct Socket(Rc<RefCell<dyn Transport>>);
+
+impl Socket {
+    pub fn new(transport: impl Transport + 'static) -> Self {
+        Self(Rc::new(RefCell::new(transport)))
+    }
+
+    /// Returns a socket whose input starts with `prefix`, which has already been read from this one.
+    pub fn prepend(self, prefix: Vec<u8>) -> Self {
+        Self::new(tokio::io::join(Cursor::new(prefix).chain(self.clone()), self))
+    }
+}
+
+impl Transport for Socket {
+    fn reset_on_close(&self) {
+        self.0.borrow().reset_on_close();
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.borrow_mut()).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.borrow_mut()).poll_write(context, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.borrow_mut()).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.borrow_mut()).poll_shutdown(context)
+    }
+}
