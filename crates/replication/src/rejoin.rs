@@ -31,6 +31,13 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
+    pub fn from_reports(reports: &BTreeMap<u64, PeerReport>) -> Self {
+        Self {
+            term: reports.values().map(|report| report.term).max().unwrap_or(0),
+            last_id: reports.values().filter_map(|report| report.last_id).max(),
+        }
+    }
+
     /// Whether a log that ends at `last_id` may receive this replica's vote. The replica's own log
     /// must also pass before it may be a candidate.
     pub fn admits(&self, last_id: Option<LogId>) -> bool {
@@ -81,8 +88,5 @@ pub(crate) fn decide_rejoin(
     if !silent_ids.is_empty() && !is_outsider {
         return Decision::Wait(silent_ids);
     }
-    Decision::Join(Floor {
-        term: reports.values().map(|report| report.term).max().unwrap_or(0),
-        last_id: reports.values().filter_map(|report| report.last_id).max(),
-    })
+    Decision::Join(Floor::from_reports(reports))
 }

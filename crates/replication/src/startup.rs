@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::SnapshotPolicy;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Applier;
 use crate::log_storage::LogStorage;
@@ -28,6 +28,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How long a replica that may trust its disk still waits for its peers.
+const TRUST_DELAY: Duration = Duration::from_secs(1);
 
 /// The peer that defined the floor may lose its own disk, so an unreached floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3);
@@ -105,7 +108,10 @@ impl Replica {
         let mut reports = BTreeMap::from([(self.node_id, self.build_report().await)]);
         let mut contacted_nodes = BTreeMap::new();
         let mut requests = FuturesUnordered::new();
-        let mut warning_time = Instant::now() + WARNING_INTERVAL;
+        let may_trust_disk =
+            self.options.should_trust_disk && reports[&self.node_id].last_id.is_some();
+        let start_time = Instant::now();
+        let mut warning_time = start_time + WARNING_INTERVAL;
         loop {
             let members = find_membership(&reports).into_iter().flat_map(|it| it.members.values());
             for node in known_nodes.iter().copied().chain(members) {
@@ -123,9 +129,9 @@ impl Replica {
             let obstacle = match decide_rejoin(self.node_id, &known_ids, &reports) {
                 Decision::Join(floor) => return floor,
                 Decision::Form => return self.form_group().await,
-                Decision::Wait(_) if self.options.should_trust_disk => {
+                Decision::Wait(_) if may_trust_disk && start_time.elapsed() >= TRUST_DELAY => {
                     tracing::warn!("trusting the local disk without consulting every replica");
-                    return Floor::default();
+                    return Floor::from_reports(&reports);
                 }
                 Decision::Wait(ids) => {
                     format!("no answer from {:?}", ids.iter().map(get_name).collect::<Vec<_>>())
@@ -138,7 +144,9 @@ impl Replica {
                 tracing::warn!("cannot confirm that the local disk is current: {obstacle}");
                 warning_time = Instant::now() + WARNING_INTERVAL;
             }
-            let Some((node, report)) = requests.next().await else { continue };
+            let Ok(Some((node, report))) = timeout(TRUST_DELAY, requests.next()).await else {
+                continue;
+            };
             // An empty peer is asked again, because it may form the group or be reconfigured.
             if report.as_ref().is_none_or(|report| report.last_id.is_none()) {
                 requests.push(self.request_report(node.clone(), REPORT_RETRY_DELAY));
