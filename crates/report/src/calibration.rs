@@ -1,10 +1,30 @@
 //! Names what spoils verdicts, and proposes the change that removes it.
+//!
+//! No trace says which input a wrong value came from. So masked inputs are ranked by how their
+//! names relate to the field that differs and to the control's error message.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use serde::Serialize;
+use shadowtee_capture::{Exchange, Failure, Outcome, Request};
 use shadowtee_cluster::Run;
-use shadowtee_verdict::{Location, RunSummary, Suspect};
+use shadowtee_diff::{is_quantity_name, split_name};
+use shadowtee_masking::{Direction, Key, Masker, Policy};
+use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
 
 use crate::{FirstCause, Group};
+
+const MAX_SUSPECT_COUNT: usize = 3;
+/// A name with one of these words is never proposed for `keep`.
+const PERSONAL_WORDS: &[&str] = &[
+    "account", "address", "authorization", "birth", "body", "card", "city", "cookie", "email", "iban", "ip",
+    "lat", "latitude", "lng", "longitude", "message", "name", "note", "password", "phone", "postcode",
+    "secret", "session", "street", "text", "token", "username", "zip",
+];
+/// A service usually branches on a value whose name ends with one of these words.
+const ENUM_WORDS: &[&str] =
+    &["code", "currency", "format", "id", "kind", "mode", "plan", "role", "sort", "state", "status", "tier", "type"];
 
 /// A field in which production's own version does not reproduce production.
 #[derive(Clone, Debug, Serialize)]
@@ -16,29 +36,160 @@ pub struct Proposal {
     pub ratio: f64,
     /// The likely cause.
     pub suspect: Suspect,
+    /// The tokenized inputs that are most likely to be the cause, best first.
+    pub masked_fields: Vec<MaskedField>,
     /// What to do.
     pub advice: String,
     /// TOML for the policy or the configuration, as `advice` says. It may be empty.
     pub change: String,
 }
 
+/// A field or column that the policy tokenizes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct MaskedField {
+    /// The TOML key of the policy's section.
+    pub section: String,
+    /// The selector.
+    pub selector: String,
+}
+
 pub(crate) fn propose_changes(
-    _run: &Run,
+    run: &Run,
+    policy: &Policy,
     summary: &RunSummary,
-    _causes: &[FirstCause],
+    causes: &[FirstCause],
     unattributed: &[Group],
 ) -> Vec<Proposal> {
+    // If the candidate is production's own version, its regressions are noise that needs a rule.
+    let is_calibration_run = run.spec.control.as_ref().is_some_and(|control| control.config == run.spec.candidate.config);
+    let false_regressions = causes.iter().map(|cause| &cause.group).filter(|_| is_calibration_run);
+    let mut locations = BTreeSet::new();
+    let groups = unattributed.iter().chain(false_regressions).filter(|group| locations.insert(&group.location));
     let propose = |group: &Group| {
-        let total =
-            summary.routes.get(&group.location.route).map_or(1, |route| route.verdicts.total());
-        let suspect = group.suspect.unwrap_or(Suspect::State);
-        Proposal {
-            location: group.location.clone(),
-            ratio: group.count as f64 / total as f64,
-            suspect,
-            advice: suspect.description().into(),
-            change: String::new(),
-        }
+        let total = summary.routes.get(&group.location.route).map_or(1, |route| route.verdicts.total());
+        build_proposal(policy, group, group.count as f64 / total as f64)
     };
-    unattributed.iter().map(propose).collect()
+    groups.map(propose).collect()
+}
+
+fn quote(text: &str) -> String {
+    toml::Value::from(text).to_string()
+}
+
+fn format_rule(action: &str, location: &Location, field: &str) -> String {
+    format!("[[compare.rule]]\naction = \"{action}\"\nroute = {}\nfield = {}", quote(&location.route), quote(field))
+}
+
+fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
+    let location = &group.location;
+    let masked_fields = match group.suspect {
+        Some(Suspect::Masking | Suspect::State) => rank_masked_fields(policy, group, ratio),
+        _ => Vec::new(),
+    };
+    let is_whole_call = location.channel == Channel::Calls && location.field.matches(' ').count() < 2;
+    let (suspect, advice, change) = match (group.suspect, group.kind) {
+        (None, _) => (
+            Suspect::State,
+            "Two executions of the same version differ here. Add a rule to the configuration.",
+            match location.field.split_once("[]") {
+                Some((array, _)) => format_rule("unordered", location, array),
+                None => format_rule("generated", location, &location.field),
+            },
+        ),
+        (_, DifferenceKind::Refused) => (
+            Suspect::Replay,
+            "The control is refused too. Add the destination to `egress.origins` and record production's calls to it, or declare an `[[egress.stub]]`.",
+            String::new(),
+        ),
+        (Some(Suspect::Replay), _) => (
+            Suspect::Replay,
+            "See the inconclusive reasons and the ledger's drops. `run start --serial` settles ambiguous rows and calls.",
+            String::new(),
+        ),
+        (_, DifferenceKind::Extra) if is_whole_call => (
+            Suspect::Replay,
+            "Production's call was not recorded for these requests. Send it through the egress tee with the request's `baggage` header, or list it in `capture.context_free_routes` if its answer is cached.",
+            String::new(),
+        ),
+        _ if !masked_fields.is_empty() => (
+            Suspect::Masking,
+            "The service probably computes on a tokenized input. If it is not sensitive, keep it in the policy; then create a new snapshot and run.",
+            masked_fields.iter().map(|field| format!("[{}]\nkeep = [{}]\n", field.section, quote(&field.selector))).collect(),
+        ),
+        (Some(Suspect::Masking), _) => (
+            Suspect::Masking,
+            "The service rejects a masked value. The control's response in the HTML report shows which.",
+            String::new(),
+        ),
+        _ => (
+            Suspect::State,
+            "The value depends on a column that the policy does not list, or on state that the snapshot lacks or that other sessions change. Run `policy check`, cut generations more often, or compare the field with the control.",
+            match location.channel {
+                Channel::Rows => String::new(),
+                _ => format_rule("use_control", location, &location.field),
+            },
+        ),
+    };
+    Proposal { location: location.clone(), ratio, suspect, masked_fields, advice: advice.into(), change }
+}
+
+/// Returns the lower-case words of the last key of a field or selector.
+fn list_name_words(field: &str) -> Vec<String> {
+    split_name(get_last_key(field)).map(str::to_lowercase).collect()
+}
+
+fn get_last_key(field: &str) -> &str {
+    field.trim_end_matches("[]").rsplit(['.', ' ']).next().unwrap_or_default()
+}
+
+/// Lists the fields of the example's request that no rule selects.
+fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -> Vec<MaskedField> {
+    let message = &evidence.request;
+    let (method, target) = message.start_line.split_once(' ').unwrap_or_default();
+    let request = Request {
+        method: method.into(),
+        target: target.into(),
+        headers: message.headers.iter().cloned().collect(),
+        body: message.body.clone().into(),
+        ..Request::default()
+    };
+    // Only the masker's record of field names is used, so any key will do.
+    let mut masker = Masker::new(&Key::from_bytes([0; 32]), policy);
+    drop(masker.mask_exchange(Direction::Inbound, &Exchange { request, outcome: Outcome::Failure(Failure::Reset) }));
+    let section = format!("inbound.{}", quote(route));
+    let fields = masker.get_unclassified_fields().into_iter();
+    fields.map(|field| MaskedField { section: section.clone(), selector: field.selector }).collect()
+}
+
+fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedField> {
+    let route = &group.location.route;
+    let evidence = group.examples.iter().find_map(|example| example.evidence.as_deref());
+    let listed = policy.list_tokenized_fields().map(|(section, selector)| MaskedField { section: section.into(), selector: selector.into() });
+    let unlisted = evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
+    let is_status = group.location.field == "status";
+    let error_message = evidence.and_then(|evidence| evidence.control.as_ref()).filter(|_| is_status).map(|control| control.response.body.to_lowercase());
+    let field_words = list_name_words(&group.location.field);
+    let compute_score = |field: &MaskedField| {
+        let words = list_name_words(&field.selector);
+        let is_output = field.section.starts_with("inbound") && field.selector.starts_with("response");
+        if is_output || words.iter().any(|word| PERSONAL_WORDS.contains(&word.as_str())) {
+            return 0;
+        }
+        let key = get_last_key(&field.selector);
+        let is_own_input = field.section.contains(&quote(route));
+        let is_enum = words.last().is_some_and(|word| ENUM_WORDS.contains(&word.as_str()));
+        let clues = [
+            (key.len() > 2 && error_message.as_ref().is_some_and(|message| message.contains(&key.to_lowercase())), 8),
+            (is_quantity_name(key) && is_quantity_name(get_last_key(&group.location.field)), 4),
+            (words.iter().any(|word| field_words.contains(word)) && !is_status, 2),
+            (is_own_input && (is_enum || is_quantity_name(key)), 2),
+            // Staleness affects some requests, and a masked enum or key nearly all.
+            (is_enum && ratio > 0.5, 1),
+        ];
+        clues.into_iter().filter(|clue| clue.0).map(|clue| clue.1).sum()
+    };
+    let ranked: BTreeSet<_> = listed.chain(unlisted).map(|field| (Reverse(compute_score(&field)), field)).collect();
+    let best_score = ranked.first().map_or(0, |(Reverse(score), _)| *score);
+    let suspects = ranked.into_iter().filter(|(Reverse(score), _)| *score > 0 && *score * 2 > best_score);
+    suspects.take(MAX_SUSPECT_COUNT).map(|(_, field)| field).collect()
 }

@@ -2,6 +2,7 @@
 
 mod automaton;
 mod file;
+mod listing;
 mod route;
 mod selector;
 
