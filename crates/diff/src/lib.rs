@@ -31,7 +31,7 @@ pub use body::{DecodeError, Format};
 pub use channel::get_idempotency_key;
 pub use comparator::{Comparator, PendingComparison};
 pub use document::{Document, compare_documents};
-pub use identifier::{SessionState, echo_generated_values};
+pub use identifier::{SessionState, echo_generated_values, is_quantity_name, split_name};
 pub use input::{
     CallAnswer, Caveats, Effects, NoMasking, ObservedCall, Production, Reply, Sides, TextMasker,
     format_route,

@@ -18,13 +18,40 @@ use crate::{FirstCause, Group};
 const MAX_SUSPECT_COUNT: usize = 3;
 /// A name with one of these words is never proposed for `keep`.
 const PERSONAL_WORDS: &[&str] = &[
-    "account", "address", "authorization", "birth", "body", "card", "city", "cookie", "email", "iban", "ip",
-    "lat", "latitude", "lng", "longitude", "message", "name", "note", "password", "phone", "postcode",
-    "secret", "session", "street", "text", "token", "username", "zip",
+    "account",
+    "address",
+    "authorization",
+    "birth",
+    "body",
+    "card",
+    "city",
+    "cookie",
+    "email",
+    "iban",
+    "ip",
+    "lat",
+    "latitude",
+    "lng",
+    "longitude",
+    "message",
+    "name",
+    "note",
+    "password",
+    "phone",
+    "postcode",
+    "secret",
+    "session",
+    "street",
+    "text",
+    "token",
+    "username",
+    "zip",
 ];
 /// A service usually branches on a value whose name ends with one of these words.
-const ENUM_WORDS: &[&str] =
-    &["code", "currency", "format", "id", "kind", "mode", "plan", "role", "sort", "state", "status", "tier", "type"];
+const ENUM_WORDS: &[&str] = &[
+    "code", "currency", "format", "id", "kind", "mode", "plan", "role", "sort", "state", "status",
+    "tier", "type",
+];
 
 /// A field in which production's own version does not reproduce production.
 #[derive(Clone, Debug, Serialize)]
@@ -61,12 +88,20 @@ pub(crate) fn propose_changes(
     unattributed: &[Group],
 ) -> Vec<Proposal> {
     // If the candidate is production's own version, its regressions are noise that needs a rule.
-    let is_calibration_run = run.spec.control.as_ref().is_some_and(|control| control.config == run.spec.candidate.config);
+    let is_calibration_run = run
+        .spec
+        .control
+        .as_ref()
+        .is_some_and(|control| control.config == run.spec.candidate.config);
     let false_regressions = causes.iter().map(|cause| &cause.group).filter(|_| is_calibration_run);
     let mut locations = BTreeSet::new();
-    let groups = unattributed.iter().chain(false_regressions).filter(|group| locations.insert(&group.location));
+    let groups = unattributed
+        .iter()
+        .chain(false_regressions)
+        .filter(|group| locations.insert(&group.location));
     let propose = |group: &Group| {
-        let total = summary.routes.get(&group.location.route).map_or(1, |route| route.verdicts.total());
+        let total =
+            summary.routes.get(&group.location.route).map_or(1, |route| route.verdicts.total());
         build_proposal(policy, group, group.count as f64 / total as f64)
     };
     groups.map(propose).collect()
@@ -77,7 +112,11 @@ fn quote(text: &str) -> String {
 }
 
 fn format_rule(action: &str, location: &Location, field: &str) -> String {
-    format!("[[compare.rule]]\naction = \"{action}\"\nroute = {}\nfield = {}", quote(&location.route), quote(field))
+    format!(
+        "[[compare.rule]]\naction = \"{action}\"\nroute = {}\nfield = {}",
+        quote(&location.route),
+        quote(field)
+    )
 }
 
 fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
@@ -86,7 +125,8 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
         Some(Suspect::Masking | Suspect::State) => rank_masked_fields(policy, group, ratio),
         _ => Vec::new(),
     };
-    let is_whole_call = location.channel == Channel::Calls && location.field.matches(' ').count() < 2;
+    let is_whole_call =
+        location.channel == Channel::Calls && location.field.matches(' ').count() < 2;
     let (suspect, advice, change) = match (group.suspect, group.kind) {
         (None, _) => (
             Suspect::State,
@@ -114,7 +154,10 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
         _ if !masked_fields.is_empty() => (
             Suspect::Masking,
             "The service probably computes on a tokenized input. If it is not sensitive, keep it in the policy; then create a new snapshot and run.",
-            masked_fields.iter().map(|field| format!("[{}]\nkeep = [{}]\n", field.section, quote(&field.selector))).collect(),
+            masked_fields
+                .iter()
+                .map(|field| format!("[{}]\nkeep = [{}]\n", field.section, quote(&field.selector)))
+                .collect(),
         ),
         (Some(Suspect::Masking), _) => (
             Suspect::Masking,
@@ -130,10 +173,17 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
             },
         ),
     };
-    Proposal { location: location.clone(), ratio, suspect, masked_fields, advice: advice.into(), change }
+    Proposal {
+        location: location.clone(),
+        ratio,
+        suspect,
+        masked_fields,
+        advice: advice.into(),
+        change,
+    }
 }
 
-/// Returns the lower-case words of the last key of a field or selector.
+/// Returns the lower-case words of the last key of a field or selector, last first.
 fn list_name_words(field: &str) -> Vec<String> {
     split_name(get_last_key(field)).map(str::to_lowercase).collect()
 }
@@ -155,7 +205,10 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
     };
     // Only the masker's record of field names is used, so any key will do.
     let mut masker = Masker::new(&Key::from_bytes([0; 32]), policy);
-    drop(masker.mask_exchange(Direction::Inbound, &Exchange { request, outcome: Outcome::Failure(Failure::Reset) }));
+    drop(masker.mask_exchange(
+        Direction::Inbound,
+        &Exchange { request, outcome: Outcome::Failure(Failure::Reset) },
+    ));
     let section = format!("inbound.{}", quote(route));
     let fields = masker.get_unclassified_fields().into_iter();
     fields.map(|field| MaskedField { section: section.clone(), selector: field.selector }).collect()
@@ -164,22 +217,36 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
 fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedField> {
     let route = &group.location.route;
     let evidence = group.examples.iter().find_map(|example| example.evidence.as_deref());
-    let listed = policy.list_tokenized_fields().map(|(section, selector)| MaskedField { section: section.into(), selector: selector.into() });
-    let unlisted = evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
+    let listed = policy.list_tokenized_fields().map(|(section, selector)| MaskedField {
+        section: section.into(),
+        selector: selector.into(),
+    });
+    let unlisted =
+        evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
     let is_status = group.location.field == "status";
-    let error_message = evidence.and_then(|evidence| evidence.control.as_ref()).filter(|_| is_status).map(|control| control.response.body.to_lowercase());
+    let error_message = evidence
+        .and_then(|evidence| evidence.control.as_ref())
+        .filter(|_| is_status)
+        .map(|control| control.response.body.to_lowercase());
     let field_words = list_name_words(&group.location.field);
     let compute_score = |field: &MaskedField| {
         let words = list_name_words(&field.selector);
-        let is_output = field.section.starts_with("inbound") && field.selector.starts_with("response");
+        let is_output =
+            field.section.starts_with("inbound") && field.selector.starts_with("response");
         if is_output || words.iter().any(|word| PERSONAL_WORDS.contains(&word.as_str())) {
             return 0;
         }
         let key = get_last_key(&field.selector);
         let is_own_input = field.section.contains(&quote(route));
-        let is_enum = words.last().is_some_and(|word| ENUM_WORDS.contains(&word.as_str()));
+        let is_enum = words.first().is_some_and(|word| ENUM_WORDS.contains(&word.as_str()));
         let clues = [
-            (key.len() > 2 && error_message.as_ref().is_some_and(|message| message.contains(&key.to_lowercase())), 8),
+            (
+                key.len() > 2
+                    && error_message
+                        .as_ref()
+                        .is_some_and(|message| message.contains(&key.to_lowercase())),
+                8,
+            ),
             (is_quantity_name(key) && is_quantity_name(get_last_key(&group.location.field)), 4),
             (words.iter().any(|word| field_words.contains(word)) && !is_status, 2),
             (is_own_input && (is_enum || is_quantity_name(key)), 2),
@@ -188,8 +255,10 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
         ];
         clues.into_iter().filter(|clue| clue.0).map(|clue| clue.1).sum()
     };
-    let ranked: BTreeSet<_> = listed.chain(unlisted).map(|field| (Reverse(compute_score(&field)), field)).collect();
+    let ranked: BTreeSet<_> =
+        listed.chain(unlisted).map(|field| (Reverse(compute_score(&field)), field)).collect();
     let best_score = ranked.first().map_or(0, |(Reverse(score), _)| *score);
-    let suspects = ranked.into_iter().filter(|(Reverse(score), _)| *score > 0 && *score * 2 > best_score);
+    let suspects =
+        ranked.into_iter().filter(|(Reverse(score), _)| *score > 0 && *score * 2 > best_score);
     suspects.take(MAX_SUSPECT_COUNT).map(|(_, field)| field).collect()
 }

@@ -13,7 +13,7 @@ mod request;
 mod sections;
 mod text;
 
-pub use calibration::Proposal;
+pub use calibration::{MaskedField, Proposal};
 pub use causes::{AcceptedGroup, FirstCause, Group};
 pub use gate::{Check, Gate};
 pub use html::{STYLE, render_evidence, render_html, render_sections};

@@ -8,6 +8,7 @@ use shadowtee_cluster::{NamedService, ReportLedger, Run, RunReport, RunState};
 use shadowtee_config::CompareConfig;
 use shadowtee_diff::matches_pattern;
 use shadowtee_log::ClusterLedger;
+use shadowtee_masking::{Direction, Policy};
 use shadowtee_verdict::{
     InconclusiveReason, NoiseCounts, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
 };
@@ -174,14 +175,16 @@ impl Report {
         let compare = &CompareConfig { rules, ..compare.clone() };
         let input = ReportInput { run, summary, cluster_ledger, compare };
         let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &compare.rules);
-        let routes = list_routes(run, summary);
+        // The policy was valid when the run started.
+        let policy = Policy::parse(&run.policy.text).unwrap_or_default();
+        let routes = list_routes(&policy, summary);
         let rule_names = run.spec.compare.rules.iter().map(ToString::to_string);
         let mut report = Self {
             run: describe_run(run),
             ledger: ledger.clone(),
             verdicts: summary.verdicts,
             inconclusive_reasons: summary.count_inconclusive_reasons(),
-            calibration: propose_changes(run, summary, &causes, &unattributed),
+            calibration: propose_changes(run, &policy, summary, &causes, &unattributed),
             differences: causes,
             accepted_differences: accepted,
             unattributed_differences: unattributed,
@@ -224,18 +227,10 @@ fn describe_run(run: &Run) -> RunDescription {
 }
 
 /// Returns the compared routes, and the routes of the policy that match none of them.
-fn list_routes(run: &Run, summary: &RunSummary) -> Vec<RouteReport> {
+fn list_routes(policy: &Policy, summary: &RunSummary) -> Vec<RouteReport> {
     let mut routes: Vec<_> =
         summary.routes.iter().map(|(route, counts)| RouteReport::new(route, counts)).collect();
-    let policy =
-        run.policy.text.trim_start_matches('\u{feff}').parse::<toml::Table>().unwrap_or_default();
-    let declared = policy
-        .get("inbound")
-        .and_then(toml::Value::as_table)
-        .into_iter()
-        .flat_map(toml::Table::keys);
-    for (method, location) in declared.filter_map(|route| route.split_once(' ')) {
-        let template = &location[location.find('/').unwrap_or(0)..];
+    for (method, template) in policy.list_routes(Direction::Inbound) {
         let is_compared = |route: &String| {
             route.split_once(' ').is_some_and(|compared| {
                 matches_pattern(method, compared.0) && compared.1 == template

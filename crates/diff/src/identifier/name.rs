@@ -58,6 +58,20 @@ fn split_last_word(name: &str) -> (&str, &str) {
     name.split_at((1..bytes.len()).rev().find(is_word_start).unwrap_or(0))
 }
 
+/// Iterates over the words of `name`, in snake, kebab or camel case, last first.
+pub fn split_name(mut name: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let (head, word) = split_last_word(name.trim_end_matches(['_', '-']));
+        name = head;
+        (!word.is_empty()).then_some(word)
+    })
+}
+
+/// Whether `name` is that of an amount or a count.
+pub fn is_quantity_name(name: &str) -> bool {
+    FieldName::from_word(name).is_quantity()
+}
+
 fn is_among(word: &str, words: &[&str]) -> bool {
     words.iter().any(|other| other.eq_ignore_ascii_case(word))
 }

@@ -5,8 +5,13 @@ use super::{Action, Direction, Level, Policy};
 impl Policy {
     /// Lists the routes that the file declares, as a method, which may be `*`, and a template.
     pub fn list_routes(&self, direction: Direction) -> impl Iterator<Item = (&str, &str)> {
-        let routes = self.0.routes.iter().filter(move |route| route.direction == direction && !route.rules.name.is_empty());
-        routes.map(|route| (route.pattern.method.as_deref().unwrap_or("*"), &*route.pattern.template))
+        let routes = self
+            .0
+            .routes
+            .iter()
+            .filter(move |route| route.direction == direction && !route.rules.name.is_empty());
+        routes
+            .map(|route| (route.pattern.method.as_deref().unwrap_or("*"), &*route.pattern.template))
     }
 
     /// Lists the file's `tokenize` rules, as the TOML key of a section and a selector.
@@ -14,7 +19,9 @@ impl Policy {
         let routes = self.0.routes.iter().map(|route| &route.rules);
         routes.chain(self.0.tables.values()).chain([&self.0.shared]).flat_map(|section| {
             let rules = section.rules.iter().filter(|rule| {
-                rule.decision.as_ref().is_some_and(|decision| decision.action == Action::Tokenize && decision.level != Level::Preset)
+                rule.decision.as_ref().is_some_and(|decision| {
+                    decision.action == Action::Tokenize && decision.level != Level::Preset
+                })
             });
             rules.map(|rule| (&*section.name, &*rule.selector))
         })
