@@ -69,7 +69,6 @@ define_commands! {
     Log => log,
     Mask => mask,
     Recorder => recorder,
-    Report => report,
     Replay => replay,
     Report => report,
     Run => run,
