@@ -1,0 +1,85 @@
+use rustix::process::Signal;
+use shadowtee_capture::{DropReason, ShardId};
+
+use crate::cluster::{Cluster, LOG_NODES};
+use crate::gateway::{Connection, configure_gateways, start_gateway};
+use crate::traffic::*;
+
+/// Gives the node `name` the monotonic clock of another host, and a wrong wall clock.
+fn skew_clocks(cluster: &mut Cluster, name: &str, monotonic_seconds: u64, wall_offset: &str) {
+    let wrapper = [
+        "unshare".into(),
+        "--time".into(),
+        format!("--monotonic={monotonic_seconds}"),
+        "env".into(),
+        // The dynamic loader expands `$LIB`.
+        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1".into(),
+        "FAKETIME_DONT_FAKE_MONOTONIC=1".into(),
+        format!("FAKETIME={wall_offset}"),
+    ];
+    cluster.wrappers.insert(name.into(), wrapper.into());
+}
+
+#[tokio::test]
+async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboots() {
+    let settings = format!("{}[storage]\nclosing_lag = '5s'", configure_gateways().await);
+    let mut cluster = Cluster::create(&settings, POLICY);
+    for (name, monotonic_seconds, wall_offset) in [
+        ("log-1", 1_000, "+1d"),
+        ("log-2", 50_000, "+2d"),
+        ("log-3", 900_000, "+3d"),
+        ("agent-1", 7_000, "-5h"),
+        ("gateway-1", 7_000, "-5h"),
+        ("agent-2", 300_000, "+5h"),
+        ("gateway-2", 300_000, "+5h"),
+    ] {
+        skew_clocks(&mut cluster, name, monotonic_seconds, wall_offset);
+    }
+    cluster.start().await;
+    let started_at = cluster.log.get_cluster_time().await.unwrap();
+    let skew = started_at.duration_since(std::time::SystemTime::now().into());
+    assert!(skew.as_secs() > 23 * 3600, "libfaketime is not in effect");
+    let mut connections = Vec::new();
+    for number in [1, 2] {
+        connections.push(Connection::open(start_gateway(&mut cluster, number).await).await);
+    }
+    // A session's consecutive requests use different gateways, and are further apart than twice the
+    // largest clock error that an agent accepts.
+    let (mut request_count, pause) = (0, 2 * cluster.config.storage.max_clock_error);
+    let mut send_rounds = async |cluster: &Cluster| {
+        for _ in 0..10 {
+            for number in request_count..request_count + SESSION_COUNT {
+                connections[number as usize % 2].send_request(number).await.unwrap();
+            }
+            request_count += SESSION_COUNT;
+            tokio::time::sleep(pause).await;
+        }
+        cluster.wait_for_requests(request_count).await.cluster
+    };
+    send_rounds(&cluster).await;
+
+    let reference = cluster.get_leader(ShardId(0)).await;
+    cluster.stop(&reference, Signal::KILL);
+    send_rounds(&cluster).await;
+    skew_clocks(&mut cluster, &reference, 20, "-9d");
+    cluster.spawn(&reference);
+    let ledger = send_rounds(&cluster).await;
+    assert_eq!(ledger.saved, ledger.copied, "{ledger:?}");
+    let elapsed = cluster.log.get_cluster_time().await.unwrap().duration_since(started_at);
+    assert!((1..3600).contains(&elapsed.as_secs()), "{elapsed:?}");
+
+    // Every log host reboots with its wall clock set back, so cluster time starts a new timeline.
+    LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for (index, name) in (1..).zip(LOG_NODES) {
+        skew_clocks(&mut cluster, name, 111 * index, "-30d");
+        cluster.spawn(name);
+    }
+    let saved_before_reboot = ledger.saved;
+    let mut ledger = ledger;
+    while ledger.saved < saved_before_reboot + 10 * SESSION_COUNT {
+        ledger = send_rounds(&cluster).await;
+    }
+    let clock_drops = [DropReason::ClockUnsynced, DropReason::Late].map(|r| ledger.dropped.get(r));
+    assert_eq!(ledger.dropped.total(), clock_drops.iter().sum());
+    assert_eq!(get_request_numbers(&read_captures(&cluster).await).len() as u64, ledger.saved);
+}

@@ -1,0 +1,10 @@
+//! The capture path with real processes: tees, agents, three log nodes and a controller.
+
+mod agreement;
+mod clocks;
+mod cluster;
+mod crashes;
+mod gateway;
+mod reads;
+mod storage;
+mod traffic;

@@ -1,0 +1,73 @@
+use rustix::process::Signal;
+use shadowtee_capture::{DropReason, RunId, ShardId, SlotRange, Timestamp};
+use shadowtee_log::{PartitionId, TimeRange};
+
+use crate::cluster::{LOG_NODES, wait_until};
+use crate::traffic::*;
+
+#[tokio::test]
+async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
+    let settings = "shard_count = 1\n[storage]\nclosing_lag = '2s'\nretention_bytes = '2 MiB'";
+    let mut cluster = start_cluster(settings).await;
+    let partition = PartitionId { run: RunId(1000), slots: SlotRange::ALL };
+    cluster.log.open_run(partition.run, Timestamp(0), None, &[partition.slots]).await.unwrap();
+    let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 50);
+    // About 8 MiB.
+    cluster.wait_for_ledger(|ledger| ledger.cluster.saved > 25_000).await;
+    let saved_count = cluster.wait_for_requests(traffic.stop()).await.cluster.saved;
+    for name in LOG_NODES {
+        wait_until(async || {
+            let files = read_files(&cluster.config.get_node_directory("log", name));
+            let byte_count: usize = files.iter().map(Vec::len).sum();
+            (byte_count < 3 << 20).then_some(()).ok_or(format!("{name} has {byte_count} bytes"))
+        })
+        .await;
+    }
+
+    let leader = cluster.get_leader(ShardId(0)).await;
+    cluster.stop(&leader, Signal::KILL);
+    wait_until(async || {
+        let retained_count = get_request_numbers(&read_captures(&cluster).await).len() as u64;
+        let run = cluster.wait_for_ledger(|_| true).await.runs[&partition.run].clone();
+        assert_eq!(run.saved, saved_count);
+        assert!(run.pending > 1000 && run.dropped.get(DropReason::RetentionExpired) > 15_000, "{run:?}");
+        (run.pending == retained_count).then_some(()).ok_or(format!("{retained_count}: {run:?}"))
+    })
+    .await;
+    let cursor = cluster.log.get_partition(partition).await.unwrap().unwrap().cursor;
+    let chunk = cluster.log.create_reader(partition.slots, TimeRange::ALL).read_chunk().await;
+    assert!(chunk.unwrap().purged_through >= Some(cursor) && cursor > Timestamp(0));
+}
+
+#[tokio::test]
+async fn retention_by_age_empties_an_idle_log() {
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '3s'\nretention_age = '4s'").await;
+    let tee = cluster.start_host("agent-1").await;
+    let sent_at = cluster.log.get_cluster_time().await.unwrap();
+    (0..100).for_each(|number| copy_request(&tee, number, 0));
+    assert!(cluster.wait_for_requests(100).await.cluster.saved > 0);
+    let saved_at = cluster.log.get_cluster_time().await.unwrap();
+    for shard in cluster.log.shard_map().shards() {
+        let health = wait_until(async || {
+            let health = cluster.log.get_shard_status(shard).await.unwrap().health;
+            assert!(health.purged_through <= health.now - cluster.config.storage.retention_age);
+            if health.purged_through > saved_at { Ok(health) } else { Err(format!("{health:?}")) }
+        })
+        .await;
+        assert!(health.oldest.is_none() && health.purged_through > sent_at);
+    }
+    assert_eq!(read_captures(&cluster).await, []);
+}
+
+#[tokio::test]
+async fn a_node_refuses_to_start_with_another_shard_count() {
+    let mut cluster = start_cluster("shard_count = 2").await;
+    cluster.stop("log-1", Signal::TERM);
+    let path = cluster.path().join("shadowtee.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replace("shard_count = 2", "shard_count = 3")).unwrap();
+    let output = cluster.run(&["log", "--name", "log-1"]).await;
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("2 shards, but cluster.shard_count is 3"), "{message}");
+    assert_eq!(output.status.code(), Some(2));
+}
