@@ -29,5 +29,5 @@ pub use crate::protocol::{AppendHeader, AppendReply, Stamp, VerdictPageToken};
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };
-pub use crate::server::{LogServer, ServerError};
+pub use crate::server::{LogServer, ServerError, build_group_options};
 pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus};

@@ -14,13 +14,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use shadowtee_capture::{RunId, Timestamp};
+use shadowtee_capture::{RecordHeader, RunId, Timestamp};
 
 pub(crate) use self::query::Selection;
 pub(crate) use self::row::{KeySet, Row};
 pub(crate) use self::span::{Extent, Span};
 use crate::TimeRange;
-use crate::batch::decode_batch;
+use crate::batch::{BatchItem, decode_batch};
 use crate::command::{Command, DecodeError};
 use crate::protocol::LookupKey;
 use crate::state::Exclusion;
@@ -148,13 +148,13 @@ impl Index {
             Command::Append(_) => {
                 let exclusion = exclusion.unwrap_or_default();
                 let mut offset = entry.len() - batch.len();
-                for (ordinal, (record, length)) in (0..).zip(decode_batch(batch).flatten()) {
-                    let timestamp = record.header.timestamp;
-                    let is_saved =
-                        record.refusal.is_none() && !exclusion.excludes(ordinal, timestamp);
-                    if is_saved && timestamp > self.tail.closed {
-                        let row = Row::new(&record.header, entry_index, offset, length);
-                        let hash = LookupKey::get_hash(LookupKey::from_header(&record.header));
+                for (ordinal, (item, length)) in (0..).zip(decode_batch(batch).flatten()) {
+                    if let BatchItem::Record(header @ RecordHeader { timestamp, .. }, _) = item
+                        && timestamp > self.tail.closed
+                        && !exclusion.excludes(ordinal, timestamp)
+                    {
+                        let row = Row::new(&header, entry_index, offset, length);
+                        let hash = LookupKey::get_hash(LookupKey::from_header(&header));
                         let bucket = self.open_rows.entry(timestamp.0 >> OPEN_BUCKET_SHIFT);
                         bucket.or_default().push((row, hash));
                     }

@@ -3,6 +3,7 @@
 use shadowtee_capture::{CaptureKind, RecordHeader, Slot, SlotRange, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::batch::{BatchItem, RecordClass};
 use crate::protocol::LookupKey;
 
 pub(super) const ROW_SIZE: usize = 24;
@@ -25,10 +26,10 @@ pub(crate) struct Row {
 
 impl Row {
     pub fn new(header: &RecordHeader, entry_index: u64, offset: usize, length: usize) -> Self {
-        let flags = match header.kind {
-            CaptureKind::Inbound { .. } => INBOUND_FLAG,
-            CaptureKind::Call { .. } => 0,
-            CaptureKind::ContextFreeCall | CaptureKind::UncorrelatedCall => BROADCAST_FLAG,
+        let flags = match header.kind.into() {
+            RecordClass::Inbound => INBOUND_FLAG,
+            RecordClass::Call => 0,
+            RecordClass::Broadcast => BROADCAST_FLAG,
         };
         Self {
             timestamp: header.timestamp,
@@ -36,6 +37,17 @@ impl Row {
             offset: offset as u32,
             length: length as u32,
             slot_and_flags: header.slot.index() | flags,
+        }
+    }
+
+    /// Returns the header and the payload of the row's record, or `None` if `entry` lacks it.
+    pub fn decode_record(self, entry: &[u8]) -> Option<(RecordHeader, &[u8])> {
+        let bytes = entry.get(self.offset as usize..)?.get(..self.length as usize)?;
+        match BatchItem::decode(bytes) {
+            Ok((BatchItem::Record(header, payload), _)) if header.timestamp == self.timestamp => {
+                Some((header, payload))
+            }
+            _ => None,
         }
     }
 

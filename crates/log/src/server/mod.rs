@@ -7,6 +7,7 @@ mod node_clock;
 mod read;
 mod shard;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shadowtee_capture::ShardId;
-use shadowtee_config::Config;
+use shadowtee_config::{Config, LogNodeConfig};
 use shadowtee_replication::{GroupOptions, Member, Node, StartError};
 use shadowtee_rpc::{
     BindError, CredentialsError, Message, Role, Router, Server, Status, Transport, WithPayloads,
@@ -80,7 +81,12 @@ pub struct LogServer {
 
 impl LogServer {
     /// Starts the node `[log.NAME]`. It does not wait for its peers.
-    pub async fn start(config: &Config, name: &str) -> Result<Self, ServerError> {
+    /// `should_trust_disk` is [`GroupOptions::should_trust_disk`].
+    pub async fn start(
+        config: &Config,
+        name: &str,
+        should_trust_disk: bool,
+    ) -> Result<Self, ServerError> {
         let node_config =
             config.log_nodes.get(name).ok_or_else(|| ServerError::UnknownNode(name.into()))?;
         let transport = Transport::new(Role::Log, config.cluster.credentials_directory.as_deref())?;
@@ -93,7 +99,7 @@ impl LogServer {
         let clock = Arc::new(NodeClock::load(directory.join("clock")));
         let mut shards = Vec::new();
         for id in config.cluster.shard_map().shards() {
-            let options = build_group_options(config, id);
+            let options = GroupOptions { should_trust_disk, ..build_group_options(config, id) };
             let path = directory.join(format!("{}-index", options.name));
             let index = Index::open(&path).map_err(|error| ServerError::Storage { path, error })?;
             let group = node.start_group(options, ShardState::new(id)).await?;
@@ -151,16 +157,31 @@ fn check_shard_count(directory: &std::path::Path, configured: u16) -> Result<(),
     }
 }
 
-/// Places consecutive shards on consecutive triples of the nodes, which are ordered by name.
-fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
-    let nodes = config.log_nodes.iter().cycle().skip(usize::from(shard.0) * REPLICA_COUNT);
-    let members = nodes
-        .take(REPLICA_COUNT.min(config.log_nodes.len()))
-        .map(|(name, node)| Member { name: name.clone(), address: node.address.clone() });
-    let mut options = GroupOptions::new(format!("shard-{shard}"), members.collect());
+/// Returns the replicas with which `shard` forms, and its preferred leader.
+///
+/// Consecutive shards get consecutive triples of the nodes, which are ordered by name. Each is led
+/// by the member that leads the fewest earlier shards.
+pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
+    let to_member = |(name, node): (&String, &LogNodeConfig)| Member {
+        name: name.clone(),
+        address: node.address.clone(),
+    };
+    let mut nodes: Vec<_> = config.log_nodes.iter().map(to_member).collect();
+    let (node_count, replica_count) = (nodes.len(), REPLICA_COUNT.min(nodes.len()));
+    let (mut leader_counts, mut leader) = (BTreeMap::<String, u32>::new(), None);
+    for shard_index in 0..=shard.0 {
+        if shard_index > 0 && node_count > 0 {
+            nodes.rotate_left(REPLICA_COUNT % node_count);
+        }
+        let names = nodes[..replica_count].iter().map(|member| &member.name);
+        leader = names.min_by_key(|&name| leader_counts.get(name)).cloned();
+        *leader_counts.entry(leader.clone().unwrap_or_default()).or_default() += 1;
+    }
+    let other_nodes = nodes.split_off(replica_count);
+    let defaults = GroupOptions::new(format!("shard-{shard}"), nodes);
     let retention_step = config.storage.retention_bytes.as_u64() / u64::from(RETENTION_STEP_COUNT);
-    options.segment_bytes = options.segment_bytes.min(retention_step);
-    options
+    let segment_bytes = defaults.segment_bytes.min(retention_step);
+    GroupOptions { other_nodes, preferred_leader: leader, segment_bytes, ..defaults }
 }
 
 fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {

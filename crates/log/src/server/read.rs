@@ -11,7 +11,6 @@ use shadowtee_replication::LogEntry;
 use shadowtee_rpc::{Status, WithPayloads};
 
 use super::shard::Shard;
-use crate::batch::BatchRecord;
 use crate::command::Command;
 use crate::index::{Index, KeySet, Row, Selection, SpanError};
 use crate::protocol::{LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
@@ -105,14 +104,11 @@ impl Shard {
                 for entry in self.read_entries(first.entry_index, last_index).await? {
                     let row_count = group.partition_point(|row| row.entry_index <= entry.index);
                     for row in group.split_off(..row_count).unwrap_or_default() {
-                        let bytes = entry.command.get(row.offset as usize..).unwrap_or_default();
-                        let record = BatchRecord::decode(bytes).ok().map(|(record, _)| record);
-                        let record =
-                            record.filter(|record| record.header.timestamp == row.timestamp);
-                        let record = record.ok_or_else(|| report_damage(row.entry_index))?;
-                        buffer.extend_from_slice(record.payload);
-                        let payload = buffer.split().freeze();
-                        records.push(Record { header: record.header, payload });
+                        let (header, payload) = row
+                            .decode_record(&entry.command)
+                            .ok_or_else(|| report_damage(row.entry_index))?;
+                        buffer.extend_from_slice(payload);
+                        records.push(Record { header, payload: buffer.split().freeze() });
                     }
                 }
             }
@@ -184,7 +180,7 @@ impl Shard {
         ShardHealth {
             leader: status.leadership.leader.map(|leader| leader.name).unwrap_or_default(),
             stored_bytes: status.stored_bytes,
-            is_full: status.is_disk_full,
+            is_full: !self.group.has_disk_space(),
             replicas: replicas.collect(),
             ..ShardHealth::default()
         }

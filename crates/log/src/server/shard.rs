@@ -1,5 +1,6 @@
 //! One replica of a shard, and the requests that go to its replicated state.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -90,9 +91,9 @@ impl Shard {
         Err(ProposeError::NotLeader { leader: leadership.leader.clone() }.into())
     }
 
-    /// Proposes a command whose only reply is success.
+    /// Proposes a small command that must succeed on a full disk too, and has no reply.
     pub async fn propose(&self, command: Command) -> Result<(), Status> {
-        match self.group.propose(command.encode(&[])).await? {
+        match self.group.propose_from_reserve(command.encode(&[])).await? {
             Applied::Done => Ok(()),
             other => Err(reject(other)),
         }
@@ -100,18 +101,16 @@ impl Shard {
 
     pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
         self.check_leader()?;
-        let screening = if batch.is_empty() { None } else { Some(self.build_screening(&header)?) };
-        let command = Command::Append(Box::new(header));
-        let encode = |screening: Option<Screening>| match screening {
-            Some(screening) => screening.screen(&batch).map(|screened| command.encode(&screened)),
-            None => Ok(command.encode(&[])),
-        };
-        let mut result = self.group.propose(encode(screening).map_err(Status::Rejected)?).await;
-        if result == Err(ProposeError::DiskFull) {
-            let entry = encode(screening.map(Screening::with_full_disk));
-            result = self.group.propose(entry.map_err(Status::Rejected)?).await;
+        let mut screened = Cow::Borrowed(&batch[..]);
+        if !batch.is_empty() {
+            let screening = self.build_screening(&header)?;
+            let has_space = self.group.has_disk_space();
+            let screening = if has_space { screening } else { screening.with_full_disk() };
+            screened = screening.screen(&batch).map_err(Status::Rejected)?;
         }
-        match result? {
+        // On a full disk the entry has only the report and the refusals.
+        let entry = Command::Append(Box::new(header)).encode(&screened);
+        match self.group.propose_from_reserve(entry).await? {
             Applied::Append(reply) => Ok(reply),
             other => Err(reject(other)),
         }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
-    CaptureKind, DropReason, RecordHeader, ShardId, SlotRange, Timestamp, get_dictionary_id,
+    DropReason, RecordHeader, ShardId, SlotRange, Timestamp, get_dictionary_id,
 };
 
 use super::ShardState;
-use crate::batch::{BatchRecord, decode_batch};
+use crate::batch::{BatchItem, RecordClass, decode_batch};
 use crate::protocol::{AppendHeader, AppendReply, Stamp};
 
 /// How far a timestamp may be ahead of the leader's clock.
@@ -46,44 +46,38 @@ impl Screening {
         Self { batch_refusal: self.batch_refusal.or(Some(DropReason::LogFull)), ..self }
     }
 
-    /// Returns `batch` with each refused record reduced to its header and the reason.
+    /// Returns `batch` with each refused record replaced by the reason.
     pub fn screen<'a>(&self, batch: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
-        let mut has_refusal = false;
+        let (mut screened, mut offset) = (None::<Vec<u8>>, 0);
         for result in decode_batch(batch) {
-            let (record, _) = result.map_err(|error| format!("malformed batch: {error}"))?;
-            let RecordHeader { slot, kind, .. } = record.header;
-            if has_slot(kind) && !self.slots.contains(slot) {
+            let Ok((item @ BatchItem::Record(header, _), length)) = result else {
+                return Err(format!("the batch has no valid record at byte {offset}"));
+            };
+            let class = RecordClass::from(header.kind);
+            if class != RecordClass::Broadcast && !self.slots.contains(header.slot) {
                 return Err(format!(
                     "slot {} is not in this shard's slots {}; the agent and the log must have the \
                      same cluster.shard_count",
-                    slot.index(),
+                    header.slot.index(),
                     self.slots
                 ));
             }
-            has_refusal |= self.get_refusal(&record).is_some();
+            match (self.get_refusal(header.timestamp), &mut screened) {
+                (Some(reason), screened) => BatchItem::Refused(class, reason)
+                    .append_to(screened.get_or_insert_with(|| batch[..offset].to_vec())),
+                (None, Some(screened)) => item.append_to(screened),
+                (None, None) => {}
+            }
+            offset += length;
         }
-        if !has_refusal {
-            return Ok(Cow::Borrowed(batch));
-        }
-        let mut screened = Vec::new();
-        for (record, _) in decode_batch(batch).flatten() {
-            let refusal = self.get_refusal(&record);
-            let payload = if refusal.is_some() { &[] } else { record.payload };
-            BatchRecord { refusal, payload, ..record }.append_to(&mut screened);
-        }
-        Ok(Cow::Owned(screened))
+        Ok(screened.map_or(Cow::Borrowed(batch), Cow::Owned))
     }
 
-    fn get_refusal(&self, record: &BatchRecord<'_>) -> Option<DropReason> {
-        let timestamp = record.header.timestamp;
+    fn get_refusal(&self, timestamp: Timestamp) -> Option<DropReason> {
         self.batch_refusal
             .or((timestamp <= self.late_through).then_some(DropReason::Late))
             .or((timestamp > self.future_after).then_some(DropReason::ClockUnsynced))
     }
-}
-
-fn has_slot(kind: CaptureKind) -> bool {
-    matches!(kind, CaptureKind::Inbound { .. } | CaptureKind::Call { .. })
 }
 
 impl ShardState {
@@ -143,26 +137,30 @@ impl ShardState {
         producer.last_seen = self.now;
 
         let mut exclusion = Exclusion::default();
-        for (sequence, (record, _)) in (header.first_sequence..).zip(decode_batch(batch).flatten())
-        {
+        for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch).flatten()) {
             if sequence < producer.next_sequence {
                 exclusion.duplicate_count += 1;
                 continue;
             }
             producer.next_sequence = sequence + 1;
-            let RecordHeader { timestamp, kind, .. } = record.header;
-            let refusal = batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
-            if refusal.is_some() && record.refusal.is_none() {
-                exclusion.dropped_through = exclusion.dropped_through.max(timestamp);
-            }
-            let refusal = record.refusal.or(refusal);
-            if refusal.is_none() {
-                self.newest = self.newest.max(timestamp);
-            }
-            let counts = match kind {
-                CaptureKind::Inbound { .. } => &mut producer.inbound,
-                _ if has_slot(kind) || self.shard == ShardId(0) => &mut producer.calls,
-                _ => continue,
+            let (class, refusal) = match item {
+                BatchItem::Refused(class, reason) => (class, Some(reason)),
+                BatchItem::Record(RecordHeader { timestamp, kind, .. }, _) => {
+                    let refusal =
+                        batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
+                    match refusal {
+                        Some(_) => {
+                            exclusion.dropped_through = exclusion.dropped_through.max(timestamp)
+                        }
+                        None => self.newest = self.newest.max(timestamp),
+                    }
+                    (kind.into(), refusal)
+                }
+            };
+            let counts = match class {
+                RecordClass::Inbound => &mut producer.inbound,
+                RecordClass::Broadcast if self.shard != ShardId(0) => continue,
+                RecordClass::Call | RecordClass::Broadcast => &mut producer.calls,
             };
             match refusal {
                 Some(reason) => counts.dropped.add(reason, 1),

@@ -3,7 +3,7 @@ use std::time::Duration;
 use shadowtee_capture::{DropReason, Fingerprint, ShardId, SlotRange};
 
 use super::replica::*;
-use crate::batch::BatchRecord;
+use crate::batch::BatchItem;
 use crate::{AppendHeader, ProducerReport, Stamp};
 
 fn create_replica() -> Replica {
@@ -122,7 +122,7 @@ fn a_fenced_producer_must_report_before_it_appends() {
 fn screening_rejects_truncated_batches_and_foreign_slots() {
     let replica = create_replica();
     let mut batch = Vec::new();
-    BatchRecord::from_record(&build_record(0, START, 1)).append_to(&mut batch);
+    BatchItem::from_record(&build_record(0, START, 1)).append_to(&mut batch);
     let build_screening = |slots| replica.state.build_screening(STAMP, slots, 1, START).unwrap();
     for length in 1..batch.len() {
         assert!(build_screening(SlotRange::ALL).screen(&batch[..length]).is_err(), "{length}");

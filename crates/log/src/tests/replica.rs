@@ -10,7 +10,7 @@ use shadowtee_capture::{
 use shadowtee_verdict::RunSummary;
 use tempfile::TempDir;
 
-use crate::batch::BatchRecord;
+use crate::batch::BatchItem;
 use crate::command::Command;
 use crate::index::{Index, Selection, SpanLimits};
 use crate::protocol::{EncodedCommit, Management};
@@ -155,7 +155,7 @@ impl Replica {
     /// Returns the entry that the leader would propose now.
     pub fn screen(&self, header: AppendHeader, records: &[Record]) -> Bytes {
         let mut batch = Vec::new();
-        records.iter().for_each(|record| BatchRecord::from_record(record).append_to(&mut batch));
+        records.iter().for_each(|record| BatchItem::from_record(record).append_to(&mut batch));
         let screening =
             self.state.build_screening(header.stamp, SlotRange::ALL, self.timeline, self.now);
         Command::Append(Box::new(header)).encode(&screening.unwrap().screen(&batch).unwrap())
@@ -202,9 +202,8 @@ impl Replica {
             records.extend(rows.iter().map(|row| {
                 assert!(row.entry_index >= self.state.first_retained_index);
                 let entry = &self.entries[row.entry_index as usize - 1];
-                let (record, length) = BatchRecord::decode(&entry[row.offset as usize..]).unwrap();
-                assert_eq!(length, row.length as usize);
-                Record { header: record.header, payload: entry.slice_ref(record.payload) }
+                let (header, payload) = row.decode_record(entry).unwrap();
+                Record { header, payload: entry.slice_ref(payload) }
             }));
         }
         assert!(records.is_sorted_by_key(|record| record.header.timestamp));

@@ -17,6 +17,10 @@ pub struct Arguments {
     /// The node's [log.NAME] section.
     #[arg(long)]
     name: String,
+    /// Rejoins after a reboot without waiting for a replica that is lost for good. If this node's
+    /// disk is old or damaged, saved captures can be lost.
+    #[arg(long)]
+    trust_disk: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -30,7 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .build()?;
     runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let mut server = LogServer::start(&config, &arguments.name).await?;
+        let mut server = LogServer::start(&config, &arguments.name, arguments.trust_disk).await?;
         tokio::select! {
             () = shutdown => {}
             error = server.wait_for_failure() => bail!("a task of the log node failed: {error}"),

@@ -16,7 +16,9 @@ fn override_config(cluster: &mut Cluster, agent: &str, edit: impl Fn(String) -> 
 async fn captures_under_another_key_or_an_old_policy_are_refused_and_their_nodes_named() {
     let mut cluster = start_cluster("[storage]\nclosing_lag = '4s'").await;
     Key::generate().save(&cluster.path().join("other.key")).unwrap();
-    override_config(&mut cluster, "agent-2", |text| format!("masking.key_file = 'other.key'\n{text}"));
+    override_config(&mut cluster, "agent-2", |text| {
+        format!("masking.key_file = 'other.key'\n{text}")
+    });
     let mut tees = Vec::new();
     for agent in ["agent-1", "agent-2", "agent-3"] {
         tees.push(cluster.start_host(agent).await);
@@ -27,7 +29,11 @@ async fn captures_under_another_key_or_an_old_policy_are_refused_and_their_nodes
     override_config(&mut cluster, "agent-3", |text| text.replace(&controller, &unused_address));
     cluster.stop("agent-3", rustix::process::Signal::KILL);
     cluster.spawn("agent-3");
-    std::fs::write(cluster.path().join("policy.toml"), POLICY.replace("number']", "number', 'body.currency']")).unwrap();
+    std::fs::write(
+        cluster.path().join("policy.toml"),
+        POLICY.replace("number']", "number', 'body.currency']"),
+    )
+    .unwrap();
     cluster.apply_settings().await;
     let active = cluster.get_status().await.fingerprint;
     cluster
@@ -40,7 +46,8 @@ async fn captures_under_another_key_or_an_old_policy_are_refused_and_their_nodes
 
     (0..300).for_each(|number| copy_request(&tees[number as usize % 3], number, 0));
     for producer in cluster.wait_for_requests(300).await.producers.values() {
-        let counts = (producer.ledger.saved, producer.ledger.dropped.get(DropReason::MaskingMismatch));
+        let counts =
+            (producer.ledger.saved, producer.ledger.dropped.get(DropReason::MaskingMismatch));
         assert_eq!(counts, if producer.node_name == "agent-1" { (100, 0) } else { (0, 100) });
     }
     let numbers = get_request_numbers(&read_captures(&cluster).await);

@@ -80,6 +80,6 @@ async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboot
         ledger = send_rounds(&cluster).await;
     }
     let clock_drops = [DropReason::ClockUnsynced, DropReason::Late].map(|r| ledger.dropped.get(r));
-    assert_eq!(ledger.dropped.total(), clock_drops.iter().sum());
+    assert_eq!(ledger.dropped.total(), clock_drops.iter().sum::<u64>());
     assert_eq!(get_request_numbers(&read_captures(&cluster).await).len() as u64, ledger.saved);
 }

@@ -48,7 +48,8 @@ pub struct Cluster {
 /// Returns a free port on a random loopback address, which no outgoing connection takes while the
 /// node is down.
 pub fn allocate_address() -> SocketAddr {
-    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
+    let host =
+        Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
 
@@ -61,7 +62,9 @@ impl Cluster {
              controller.controller-1.address = '{}'\n",
             allocate_address()
         );
-        text.extend(LOG_NODES.map(|name| format!("log.{name}.address = '{}'\n", allocate_address())));
+        text.extend(
+            LOG_NODES.map(|name| format!("log.{name}.address = '{}'\n", allocate_address())),
+        );
         text.extend(AGENTS.map(|name| format!("agent.{name} = {{}}\n")));
         text += &format!("[cluster]\ncredentials_directory = 'credentials'\n{settings}");
         let path = directory.path();
@@ -105,7 +108,12 @@ impl Cluster {
         let child = Command::new("setpriv")
             .args(["--pdeathsig", "KILL"])
             .args(self.wrappers.get(name).into_iter().flatten())
-            .args([env!("CARGO_BIN_EXE_shadowtee"), name.split_once('-').unwrap().0, "--name", name])
+            .args([
+                env!("CARGO_BIN_EXE_shadowtee"),
+                name.split_once('-').unwrap().0,
+                "--name",
+                name,
+            ])
             .arg("--config")
             .arg(config_path.unwrap_or_else(|| self.path().join("shadowtee.toml")))
             .stderr(output.unwrap())
@@ -127,7 +135,11 @@ impl Cluster {
 
     /// Sends `signal` to a node that must still be running, and waits for its exit.
     pub fn stop(&mut self, name: &str, signal: Signal) -> std::process::ExitStatus {
-        assert_eq!(self.processes.get_mut(name).unwrap().try_wait().unwrap(), None, "{name} exited");
+        assert_eq!(
+            self.processes.get_mut(name).unwrap().try_wait().unwrap(),
+            None,
+            "{name} exited"
+        );
         self.signal(name, signal);
         self.processes.remove(name).unwrap().wait().unwrap()
     }
@@ -142,22 +154,26 @@ impl Cluster {
     pub async fn start_host(&mut self, name: &str) -> Tee {
         self.spawn(name);
         let tee = Tee::start(TeeOptions::new("tee", self.config.get_agent_socket(name))).unwrap();
-        wait_until(async || tee.is_ready().then_some(()).ok_or("the tee is not ready".into())).await;
+        wait_until(async || tee.is_ready().then_some(()).ok_or("the tee is not ready".into()))
+            .await;
         tee
     }
 
     /// Returns what `shadowtee status` shows.
     pub async fn get_status(&self) -> ClusterStatus {
         let credentials = self.config.cluster.credentials_directory.as_deref();
-        let client = ControllerClient::new(&self.config, &Transport::new(Role::Admin, credentials).unwrap());
+        let client =
+            ControllerClient::new(&self.config, &Transport::new(Role::Admin, credentials).unwrap());
         wait_until(async || client.get_status().await.map_err(|error| error.to_string())).await
     }
 
     pub async fn get_leader(&self, shard: ShardId) -> String {
-        wait_until(async || self.log.get_shard_status(shard).await.map_err(|error| error.to_string()))
-            .await
-            .health
-            .leader
+        wait_until(async || {
+            self.log.get_shard_status(shard).await.map_err(|error| error.to_string())
+        })
+        .await
+        .health
+        .leader
     }
 
     /// Returns the first ledger that meets `condition`. Every ledger must balance.
@@ -192,7 +208,8 @@ impl Drop for Cluster {
         }
         if std::thread::panicking() {
             for name in LOG_NODES.iter().chain(&AGENTS).chain(&["controller-1"]) {
-                let output = std::fs::read_to_string(self.get_output_path(name)).unwrap_or_default();
+                let output =
+                    std::fs::read_to_string(self.get_output_path(name)).unwrap_or_default();
                 let lines: Vec<_> = output.lines().collect();
                 eprintln!("--- {name}\n{}", lines[lines.len().saturating_sub(30)..].join("\n"));
             }

@@ -14,7 +14,8 @@ fn has_only_producers_in(state: ProducerState) -> impl Fn(&Ledger) -> bool {
 async fn wait_for_replicas(cluster: &Cluster) {
     for shard in cluster.log.shard_map().shards() {
         wait_until(async || {
-            let status = cluster.log.get_shard_status(shard).await.map_err(|error| error.to_string())?;
+            let status =
+                cluster.log.get_shard_status(shard).await.map_err(|error| error.to_string())?;
             let mut lags = status.health.replicas.iter().map(|replica| replica.lag_entry_count);
             let is_current = lags.all(|lag| lag.is_some_and(|lag| lag < 10));
             is_current.then_some(()).ok_or(format!("{:?}", status.health))
@@ -70,7 +71,8 @@ async fn totals_are_exact_across_agent_kills_without_the_controller() {
 #[tokio::test]
 async fn totals_are_exact_after_a_gateway_is_killed_under_load() {
     let mut cluster =
-        start_cluster(&format!("{}[storage]\nclosing_lag = '5s'", configure_gateways().await)).await;
+        start_cluster(&format!("{}[storage]\nclosing_lag = '5s'", configure_gateways().await))
+            .await;
     let mut connection = Connection::open(start_gateway(&mut cluster, 1).await).await;
     let client = tokio::spawn(async move {
         let mut answered_count = 0;
@@ -84,7 +86,8 @@ async fn totals_are_exact_after_a_gateway_is_killed_under_load() {
     cluster.stop("gateway-1", Signal::KILL);
     let answered_count = client.await.unwrap();
 
-    let ledger = cluster.wait_for_ledger(has_only_producers_in(ProducerState::Finished)).await.cluster;
+    let ledger =
+        cluster.wait_for_ledger(has_only_producers_in(ProducerState::Finished)).await.cluster;
     let aborted_count = ledger.dropped.get(DropReason::Aborted);
     assert_eq!((ledger.in_flight, ledger.dropped.total()), (0, aborted_count));
     // One request can be in the gateway when it is killed.
@@ -106,7 +109,8 @@ async fn a_silent_host_is_written_off_as_an_upper_bound_and_corrected_by_a_late_
         if is_host_lost {
             ["gateway-1", "agent-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
         }
-        let ledger = cluster.wait_for_ledger(has_only_producers_in(ProducerState::Lost)).await.cluster;
+        let ledger =
+            cluster.wait_for_ledger(has_only_producers_in(ProducerState::Lost)).await.cluster;
         assert!(ledger.dropped.get(DropReason::GatewayLost) >= 100 && ledger.in_flight == 0);
         if !is_host_lost {
             cluster.signal("agent-1", Signal::CONT);
@@ -128,7 +132,8 @@ async fn an_overloaded_agent_sheds_sessions_and_counts_every_request() {
     assert!(ledger.saved > 0);
 
     let read_process_file = |name: &str| {
-        std::fs::read_to_string(format!("/proc/{}/{name}", cluster.get_process_id("agent-1"))).unwrap()
+        std::fs::read_to_string(format!("/proc/{}/{name}", cluster.get_process_id("agent-1")))
+            .unwrap()
     };
     let limits = read_process_file("limits");
     let core_limit = limits.lines().find(|line| line.starts_with("Max core file size")).unwrap();

@@ -46,7 +46,12 @@ pub struct Connection(TcpStream);
 
 impl Connection {
     pub async fn open(address: SocketAddr) -> Self {
-        Self(wait_until(async || TcpStream::connect(address).await.map_err(|error| error.to_string())).await)
+        Self(
+            wait_until(async || {
+                TcpStream::connect(address).await.map_err(|error| error.to_string())
+            })
+            .await,
+        )
     }
 
     pub async fn send_request(&mut self, number: u64) -> std::io::Result<()> {

@@ -14,7 +14,8 @@ async fn reads_sessions_calls_and_exports_only_masked_data() {
     let mut cluster = Cluster::create("[storage]\nclosing_lag = '5s'", POLICY);
     let config_path = cluster.path().join("shadowtee.toml");
     let text = std::fs::read_to_string(&config_path).unwrap();
-    std::fs::write(config_path, format!("capture.context_free_routes = ['POST /token']\n{text}")).unwrap();
+    std::fs::write(config_path, format!("capture.context_free_routes = ['POST /token']\n{text}"))
+        .unwrap();
     cluster.start().await;
     let tees = [cluster.start_host("agent-1").await, cluster.start_host("agent-2").await];
     (0..3).for_each(|_| copy_call(&tees[0], "/token", b""));
@@ -35,7 +36,9 @@ async fn reads_sessions_calls_and_exports_only_masked_data() {
     assert_eq!(kinds, [CaptureKind::Call { parent: last.id }; 2]);
     for shard in cluster.log.shard_map().shards() {
         let calls = cluster.log.get_context_free_calls(shard, through, 2).await.unwrap();
-        assert!(calls.iter().map(|call| call.header).eq(captures[1..3].iter().map(|call| call.header)));
+        assert!(
+            calls.iter().map(|call| call.header).eq(captures[1..3].iter().map(|call| call.header))
+        );
     }
 
     let output = cluster.run(&["capture", "export", "--session", &session.to_string()]).await;
@@ -80,7 +83,8 @@ async fn build_commit(cluster: &Cluster, partition: PartitionId, range: TimeRang
     };
     let mut reader = cluster.log.create_reader(partition.slots, range);
     while !reader.is_finished() {
-        for header in reader.read_chunk().await.unwrap().records.iter().map(|record| record.header) {
+        for header in reader.read_chunk().await.unwrap().records.iter().map(|record| record.header)
+        {
             let CaptureKind::Inbound { session, .. } = header.kind else { continue };
             let verdict = Verdict {
                 capture_id: header.id,

@@ -1,8 +1,8 @@
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, RunId, ShardId, SlotRange, Timestamp};
-use shadowtee_log::{PartitionId, TimeRange};
+use shadowtee_log::{Ledger, PartitionId, TimeRange};
 
-use crate::cluster::{LOG_NODES, wait_until};
+use crate::cluster::{Cluster, LOG_NODES, wait_until};
 use crate::traffic::*;
 
 #[tokio::test]
@@ -30,7 +30,10 @@ async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
         let retained_count = get_request_numbers(&read_captures(&cluster).await).len() as u64;
         let run = cluster.wait_for_ledger(|_| true).await.runs[&partition.run].clone();
         assert_eq!(run.saved, saved_count);
-        assert!(run.pending > 1000 && run.dropped.get(DropReason::RetentionExpired) > 15_000, "{run:?}");
+        assert!(
+            run.pending > 1000 && run.dropped.get(DropReason::RetentionExpired) > 15_000,
+            "{run:?}"
+        );
         (run.pending == retained_count).then_some(()).ok_or(format!("{retained_count}: {run:?}"))
     })
     .await;
@@ -57,6 +60,40 @@ async fn retention_by_age_empties_an_idle_log() {
         assert!(health.oldest.is_none() && health.purged_through > sent_at);
     }
     assert_eq!(read_captures(&cluster).await, []);
+}
+
+#[tokio::test]
+async fn a_full_disk_gives_counted_drops_and_loses_nothing_saved() {
+    let mut cluster = Cluster::create("shard_count = 1\n[storage]\nclosing_lag = '4s'", POLICY);
+    // Two replicas get small disks, so the outcome does not depend on which of the three leads.
+    for name in &LOG_NODES[1..] {
+        let directory = cluster.config.get_node_directory("log", name);
+        std::fs::create_dir_all(&directory).unwrap();
+        let script = r#"mount -t tmpfs -o size=64m tmpfs "$0" && exec "$@""#;
+        let wrapper = ["unshare", "--mount", "sh", "-c", script, directory.to_str().unwrap()];
+        cluster.wrappers.insert(name.to_string(), wrapper.map(Into::into).into());
+    }
+    cluster.start().await;
+    let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 10);
+    traffic.save_more(&cluster, 300).await;
+
+    let get_filler_path = |name: &&str| {
+        let directory = cluster.config.get_node_directory("log", name);
+        format!("/proc/{}/root{}/filler", cluster.get_process_id(name), directory.display())
+    };
+    let filler_paths: Vec<_> = LOG_NODES[1..].iter().map(get_filler_path).collect();
+    filler_paths.iter().for_each(|path| std::fs::write(path, vec![1; 57 << 20]).unwrap());
+    let is_full = |ledger: &Ledger| ledger.cluster.dropped.get(DropReason::LogFull) > 300;
+    let saved_count = cluster.wait_for_ledger(is_full).await.cluster.saved;
+    assert!(cluster.log.get_shard_status(ShardId(0)).await.unwrap().health.is_full);
+
+    filler_paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    cluster.wait_for_ledger(|ledger| ledger.cluster.saved > saved_count + 300).await;
+    let ledger = cluster.wait_for_requests(traffic.stop()).await.cluster;
+    assert_eq!(ledger.dropped.total(), ledger.dropped.get(DropReason::LogFull));
+    let numbers = get_request_numbers(&read_captures(&cluster).await);
+    assert_eq!(numbers.len() as u64, ledger.saved);
+    assert!(numbers[..300].iter().copied().eq(0..300));
 }
 
 #[tokio::test]

@@ -29,7 +29,8 @@ pub fn build_cookie(number: u64) -> String {
 }
 
 fn build_body(number: u64) -> String {
-    let get_word = |index: u64| format!("{:x}", (number * 20 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let get_word =
+        |index: u64| format!("{:x}", (number * 20 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let note: Vec<_> = (0..20).map(get_word).collect();
     format!(
         r#"{{"customer_email":"{PLANTED_EMAIL}","delivery_instructions":"{}","currency":"GBP"}}"#,
@@ -37,8 +38,14 @@ fn build_body(number: u64) -> String {
     )
 }
 
-fn start_copy(tee: &Tee, direction: Direction, target: &str, header: (&str, &[u8])) -> ExchangeCopy {
-    let headers = [(&b"content-type"[..], &b"application/json"[..]), (header.0.as_bytes(), header.1)];
+fn start_copy(
+    tee: &Tee,
+    direction: Direction,
+    target: &str,
+    header: (&str, &[u8]),
+) -> ExchangeCopy {
+    let headers =
+        [(&b"content-type"[..], &b"application/json"[..]), (header.0.as_bytes(), header.1)];
     let head = RequestHead {
         method: b"POST",
         scheme: Scheme::Http,
@@ -86,7 +93,8 @@ pub struct Traffic {
 impl Traffic {
     /// Sends at most `requests_per_10_ms` every 10 ms. A slow machine sends fewer.
     pub fn start(tees: &[Tee], requests_per_10_ms: u64) -> Self {
-        let (request_count, is_stopped) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
+        let (request_count, is_stopped) =
+            (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
         let (tees, count, stop) = (tees.to_vec(), request_count.clone(), is_stopped.clone());
         let thread = std::thread::spawn(move || {
             while !stop.load(SeqCst) {
