@@ -189,6 +189,12 @@ impl Agent {
         }
         self.producers.values().for_each(|producer| producer.reader.set_config(&settings.capture));
         tracing::info!(version, fingerprint = ?self.get_fingerprint(), "applied settings");
+        if self.get_fingerprint() != Some(settings.policy.fingerprint) {
+            tracing::error!(
+                active = %settings.policy.fingerprint,
+                "the log will refuse this agent's captures: it has another masking key or release"
+            );
+        }
         self.settings = Some((version, settings));
         Ok(())
     }
@@ -309,15 +315,6 @@ impl Agent {
     fn publish_heartbeat(&self) {
         let mut problems: Vec<_> =
             self.host_warning.iter().chain(&self.policy_error).cloned().collect();
-        if let (Some((_, settings)), Some(own)) = (&self.settings, self.get_fingerprint())
-            && own != settings.policy.fingerprint
-        {
-            problems.push(format!(
-                "its masking fingerprint is {own}, not the active {}, so the log refuses its \
-                 captures; give it the cluster's masking.key_file and release",
-                settings.policy.fingerprint
-            ));
-        }
         if !self.is_clock_synchronized() {
             problems.push("its clock is not synchronized with the leader of log shard 0".into());
         }

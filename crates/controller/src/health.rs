@@ -1,11 +1,12 @@
 //! Collects the cluster's status, and names its problems.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use shadowtee_capture::Fingerprint;
 use shadowtee_cluster::ClusterStatus;
 use shadowtee_config::Config;
-use shadowtee_log::ShardHealth;
+use shadowtee_log::{Ledger, ProducerState, ShardHealth, sum_ledgers};
 use shadowtee_rpc::Status;
 
 use crate::Controller;
@@ -37,6 +38,7 @@ impl Controller {
                 Err(error) => problems.push(error.to_string()),
             }
         }
+        let ledger = sum_ledgers(shards.iter().flatten());
         let (registry, now) = (self.registry.lock(), Instant::now());
         let mut status = ClusterStatus {
             controller: self.name.clone(),
@@ -53,6 +55,7 @@ impl Controller {
             problems.push("cluster: no masking policy is active; use `shadowtee apply`".into());
         }
         problems.extend(find_agent_problems(&self.config, &status));
+        problems.extend(find_silent_mismatches(&ledger, &status));
         problems.extend(find_worker_problems(&self.config, &status));
         status.problems = problems;
         Ok(status)
@@ -93,6 +96,26 @@ fn find_agent_problems(config: &Config, status: &ClusterStatus) -> Vec<String> {
         problems.extend(all_problems.map(|problem| format!("agent {name}: {problem}")));
     }
     problems
+}
+
+/// An agent that cannot reach the controller still reports its fingerprint to the log.
+fn find_silent_mismatches(ledger: &Ledger, status: &ClusterStatus) -> BTreeSet<String> {
+    let is_alive =
+        |name| status.agents.iter().any(|agent| agent.is_alive && agent.heartbeat.name == name);
+    let producers = ledger.producers.values().filter(|producer| {
+        producer.state == ProducerState::Active && !is_alive(producer.node_name.as_str())
+    });
+    let problems = producers.filter_map(|producer| {
+        let (own, active) = producer.fingerprint.zip(status.fingerprint)?;
+        (own != active).then(|| {
+            format!(
+                "agent {}: its fingerprint is {own}, not {active}, so its captures are refused: it \
+                 has an old policy or another masking key",
+                producer.node_name
+            )
+        })
+    });
+    problems.collect()
 }
 
 fn describe_fingerprint_problem(

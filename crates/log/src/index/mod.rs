@@ -52,6 +52,8 @@ pub(crate) struct Index {
     tail: Tail,
     /// The rows after the closed timestamp, with their key hashes.
     open_rows: BTreeMap<u64, Vec<(Row, u32)>>,
+    /// The size of the records of `open_rows`.
+    open_bytes: u64,
     /// The first entry that is not indexed yet.
     next_index: u64,
 }
@@ -93,6 +95,7 @@ impl Index {
             spans,
             tail: Tail::default(),
             open_rows: BTreeMap::new(),
+            open_bytes: 0,
             next_index: 0,
         };
         index.rewind_to_last_span();
@@ -103,6 +106,7 @@ impl Index {
         let extent = self.spans.last().map(|span| span.extent());
         self.tail = extent.map_or_else(Tail::default, Tail::follow);
         self.open_rows.clear();
+        self.open_bytes = 0;
         self.next_index = extent.map_or(0, |extent| extent.resume_index);
     }
 
@@ -141,9 +145,7 @@ impl Index {
         let (command, batch) = Command::decode(entry)?;
         self.next_index = entry_index + 1;
         let is_new = entry_index >= self.tail.first_index;
-        if is_new {
-            self.tail.entry_bytes += entry.len() as u64;
-        }
+        let mut row_bytes = 0;
         match command {
             Command::Append(_) => {
                 let exclusion = exclusion.unwrap_or_default();
@@ -157,6 +159,7 @@ impl Index {
                         let hash = LookupKey::get_hash(LookupKey::from_header(&header));
                         let bucket = self.open_rows.entry(timestamp.0 >> OPEN_BUCKET_SHIFT);
                         bucket.or_default().push((row, hash));
+                        row_bytes += length as u64;
                     }
                     offset += length;
                 }
@@ -168,6 +171,10 @@ impl Index {
                 self.tail.commits.push((commit.partition.run, entry_index));
             }
             _ => {}
+        }
+        self.open_bytes += row_bytes;
+        if is_new {
+            self.tail.entry_bytes += entry.len() as u64 - row_bytes;
         }
         Ok(())
     }
@@ -181,6 +188,10 @@ impl Index {
             let rows = bucket.get_mut();
             rows.sort_unstable_by_key(|(row, _)| row.timestamp);
             let closed_count = rows.partition_point(|(row, _)| row.timestamp <= closed);
+            let byte_count: u64 =
+                rows[..closed_count].iter().map(|(row, _)| u64::from(row.length)).sum();
+            self.open_bytes -= byte_count;
+            self.tail.entry_bytes += byte_count;
             self.tail.rows.extend(rows.drain(..closed_count));
             if !rows.is_empty() {
                 break;
@@ -222,7 +233,7 @@ impl Index {
     /// Returns the newest span that retention must purge: one that ends at or before `cutoff`, or
     /// whose removal is needed to bring the log down to `max_bytes`.
     pub fn find_expired_span(&self, cutoff: Timestamp, max_bytes: u64) -> Option<Extent> {
-        let mut byte_count = self.tail.entry_bytes;
+        let mut byte_count = self.tail.entry_bytes + self.open_bytes;
         let expired = self.spans.iter().rev().find(|span| {
             byte_count += span.get_stored_bytes();
             byte_count > max_bytes || span.extent().range.through <= cutoff

@@ -33,7 +33,7 @@ pub(crate) struct Extent {
     pub resume_index: u64,
     /// The span has the commits before this entry.
     pub next_index: u64,
-    /// The size of the entries since the previous span.
+    /// The size of the span's records, and of all else in the entries since the previous span.
     pub entry_bytes: u64,
 }
 

@@ -80,7 +80,10 @@ impl NodeClock {
             let estimate = if shards[0].check_leader().is_ok() {
                 Some(define_time(previous, &shards, &peers).await)
             } else {
-                client.measure_clock(previous).await.ok().or(previous)
+                tokio::select! {
+                    result = client.measure_clock(previous) => result.ok().or(previous),
+                    () = shards[0].wait_for_leadership() => continue,
+                }
             };
             *self.estimate.lock() = estimate;
             let Some(estimate) = estimate else {

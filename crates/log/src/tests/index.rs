@@ -76,7 +76,7 @@ fn retention_by_bytes_keeps_the_newest_spans() {
     let total_bytes: u64 = replica.entries.iter().map(|entry| entry.len() as u64).sum();
     assert_eq!(replica.index.find_expired_span(Timestamp(0), 2 * total_bytes), None);
     let extent = replica.index.find_expired_span(Timestamp(0), total_bytes / 2).unwrap();
-    let retained = &replica.entries[extent.next_index as usize - 1..];
+    let retained = &replica.entries[extent.resume_index as usize - 1..];
     let retained_bytes: u64 = retained.iter().map(|entry| entry.len() as u64).sum();
     assert!((total_bytes / 5..total_bytes / 2).contains(&retained_bytes), "{retained_bytes}");
 }

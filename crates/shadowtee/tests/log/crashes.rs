@@ -63,6 +63,7 @@ async fn totals_are_exact_across_agent_kills_without_the_controller() {
         cluster.stop("agent-1", Signal::KILL);
         cluster.spawn("agent-1");
     }
+    traffic.save_more(&cluster, 10).await;
     assert_all_saved(&cluster, traffic.stop()).await;
     cluster.wait_for_ledger(has_only_producers_in(ProducerState::Finished)).await;
     assert!(cluster.stop("agent-1", Signal::TERM).success());
