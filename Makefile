@@ -9,6 +9,7 @@ demo: build
 
 test-dependencies:
 	@scripts/install-dependencies test
+	@scripts/install-test-packages
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
@@ -16,4 +17,7 @@ test: build test-dependencies
 lint: test-dependencies
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
-	shellcheck .ci/run scripts/*
+	.tools/python/bin/ruff check
+	.tools/python/bin/ruff format --check
+	.tools/node/node_modules/.bin/eslint
+	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

@@ -23,12 +23,17 @@ pub const LITERAL_IPV6: &str = "2001:db8::1";
 /// The only server in the test's `/etc/resolv.conf`.
 pub const RESOLVER: &str = "192.0.2.53";
 
-/// Moves the calling thread, and the processes that it starts, into new network and mount
+/// Moves the calling thread, and the processes that it starts, into new network, mount and IPC
 /// namespaces, where `lo` is the only interface and has the documentation addresses.
 #[allow(unsafe_code)]
 pub fn enter_test_network(workspace: &Workspace) {
     // SAFETY: only `FILES` can invalidate descriptors.
-    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET | UnshareFlags::NEWNS) }.unwrap();
+    unsafe {
+        rustix::thread::unshare_unsafe(
+            UnshareFlags::NEWNET | UnshareFlags::NEWNS | UnshareFlags::NEWIPC,
+        )
+    }
+    .unwrap();
     mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
     let run_ip = |arguments: &str| {
         get_successful_stdout(&Command::new("ip").args(arguments.split(' ')).output().unwrap())
