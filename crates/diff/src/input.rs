@@ -10,7 +10,8 @@ pub trait TextMasker: Send + Sync {
     fn mask_text(&self, text: &str) -> String;
     /// Replaces only what the detectors find in `text`, so that it can be stored.
     fn scrub_text(&self, text: &str) -> String;
-    /// Whether `text` is what the action `redact` leaves.
+    /// Whether `text` can only be the result of the action `redact`. A constant that is also a
+    /// plausible value, such as `1111`, does not count.
     fn is_redacted(&self, text: &str) -> bool;
 }
 

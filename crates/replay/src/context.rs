@@ -11,7 +11,7 @@ use shadowtee_capture::{
 use shadowtee_cluster::{NamedService, Run};
 use shadowtee_diff::{Comparator, Production, TextMasker};
 use shadowtee_interceptor::SharedRecordings;
-use shadowtee_masking::{Masker, Policy, redact_text};
+use shadowtee_masking::{Masker, Policy, REDACTED_TEXT};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
@@ -32,7 +32,7 @@ impl TextMasker for ComparisonMasker {
     }
 
     fn is_redacted(&self, text: &str) -> bool {
-        redact_text(text) == text
+        text == REDACTED_TEXT
     }
 }
 

@@ -124,8 +124,10 @@ impl<'a> Judge<'a> {
             let is_random = has_control
                 && candidate.is_some_and(|candidate| are_independent(term.actual, candidate))
                 && (name.is_secret() || term.actual.contains(char::is_alphabetic));
-            (is_random || self.findings.masker.is_redacted(term.reference))
-                .then_some(Generated::Token)
+            // Production's value is unknown, so the candidate must have the control's.
+            let is_redacted =
+                self.findings.masker.is_redacted(term.reference) && candidate == Some(term.actual);
+            (is_random || is_redacted).then_some(Generated::Token)
         })
     }
 
