@@ -60,7 +60,7 @@ pub struct Stamp {
 }
 
 /// Describes a batch of consecutive records of one producer for one shard. It may be empty.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendHeader {
     /// The tee process.
     pub producer: ProducerId,

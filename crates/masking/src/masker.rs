@@ -39,6 +39,11 @@ impl MaskedCapture {
         &self.record
     }
 
+    /// Replaces the header, which has no captured value. A load generator reuses payloads with it.
+    pub fn set_header(&mut self, header: RecordHeader) {
+        self.record.header = header;
+    }
+
     /// Unwraps the encoded record.
     pub fn into_record(self) -> Record {
         self.record

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub config: Config,
     /// Has the admin role.
     pub log: LogClient,
+    /// The `shadowtee` binary.
+    pub program: PathBuf,
     /// The command that precedes a node's own, such as `unshare --time`.
     pub wrappers: BTreeMap<String, Vec<String>>,
     /// The configuration file of a node that does not use `shadowtee.toml`.
@@ -76,6 +78,7 @@ impl Cluster {
         Self {
             log: create_client(&config, Role::Admin),
             config,
+            program: env!("CARGO_BIN_EXE_shadowtee").into(),
             wrappers: BTreeMap::new(),
             config_overrides: BTreeMap::new(),
             processes: BTreeMap::new(),
@@ -108,12 +111,8 @@ impl Cluster {
         let child = Command::new("setpriv")
             .args(["--pdeathsig", "KILL"])
             .args(self.wrappers.get(name).into_iter().flatten())
-            .args([
-                env!("CARGO_BIN_EXE_shadowtee"),
-                name.split_once('-').unwrap().0,
-                "--name",
-                name,
-            ])
+            .arg(&self.program)
+            .args([name.split_once('-').unwrap().0, "--name", name])
             .arg("--config")
             .arg(config_path.unwrap_or_else(|| self.path().join("shadowtee.toml")))
             .stderr(output.unwrap())
@@ -146,7 +145,7 @@ impl Cluster {
 
     /// Runs a command of the CLI.
     pub async fn run(&self, arguments: &[&str]) -> Output {
-        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_shadowtee"));
+        let mut command = tokio::process::Command::new(&self.program);
         command.args(arguments).current_dir(self.path()).output().await.unwrap()
     }
 

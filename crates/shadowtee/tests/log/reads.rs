@@ -149,13 +149,7 @@ async fn an_agent_cannot_read_or_manage_and_a_worker_cannot_append() {
     let [agent, worker] = [Role::Agent, Role::Worker]
         .map(|role| create_client(&cluster.config, role).with_timeout(Duration::from_secs(120)));
     let (shard, run) = (ShardId(0), RunId(1));
-    let header = AppendHeader {
-        producer: Default::default(),
-        stamp: Default::default(),
-        first_sequence: 0,
-        inbound_sequence: 0,
-        report: None,
-    };
+    let header = AppendHeader::default();
     assert!(agent.append(shard, header.clone(), Bytes::new()).await.is_ok());
     for error in [
         agent.create_merged_reader(TimeRange::ALL).read_records().await.err(),

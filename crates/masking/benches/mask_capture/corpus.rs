@@ -1,25 +1,17 @@
-//! Times masking, compression and the checksum of synthetic 2.5 KB checkout captures.
-//!
-//! Run it with `cargo bench -p shadowtee-masking`. The last line of output is a JSON object.
+//! Synthetic 2.5 KB checkout captures, and their policy. The agent's benchmark uses them too.
 
-use std::hint::black_box;
-use std::time::Instant;
-
+use rand::Rng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use shadowtee_capture::{
-    CaptureId, Exchange, Headers, MonotonicTime, Outcome, PayloadDecoder, RawCapture, RawOrigin,
-    Request, Response, SessionHash, Slot, Timestamp,
+    CaptureId, Exchange, Headers, MonotonicTime, Outcome, RawCapture, RawOrigin, Request, Response,
+    SessionHash, Slot,
 };
-use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy};
 
-const CAPTURE_COUNT: usize = 8192;
-const PASS_COUNT: usize = 9;
-const ROUTE: &str = "[inbound.'POST /carts/{cart_id}/checkout']\n";
+pub const ROUTE: &str = "[inbound.'POST /carts/{cart_id}/checkout']\n";
 /// Leaves 12 sensitive values: the session cookie, the address of the client, and name, email,
 /// phone, street, postcode, note and card in the request, with the first three in the response.
-const RULES: &str = r#"
+pub const RULES: &str = r#"
 keep = [
     "path.cart_id", "header.x-app-version", "body.order_id", "body.restaurant_id", "body.status",
     "body.currency", "body.created_at", "body.customer.id", "body.delivery.city", "body.totals.*",
@@ -38,7 +30,7 @@ const DISHES: &[&str] = &[
 ];
 
 /// Random words, so that no sensitive value repeats between captures.
-fn generate_words(random: &mut StdRng, word_count: usize) -> String {
+pub fn generate_words(random: &mut StdRng, word_count: usize) -> String {
     let generate_word =
         |_| (0..random.random_range(3..9)).map(|_| random.random_range('a'..='z')).collect();
     (0..word_count).map(generate_word).collect::<Vec<String>>().join(" ")
@@ -49,7 +41,7 @@ fn generate_uuid(random: &mut StdRng) -> String {
     [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
 }
 
-fn generate_capture(random: &mut StdRng) -> RawCapture {
+pub fn generate_capture(random: &mut StdRng) -> RawCapture {
     let name = generate_words(random, 2);
     let customer = json!({
         "id": random.random_range(1..5_000_000),
@@ -116,61 +108,4 @@ fn generate_capture(random: &mut StdRng) -> RawCapture {
         responded_at: MonotonicTime(1),
         exchange: Exchange { request, outcome: Outcome::Response(response) },
     }
-}
-
-/// Returns the best, median and worst microseconds per item over the passes.
-fn measure_passes<T>(items: &[T], mut process: impl FnMut(&T)) -> [f64; 3] {
-    let mut times = [(); PASS_COUNT].map(|()| {
-        let start = Instant::now();
-        items.iter().for_each(&mut process);
-        (start.elapsed().as_secs_f64() * 1e8 / items.len() as f64).round() / 100.0
-    });
-    times.sort_by(f64::total_cmp);
-    [times[0], times[PASS_COUNT / 2], times[PASS_COUNT - 1]]
-}
-
-fn main() {
-    let mut random = StdRng::seed_from_u64(1);
-    let captures: Vec<_> = (0..CAPTURE_COUNT).map(|_| generate_capture(&mut random)).collect();
-    let get_size = |capture: &RawCapture| {
-        let (request, response) =
-            (&capture.exchange.request, capture.exchange.outcome.response().unwrap());
-        [request.headers.as_bytes(), &request.body, response.headers.as_bytes(), &response.body]
-            .concat()
-            .len()
-    };
-    let mut results =
-        json!({"capture_bytes": captures.iter().map(get_size).sum::<usize>() / CAPTURE_COUNT});
-    let key = Key::from_bytes([7; 32]);
-    for (name, policy) in [
-        ("12_sensitive_values", [ROUTE, RULES].concat()),
-        ("every_field", ["presets = []\n", ROUTE].concat()),
-    ] {
-        let mut masker = Masker::new(&key, &Policy::parse(&policy).unwrap());
-        let record = masker.mask_capture(&captures[0], Timestamp(1)).unwrap().into_record();
-        let decoded = PayloadDecoder::new().unwrap().decode(&record).unwrap();
-        assert!(!format!("{decoded:?}").contains("4242424242424242"));
-        let mask_us = measure_passes(&captures, |capture| {
-            black_box(masker.mask_exchange(Direction::Inbound, &capture.exchange).unwrap());
-        });
-        let total_us = measure_passes(&captures, |capture| {
-            let masked = masker.mask_capture(capture, Timestamp(1)).unwrap();
-            black_box(crc_fast::checksum(
-                crc_fast::CrcAlgorithm::Crc32Iscsi,
-                &masked.record().payload,
-            ));
-        });
-        results[name] = json!({"mask_us": mask_us, "mask_compress_checksum_us": total_us});
-    }
-
-    let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
-    let text_type = ColumnType::Text { max_length: None };
-    let mut column =
-        Masker::new(&key, &Policy::default()).create_column_masker("public", "t", "c", text_type);
-    let mut output = String::new();
-    results["four_word_column_us"] = json!(measure_passes(&values, |value| {
-        output.clear();
-        column.mask_value(value, &mut output).unwrap();
-    }));
-    println!("{results}");
 }

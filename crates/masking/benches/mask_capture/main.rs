@@ -1,0 +1,76 @@
+//! Times masking, compression and the checksum of synthetic 2.5 KB checkout captures.
+//!
+//! Run it with `cargo bench -p shadowtee-masking`. The last line of output is a JSON object.
+
+mod corpus;
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::json;
+use shadowtee_capture::{PayloadDecoder, RawCapture, Timestamp};
+use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy};
+
+use crate::corpus::{ROUTE, RULES, generate_capture, generate_words};
+
+const CAPTURE_COUNT: usize = 8192;
+const PASS_COUNT: usize = 9;
+
+/// Returns the best, median and worst microseconds per item over the passes.
+fn measure_passes<T>(items: &[T], mut process: impl FnMut(&T)) -> [f64; 3] {
+    let mut times = [(); PASS_COUNT].map(|()| {
+        let start = Instant::now();
+        items.iter().for_each(&mut process);
+        (start.elapsed().as_secs_f64() * 1e8 / items.len() as f64).round() / 100.0
+    });
+    times.sort_by(f64::total_cmp);
+    [times[0], times[PASS_COUNT / 2], times[PASS_COUNT - 1]]
+}
+
+fn main() {
+    let mut random = StdRng::seed_from_u64(1);
+    let captures: Vec<_> = (0..CAPTURE_COUNT).map(|_| generate_capture(&mut random)).collect();
+    let get_size = |capture: &RawCapture| {
+        let (request, response) =
+            (&capture.exchange.request, capture.exchange.outcome.response().unwrap());
+        [request.headers.as_bytes(), &request.body, response.headers.as_bytes(), &response.body]
+            .concat()
+            .len()
+    };
+    let mut results =
+        json!({"capture_bytes": captures.iter().map(get_size).sum::<usize>() / CAPTURE_COUNT});
+    let key = Key::from_bytes([7; 32]);
+    for (name, policy) in [
+        ("12_sensitive_values", [ROUTE, RULES].concat()),
+        ("every_field", ["presets = []\n", ROUTE].concat()),
+    ] {
+        let mut masker = Masker::new(&key, &Policy::parse(&policy).unwrap());
+        let record = masker.mask_capture(&captures[0], Timestamp(1)).unwrap().into_record();
+        let decoded = PayloadDecoder::new().unwrap().decode(&record).unwrap();
+        assert!(!format!("{decoded:?}").contains("4242424242424242"));
+        let mask_us = measure_passes(&captures, |capture| {
+            black_box(masker.mask_exchange(Direction::Inbound, &capture.exchange).unwrap());
+        });
+        let total_us = measure_passes(&captures, |capture| {
+            let masked = masker.mask_capture(capture, Timestamp(1)).unwrap();
+            black_box(crc_fast::checksum(
+                crc_fast::CrcAlgorithm::Crc32Iscsi,
+                &masked.record().payload,
+            ));
+        });
+        results[name] = json!({"mask_us": mask_us, "mask_compress_checksum_us": total_us});
+    }
+
+    let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
+    let text_type = ColumnType::Text { max_length: None };
+    let mut column =
+        Masker::new(&key, &Policy::default()).create_column_masker("public", "t", "c", text_type);
+    let mut output = String::new();
+    results["four_word_column_us"] = json!(measure_passes(&values, |value| {
+        output.clear();
+        column.mask_value(value, &mut output).unwrap();
+    }));
+    println!("{results}");
+}

@@ -1,0 +1,90 @@
+//! One agent, fed by a tee in this process with captures that never repeat.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::{Value, json};
+use shadowtee_capture::{Exchange, Headers, Record};
+use shadowtee_log::TimeRange;
+use shadowtee_tee::{Direction, RequestHead, Tee};
+
+use crate::Options;
+use crate::cluster::Cluster;
+use crate::corpus::generate_capture;
+use crate::process::{read_cpu_us, read_memory_mib, round};
+
+fn list_headers(headers: &Headers) -> std::vec::IntoIter<(&[u8], &[u8])> {
+    headers.iter().map(|(name, value)| (name.as_bytes(), value)).collect::<Vec<_>>().into_iter()
+}
+
+fn copy_exchange(tee: &Tee, exchange: &Exchange) {
+    let (request, response) = (&exchange.request, exchange.outcome.response().unwrap());
+    let head = RequestHead {
+        method: request.method.as_bytes(),
+        scheme: request.scheme,
+        authority: request.authority.as_bytes(),
+        target: request.target.as_bytes(),
+        headers: list_headers(&request.headers),
+        is_upgrade: false,
+    };
+    let mut copy = tee.start_copy(Direction::Inbound, head);
+    copy.push_request_body(&request.body);
+    copy.end_request();
+    copy.set_response_head(response.status, list_headers(&response.headers));
+    copy.push_response_body(&response.body);
+    copy.end_response();
+}
+
+/// Returns the number of requests.
+fn generate_load(tee: &Tee, rate: u64, is_stopped: &AtomicBool) -> u64 {
+    let (start, mut random, mut request_count) = (Instant::now(), StdRng::seed_from_u64(2), 0);
+    while !is_stopped.load(Relaxed) {
+        if request_count as f64 > start.elapsed().as_secs_f64() * rate as f64 {
+            std::thread::sleep(Duration::from_micros(500));
+            continue;
+        }
+        copy_exchange(tee, &generate_capture(&mut random).exchange);
+        request_count += 1;
+    }
+    request_count
+}
+
+pub async fn measure_agent(cluster: &mut Cluster, options: &Options) -> Value {
+    let rate = options.rate.unwrap_or(1333);
+    let tee = cluster.start_host("agent-1").await;
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    let (load_tee, load_is_stopped) = (tee.clone(), is_stopped.clone());
+    let load = std::thread::spawn(move || generate_load(&load_tee, rate, &load_is_stopped));
+
+    // The steady state begins when the agent has a dictionary.
+    let mut reader = cluster.log.create_merged_reader(TimeRange::ALL);
+    let stored_sizes = loop {
+        let mut records = reader.read_records().await.unwrap().unwrap();
+        records.retain(|record| record.get_dictionary_id().is_some());
+        if records.len() >= 20 {
+            let get_size = |record: &Record| postcard::to_stdvec(record).unwrap().len();
+            break records.iter().map(get_size).collect::<Vec<_>>();
+        }
+    };
+    let process_id = cluster.get_process_id("agent-1");
+    let read_totals = || (read_cpu_us(process_id), tee.read_counters().inbound.copied);
+    let (start_cpu_us, start_count) = read_totals();
+    options.wait_and_inject_fault(cluster).await;
+    let (end_cpu_us, end_count) = read_totals();
+
+    is_stopped.store(true, Relaxed);
+    let ledger = cluster.wait_for_requests(load.join().unwrap()).await.cluster;
+    json!({
+        "captures_per_second": (end_count - start_count) / options.seconds,
+        "agent_cpu_us_per_capture": round((end_cpu_us - start_cpu_us) / (end_count - start_count) as f64),
+        "stored_bytes_per_capture": stored_sizes.iter().sum::<usize>() / stored_sizes.len(),
+        "agent_peak_resident_mib": read_memory_mib(process_id, "VmHWM"),
+        "agent_heap_mib": read_memory_mib(process_id, "RssAnon"),
+        "copied": ledger.copied,
+        "dropped": ledger.dropped,
+    })
+}

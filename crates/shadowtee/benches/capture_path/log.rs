@@ -1,0 +1,199 @@
+//! Three log nodes under simulated agents that batch as real ones do: one append in flight per
+//! shard, every 250 ms, with a report every second. Every capture starts a new session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use shadowtee_capture::{
+    CaptureId, CaptureKind, PayloadDecoder, ProducerId, RecordHeader, SessionId, ShardId, Slot,
+    Timestamp,
+};
+use shadowtee_log::{
+    AppendHeader, ClockEstimate, LogClient, ProducerReport, Stamp, TimeRange, encode_record,
+};
+use shadowtee_masking::{Key, MaskedCapture, Masker, Policy};
+use shadowtee_rpc::Role;
+use shadowtee_tee::read_monotonic_clock;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Options;
+use crate::cluster::{Cluster, LOG_NODES, create_client};
+use crate::corpus::generate_capture;
+use crate::process::{read_cpu_us, read_memory_mib, round};
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_BATCH_RECORD_COUNT: u64 = 1500;
+const PAYLOAD_COUNT: usize = 4096;
+const LOOKUP_COUNT: usize = 2048;
+
+/// What all simulated agents share.
+struct Load {
+    payloads: Vec<MaskedCapture>,
+    clock: ClockEstimate,
+    start: Instant,
+    duration: Duration,
+    /// The records of one producer for one shard.
+    record_count: u64,
+}
+
+/// Masks and compresses captures as an agent with a trained dictionary would.
+fn build_payloads(cluster: &Cluster) -> Vec<MaskedCapture> {
+    let key = Key::load(&cluster.config.masking.key_file).unwrap();
+    let mut masker = Masker::new(&key, &Policy::load(&cluster.config.masking.policy_file).unwrap());
+    let mut random = StdRng::seed_from_u64(3);
+    let mut mask_next = |masker: &mut Masker| {
+        masker.mask_capture(&generate_capture(&mut random), Timestamp(0)).unwrap()
+    };
+    let mut decoder = PayloadDecoder::new().unwrap();
+    let mut build_sample =
+        |_| decoder.decompress(mask_next(&mut masker).record()).unwrap().to_vec();
+    let samples: Vec<_> = (0..1000).map(&mut build_sample).collect();
+    masker.set_dictionary(&zstd::dict::from_samples(&samples, 32 << 10).unwrap()).unwrap();
+    (0..PAYLOAD_COUNT).map(|_| mask_next(&mut masker)).collect()
+}
+
+/// Sends one producer's records for one shard. Returns each append's latency from its due time.
+async fn send_records(
+    load: Arc<Load>,
+    log: LogClient,
+    producer_index: u64,
+    shard: ShardId,
+) -> Vec<Duration> {
+    let producer = ProducerId(producer_index.to_be_bytes());
+    let (slots, shard_count) = (log.shard_map().get_slots(shard), log.shard_map().shard_count);
+    let start = load.start + FLUSH_INTERVAL.mul_f64(StdRng::seed_from_u64(producer_index).random());
+    let mut random = StdRng::seed_from_u64(producer_index << 16 | u64::from(shard.0));
+    let stamp =
+        Stamp { fingerprint: load.payloads[0].fingerprint(), timeline: load.clock.timeline() };
+    let (mut sent_count, mut due_at, mut latencies) = (0, start, Vec::new());
+    let mut reported_at = None::<Instant>;
+    while sent_count < load.record_count {
+        due_at += FLUSH_INTERVAL;
+        sleep_until(due_at).await;
+        let progress = start.elapsed().div_duration_f64(load.duration).min(1.0);
+        let copied_count = (progress * load.record_count as f64) as u64;
+        let end_sequence = copied_count.min(sent_count + MAX_BATCH_RECORD_COUNT);
+        let (now, mut batch) = (load.clock.convert(read_monotonic_clock()), Vec::new());
+        for sequence in sent_count..end_sequence {
+            let offset = load.duration.mul_f64(sequence as f64 / load.record_count as f64);
+            let slot = Slot::from_hash(random.random_range(slots.start..slots.end).into());
+            let mut capture = load.payloads[random.random_range(0..PAYLOAD_COUNT)].clone();
+            capture.set_header(RecordHeader {
+                timestamp: now - (start + offset).elapsed(),
+                id: CaptureId::new(producer, sequence << 16 | u64::from(shard.0)),
+                slot,
+                kind: CaptureKind::Inbound { session: SessionId(random.random()), call_slot: slot },
+            });
+            encode_record(&capture, &mut batch);
+        }
+        let is_report_due = reported_at.is_none_or(|at| due_at - at >= REPORT_INTERVAL);
+        let report = (is_report_due || end_sequence == load.record_count).then(|| {
+            reported_at = Some(due_at);
+            ProducerReport {
+                version: 1 + copied_count,
+                node_name: format!("agent-{producer_index}"),
+                copied: copied_count * u64::from(shard_count),
+                enqueued: vec![copied_count; shard_count.into()],
+                ..ProducerReport::default()
+            }
+        });
+        let (first_sequence, inbound_sequence) = (sent_count, end_sequence);
+        let header = AppendHeader { producer, stamp, first_sequence, inbound_sequence, report };
+        sent_count = log.append(shard, header, batch.into()).await.unwrap().next_sequence;
+        latencies.push(due_at.elapsed());
+    }
+    latencies
+}
+
+pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
+    let stream_count = options.producer_count * u64::from(options.shard_count);
+    let record_count = options.rate.unwrap_or(300_000) * options.seconds / stream_count;
+    let create_agent_client =
+        |_| create_client(&cluster.config, Role::Agent).with_timeout(Duration::from_secs(60));
+    let clients: Vec<_> = (0..options.producer_count).map(create_agent_client).collect();
+    let mut clock = None;
+    for log in &clients {
+        // Also opens the connections, and finds the leaders.
+        clock = Some(log.measure_clock(clock).await.unwrap());
+        for shard in log.shard_map().shards() {
+            let header = AppendHeader::default();
+            log.append(shard, header, Default::default()).await.unwrap();
+        }
+    }
+    let load = Arc::new(Load {
+        payloads: build_payloads(cluster),
+        clock: clock.unwrap(),
+        start: Instant::now(),
+        duration: Duration::from_secs(options.seconds),
+        record_count,
+    });
+
+    let process_ids = LOG_NODES.map(|name| cluster.get_process_id(name));
+    let read_total_cpu_us = || process_ids.map(read_cpu_us).iter().sum::<f64>();
+    let start_cpu_us = read_total_cpu_us();
+    let mut tasks = Vec::new();
+    for (producer_index, log) in (1..).zip(&clients) {
+        let spawn =
+            |shard| tokio::spawn(send_records(load.clone(), log.clone(), producer_index, shard));
+        tasks.extend(log.shard_map().shards().map(spawn));
+    }
+    let (results, ()) = join(join_all(tasks), options.wait_and_inject_fault(cluster)).await;
+    // The last producer starts up to one flush interval late.
+    let elapsed = (load.start.elapsed() - FLUSH_INTERVAL).max(load.duration);
+    let mut latencies: Vec<_> = results.into_iter().flat_map(Result::unwrap).collect();
+    latencies.sort();
+    let get_latency_ms = |quantile: f64| {
+        round(latencies[((latencies.len() - 1) as f64 * quantile) as usize].as_secs_f64() * 1e3)
+    };
+    let capture_count = record_count * stream_count;
+    let ledger = cluster.wait_for_requests(capture_count).await.cluster;
+
+    // The cost includes closing and indexing, which end one closing lag after the last append.
+    let through = cluster.log.get_cluster_time().await.unwrap();
+    for shard in cluster.log.shard_map().shards() {
+        cluster.log.get_context_free_calls(shard, through, 1).await.unwrap();
+    }
+    let append_cpu_us = read_total_cpu_us() - start_cpu_us;
+    let peak_resident_mib = process_ids.map(|id| read_memory_mib(id, "VmHWM")).into_iter().max();
+
+    let range = TimeRange { through, ..TimeRange::ALL };
+    let (read_count, sessions) = read_back(&cluster.log, range, ledger.saved).await;
+    assert_eq!(read_count, ledger.saved);
+    let read_cpu_us = read_total_cpu_us() - start_cpu_us - append_cpu_us;
+    let lookup_start = Instant::now();
+    let found = cluster.log.get_session_captures(&sessions, range).await.unwrap();
+    assert_eq!(found.records.len(), sessions.len());
+    json!({
+        "saved_per_second": (ledger.saved as f64 / elapsed.as_secs_f64()) as u64,
+        "log_cpu_us_per_capture": round(append_cpu_us / capture_count as f64),
+        "read_cpu_us_per_capture": round(read_cpu_us / read_count as f64),
+        "session_lookups_per_second": (sessions.len() as f64 / lookup_start.elapsed().as_secs_f64()) as u64,
+        "append_latency_ms": {"p50": get_latency_ms(0.5), "p99": get_latency_ms(0.99), "max": get_latency_ms(1.0)},
+        "captures_per_append": capture_count / latencies.len() as u64,
+        "log_peak_resident_mib": peak_resident_mib,
+        "saved": ledger.saved,
+        "dropped": ledger.dropped,
+    })
+}
+
+/// Returns the number of records in `range`, and an even sample of their sessions.
+async fn read_back(log: &LogClient, range: TimeRange, saved: u64) -> (u64, Vec<(Slot, SessionId)>) {
+    let (mut reader, mut read_count, mut sessions) =
+        (log.create_merged_reader(range), 0, Vec::new());
+    while let Some(records) = reader.read_records().await.unwrap() {
+        for RecordHeader { slot, kind, .. } in records.iter().map(|record| record.header) {
+            read_count += 1;
+            if let CaptureKind::Inbound { session, .. } = kind
+                && read_count % saved.div_ceil(LOOKUP_COUNT as u64) == 0
+            {
+                sessions.push((slot, session));
+            }
+        }
+    }
+    (read_count, sessions)
+}

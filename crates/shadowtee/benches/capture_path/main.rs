@@ -1,0 +1,103 @@
+//! Measures the agent or the log, as real processes with mutual TLS, under open-loop load.
+//!
+//! ```text
+//! cargo bench -p shadowtee --bench capture_path -- agent --rate 1333
+//! cargo bench -p shadowtee --bench capture_path -- log --rate 300000 --cpus 0-1/2-3/4-5
+//! ```
+//!
+//! The last line of output is a JSON object. A run fails if the ledger does not balance.
+
+mod agent;
+#[allow(dead_code)]
+#[path = "../../tests/log/cluster.rs"]
+mod cluster;
+#[path = "../../../masking/benches/mask_capture/corpus.rs"]
+mod corpus;
+mod log;
+mod process;
+
+use std::time::Duration;
+
+use clap::Parser;
+use rustix::process::Signal;
+use shadowtee_capture::ShardId;
+
+use crate::cluster::{Cluster, LOG_NODES};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Component {
+    Agent,
+    Log,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Fault {
+    Kill,
+    Pause,
+}
+
+#[derive(Parser)]
+struct Options {
+    #[arg(default_value = "log")]
+    component: Component,
+    /// Captures per second. Default: 1,333 for the agent and 300,000 for the log.
+    #[arg(long)]
+    rate: Option<u64>,
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+    #[arg(long, default_value_t = 8)]
+    shard_count: u16,
+    /// The number of simulated agents that load the log.
+    #[arg(long, default_value_t = 300)]
+    producer_count: u64,
+    /// The CPU lists of the three log nodes, separated by slashes.
+    #[arg(long, value_delimiter = '/')]
+    cpus: Vec<String>,
+    /// What happens to the leader of shard 0 after the first second.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Another build of `shadowtee` to measure.
+    #[arg(long)]
+    program: Option<std::path::PathBuf>,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+impl Options {
+    /// Waits for the measured interval, and injects the fault.
+    async fn wait_and_inject_fault(&self, cluster: &Cluster) {
+        let end = tokio::time::Instant::now() + Duration::from_secs(self.seconds);
+        if let Some(fault) = self.fault {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let signal = match fault {
+                Fault::Kill => Signal::KILL,
+                Fault::Pause => Signal::STOP,
+            };
+            cluster.signal(&cluster.get_leader(ShardId(0)).await, signal);
+        }
+        tokio::time::sleep_until(end).await;
+    }
+}
+
+fn main() {
+    let options = Options::parse();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    let results = runtime.unwrap().block_on(async {
+        let settings = format!("shard_count = {}", options.shard_count);
+        let mut cluster = Cluster::create(&settings, &[corpus::ROUTE, corpus::RULES].concat());
+        for (name, cpus) in LOG_NODES.iter().zip(&options.cpus) {
+            cluster
+                .wrappers
+                .insert(name.to_string(), vec!["taskset".into(), "-c".into(), cpus.clone()]);
+        }
+        cluster.program = options.program.clone().unwrap_or(cluster.program.clone());
+        cluster.start().await;
+        match options.component {
+            Component::Agent => agent::measure_agent(&mut cluster, &options).await,
+            Component::Log => log::measure_log(&cluster, &options).await,
+        }
+    });
+    println!("{results}");
+}
