@@ -10,6 +10,7 @@ demo: build
 test-dependencies:
 	@scripts/install-dependencies test
 	@scripts/install-test-packages
+	@scripts/install-newest-postgresql
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast

@@ -1,0 +1,188 @@
+//! The change stream reports exactly what a service commits.
+
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::RowChange;
+use shadowtee_database::{ChangeStream, ConnectionCount, Programs};
+use shadowtee_sandbox::ProcessSpec;
+
+use crate::fixture::*;
+
+const SCHEMA: &str = r#"
+SET ROLE app;
+CREATE DOMAIN flag AS bool;
+CREATE TABLE carts (id serial PRIMARY KEY, is_open flag, note text);
+ALTER TABLE carts ALTER note SET STORAGE EXTERNAL;
+CREATE TABLE "Odd ]: ""Table" ("a[b]:c" text[], cart_id int REFERENCES carts, bits varbit, at timestamptz);
+CREATE TABLE parts (day int PRIMARY KEY) PARTITION BY RANGE (day);
+CREATE TABLE parts_low PARTITION OF parts DEFAULT;
+CREATE UNLOGGED TABLE cache (key text);
+INSERT INTO carts VALUES (1, true, repeat('x ', 5000));
+"#;
+
+fn format_change(change: &RowChange) -> String {
+    let format_row = |values: &[Option<String>]| {
+        let values = values.iter().map(|value| match value.as_deref() {
+            Some(text) if text.len() > 100 => format!("<{}>", text.len()),
+            text => text.unwrap_or("NULL").into(),
+        });
+        values.collect::<Vec<_>>().join("|")
+    };
+    let RowChange { table, operation, old_values, new_values } = change;
+    format!(
+        "{operation:?} {} ({}) ({})",
+        table.name,
+        format_row(old_values),
+        format_row(new_values)
+    )
+}
+
+/// Returns one string for each transaction.
+async fn read_transactions(stream: &mut ChangeStream) -> Vec<String> {
+    let batch = stream.read_committed().await.unwrap();
+    assert!(batch.caught_up_at.is_some());
+    let transactions = batch.transactions.iter();
+    transactions
+        .map(|transaction| {
+            transaction.changes.iter().map(format_change).collect::<Vec<_>>().join("; ")
+        })
+        .collect()
+}
+
+async fn check_decoding(programs: &Programs) {
+    let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let (client, open_client) = (shadow.connect().await, shadow.connect().await);
+    open_client.batch_execute("BEGIN; INSERT INTO cache VALUES ('late')").await.unwrap();
+    for (statement, expected) in [
+        (
+            "UPDATE carts SET is_open = false",
+            &["Update carts (1|true|<10000>) (1|false|<10000>)"][..],
+        ),
+        ("BEGIN; DELETE FROM carts; ROLLBACK", &[]),
+        (
+            r#"INSERT INTO "Odd ]: ""Table" VALUES (ARRAY[E'it''s\n new-tuple: x'], NULL, '101', '2027-01-01 09:00+09');
+               SAVEPOINT s; DELETE FROM carts; ROLLBACK TO s; DELETE FROM "Odd ]: ""Table"; COMMIT"#,
+            &[
+                "Insert Odd ]: \"Table () ({\"it's\n new-tuple: x\"}|NULL|101|2027-01-01 00:00:00+00); \
+               Delete Odd ]: \"Table ({\"it's\n new-tuple: x\"}|NULL|101|2027-01-01 00:00:00+00) ()",
+            ],
+        ),
+        (
+            "SET LOCAL synchronous_commit = off; INSERT INTO parts VALUES (5); TRUNCATE parts",
+            &["Insert parts () (5); Truncate parts () ()"],
+        ),
+        (
+            "CREATE TABLE added (a int); INSERT INTO added VALUES (NULL); UPDATE added SET a = 1;
+             ALTER TABLE added ADD b text DEFAULT 'null'; UPDATE added SET a = 2",
+            &["Insert added () (NULL); Update added (NULL) (1); Update added (1|null) (2|null)"],
+        ),
+        ("CREATE TABLE brief AS SELECT 1 AS a; DROP TABLE brief", &["Insert brief () (1)"]),
+    ] {
+        client.batch_execute(&format!("BEGIN; {statement}; COMMIT")).await.unwrap();
+        assert_eq!(read_transactions(&mut stream).await, expected, "{statement}");
+    }
+
+    let started_at = Instant::now();
+    open_client.batch_execute(r#"INSERT INTO carts DEFAULT VALUES; INSERT INTO "Odd ]: ""Table" DEFAULT VALUES; COMMIT"#).await.unwrap();
+    let finished_at = Instant::now();
+    let batch = stream.read_committed().await.unwrap();
+    let [transaction] = &batch.transactions[..] else { panic!("{batch:?}") };
+    assert!((started_at..finished_at).contains(&transaction.committed_at));
+    assert!(batch.caught_up_at.unwrap() >= finished_at);
+    let columns = transaction.changes.iter().flat_map(|change| &change.table.columns);
+    let columns: Vec<_> = columns
+        .map(|column| {
+            (&*column.type_name, column.is_key, column.is_foreign_key, column.is_generated)
+        })
+        .collect();
+    assert_eq!(
+        columns[..6],
+        [
+            ("text", false, false, false),
+            ("integer", true, false, true),
+            ("boolean", false, false, false),
+            ("text", false, false, false),
+            ("text[]", false, false, false),
+            ("integer", false, true, false),
+        ]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decodes_changes_on_the_system_release() {
+    check_decoding(&find_system_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decodes_changes_on_the_newest_release() {
+    check_decoding(&find_newest_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
+    let fixture = Fixture::create(SCHEMA, KEEP_ALL_POLICY).await;
+    let mut shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let client = shadow.connect().await;
+    let mut days = Vec::new();
+    for day in 0..300 {
+        client.execute("INSERT INTO parts VALUES ($1)", &[&day]).await.unwrap();
+        let mut read = Box::pin(stream.read_committed());
+        for _ in 0..day % 20 {
+            if let std::task::Poll::Ready(batch) = futures::poll!(&mut read) {
+                days.extend(batch.unwrap().transactions);
+                break;
+            }
+            std::thread::sleep(Duration::from_micros(50));
+        }
+    }
+    days.extend(stream.read_committed().await.unwrap().transactions);
+    let days = days.iter().map(|transaction| transaction.changes[0].new_values[0].clone().unwrap());
+    assert!(days.eq((0..300).map(|day| day.to_string())));
+
+    client
+        .batch_execute("INSERT INTO cache SELECT repeat('x', 1 << 20) FROM generate_series(1, 20)")
+        .await
+        .unwrap();
+    client.batch_execute("DELETE FROM parts WHERE day = 0").await.unwrap();
+    let batch = stream.read_committed().await.unwrap();
+    let [transaction] = &batch.transactions[..] else { panic!() };
+    assert_eq!(
+        (transaction.changes.len(), transaction.omitted_change_count, batch.caught_up_at),
+        (16, 4, None)
+    );
+    assert_eq!(read_transactions(&mut stream).await, ["Delete parts (0) ()"]);
+
+    // A crashed backend ends the server, and the stream says so.
+    let superuser = shadow.connect_as("postgres").await.unwrap();
+    superuser.batch_execute("COPY (SELECT) TO PROGRAM 'kill -9 $PPID'").await.unwrap_err();
+    assert_contains(shadow.database.wait_for_exit().await, "terminated by signal 9");
+    stream.read_committed().await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepts_productions_connection_url_with_tls() {
+    let fixture = Fixture::create(SCHEMA, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let run_psql = async |role: &str| {
+        let psql = fixture.production.programs.get_path("psql").display().to_string();
+        let url = format!(
+            "postgresql://{role}:wrong@{DATABASE_ADDRESS}/shop?sslmode=verify-full&sslrootcert={}",
+            shadowtee_sandbox::CA_CERTIFICATE_PATH
+        );
+        let command = vec![psql, url, "--quiet".into(), "--command=DELETE FROM carts".into()];
+        let process =
+            shadow.sandbox.spawn_process(ProcessSpec { command, ..ProcessSpec::default() }).await;
+        process.unwrap().wait().await.unwrap().success()
+    };
+    assert!(!run_psql(shadowtee_database::ADMIN_ROLE).await);
+    assert!(run_psql("app").await);
+    let counts = wait_until(async || {
+        Some(shadow.database.take_connection_counts()).filter(|counts| !counts.is_empty()).ok_or(())
+    })
+    .await;
+    assert_eq!(counts, [ConnectionCount { role: "app".into(), database: "shop".into(), count: 1 }]);
+    assert_eq!(shadow.query("SELECT count(*) FROM carts").await, "0");
+}

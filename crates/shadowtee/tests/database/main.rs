@@ -1,0 +1,6 @@
+//! Snapshots, overlays and shadow databases, with real PostgreSQL servers.
+
+mod changes;
+mod fixture;
+mod production;
+mod schemas;

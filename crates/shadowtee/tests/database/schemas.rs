@@ -1,0 +1,126 @@
+//! A snapshot has production's schema and rows, with every unlisted value masked.
+
+use shadowtee_database::Programs;
+use shadowtee_masking::ColumnType;
+use shadowtee_snapshot::{ConstraintKind, ValueType, read_schema};
+
+use crate::fixture::*;
+use crate::production::PASSWORD;
+
+const SCHEMA: &str = include_str!("schema.sql");
+const POLICY: &str = r#"
+table.customers.keep = ["id", "favorite_order_id", "profile.tier"]
+table.orders.keep = ["*"]
+table.'Billing Dept.Line "Items"'.keep = ["day", "amount"]
+table.events.keep = ["kind"]
+table.login_events.keep = ["kind"]
+table.secured.keep = ["owner"]
+table.bookings.keep = ["*"]
+"#;
+
+async fn check_snapshot_of_real_schema(programs: &Programs) {
+    let fixture = Fixture::create_with_programs(programs, SCHEMA, POLICY).await;
+    fixture.production.execute("CHECKPOINT").await;
+    let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    for value in ["Zebediah", "Quixote"] {
+        assert!(!find_files_containing(&fixture.production.get_data_directory(), value).is_empty());
+    }
+    for value in ["Zebediah", "ZEBEDIAH", "Quixote", PASSWORD, "SCRAM-SHA-256$"] {
+        assert_eq!(
+            find_files_containing(fixture.directory.path(), value),
+            [""; 0].map(std::path::PathBuf::from),
+            "{value}"
+        );
+    }
+
+    let shadow = fixture.start_shadow_on(&snapshot).await;
+    let (production, superuser) =
+        (fixture.production.connect().await, shadow.connect_as("postgres").await.unwrap());
+    for query in [
+        "SELECT * FROM orders ORDER BY id",
+        r#"SELECT day, amount FROM "Billing Dept"."Line ""Items""" ORDER BY day"#,
+        "SELECT tableoid::regclass::text, kind FROM events ORDER BY 1",
+        "SELECT count(*) FROM no_columns UNION ALL SELECT count(*) FROM cache",
+        "SELECT * FROM secured, bookings",
+        "SELECT id, favorite_order_id, profile ->> 'tier', array_dims(aliases), aliases[2], aliases[5], \
+                (home).unit IS NULL, previous_homes[2], isempty(stay), upper_inf(visits), \
+                translate(name, name, '') = '' FROM customers ORDER BY id",
+        "SELECT relname, relkind, relowner::regrole, relispopulated FROM pg_class \
+         WHERE oid >= 16384 AND relname !~ '^pg_toast' ORDER BY 1",
+        "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 ORDER BY 1, 2",
+        "SELECT datdba::regrole, datcollate, current_setting('timezone') FROM pg_database WHERE datname = 'shop'",
+    ] {
+        assert_eq!(
+            query_text(&superuser, query).await,
+            query_text(&production, query).await,
+            "{query}"
+        );
+    }
+    let catalogs = "SELECT srvname, srvoptions, (SELECT count(*) FROM pg_user_mapping), \
+        (SELECT count(*) FROM pg_subscription), (SELECT count(*) FROM pg_publication) FROM pg_foreign_server";
+    assert_eq!(query_text(&superuser, catalogs).await, "warehouse|NULL|0|0|0");
+
+    // A word has the same token in a column, an array, a composite value and JSON.
+    let tokenize = |text| fixture.builder.masker.tokenize_text(text);
+    let query = "SELECT aliases[1], (home).tags[1], profile #>> '{friends,0,name}', \
+                 attributes -> (akeys(attributes))[1], convert_from(photo, 'UTF8') FROM customers WHERE id = 1";
+    assert_eq!(shadow.query(query).await, vec![tokenize("Zebediah"); 5].join("|"));
+    let name = tokenize("Zebediah\t\"Q\" \\ Quixote\n");
+    let query = "SELECT name, upper_name, (home).street FROM customers WHERE id = 1";
+    let expected =
+        format!("{name}|{}|{}", name.to_uppercase(), tokenize("1 \"Quixote\" Way, (rear)"));
+    assert_eq!(shadow.query(query).await, expected);
+    assert_eq!(shadow.query("SELECT count(*) FROM a_outer JOIN customers USING (name)").await, "2");
+
+    // The service's role has its parameters, memberships, policies and triggers.
+    let query = "SELECT current_setting('search_path'), pg_has_role('auditors', 'member'), owner FROM secured";
+    assert_eq!(shadow.query(query).await, "\"Billing Dept\", public|t|app");
+    let query = "WITH customer AS (INSERT INTO customers (name) VALUES ('a') RETURNING id) \
+                 INSERT INTO orders (customer_id) SELECT id FROM customer RETURNING customer_id, id";
+    assert_eq!(shadow.query(query).await, "1000000001|1400000001");
+    assert_eq!(shadow.query("SELECT count(*) FROM ONLY events").await, "4");
+    assert_eq!(query_text(&production, "SELECT count(*) FROM orders").await, "3");
+    snapshot.verify().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_a_real_schema_on_the_system_release() {
+    check_snapshot_of_real_schema(&find_system_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_a_real_schema_on_the_newest_release() {
+    check_snapshot_of_real_schema(&find_newest_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn describes_columns_and_constraints() {
+    let fixture = Fixture::create(SCHEMA, "").await;
+    let schema = read_schema(&fixture.builder.config).await.unwrap();
+    let get_table = |name| schema.tables.iter().find(|table| table.name.name == name).unwrap();
+    assert_eq!(get_table("items_odd").root_name.to_string(), "Billing Dept.Line \"Items\"");
+    assert!(
+        get_table("items_2026").columns[1].is_partition_key && !get_table("items_2026").has_storage
+    );
+
+    let [id, _, upper_name, _, aliases, ..] = &get_table("customers").columns[..] else { panic!() };
+    assert!(id.is_serial && upper_name.is_generated);
+    let element = Box::new(ValueType::Scalar(ColumnType::Text { max_length: Some(12) }));
+    assert_eq!(aliases.value_type, ValueType::Array { element, delimiter: b',' });
+
+    let constraints = get_table("orders").constraints.iter();
+    let constraints: Vec<_> =
+        constraints.map(|constraint| (&*constraint.columns[0], constraint.kind.clone())).collect();
+    let customers = get_table("customers").name.clone();
+    assert_eq!(
+        constraints,
+        [
+            (
+                "customer_id",
+                ConstraintKind::ForeignKey { table: customers, columns: vec!["id".into()] }
+            ),
+            ("id", ConstraintKind::PrimaryKey),
+            ("total", ConstraintKind::Check { expression: "(total >= (0)::numeric)".into() }),
+        ]
+    );
+}
