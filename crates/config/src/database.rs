@@ -1,6 +1,7 @@
 //! Production's PostgreSQL database and its copies.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -61,6 +62,16 @@ pub enum OverlayBackend {
     Reflink,
     /// Copied files.
     Copy,
+}
+
+impl fmt::Display for OverlayBackend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Fuse => "fuse",
+            Self::Reflink => "reflink",
+            Self::Copy => "copy",
+        })
+    }
 }
 
 /// `[database.snapshot]`

@@ -128,6 +128,11 @@ impl Server {
         let _ = std::fs::remove_file(connector.get_socket_path().with_added_extension("lock"));
 
         let mut process = sandbox.spawn_process(describe_server(sandbox, &spec, port)?).await?;
+        if let Some(MountSource::Fuse(fuse_server)) = spec.relations.map(Overlay::get_mount_source)
+            && let Some(device) = process.take_fuse_device()
+        {
+            fuse_server.serve(device).describe_path("serve the overlay of", spec.data_directory)?;
+        }
         let log = ServerLog::default();
         let log_reader = Some(tokio::spawn(log.clone().collect_output(process.take_stderr())));
         let mut server = Self { process, connector: connector.clone(), log, log_reader };
@@ -203,6 +208,7 @@ fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Resul
     data_directories.extend(spec.relations.map(|overlay| DataDirectory {
         source: match overlay.get_mount_source() {
             MountSource::Directory(path) => DataSource::Host(path.into()),
+            MountSource::Fuse(_) => DataSource::Fuse,
         },
         target: Path::new(DATA_PATH).join(RELATIONS_DIRECTORY),
     }));

@@ -125,6 +125,13 @@ impl Files {
         Ok(Self { overlay, storage, image })
     }
 
+    fn recover(image: DatabaseImage, directory: &Path) -> Result<Self> {
+        let overlay_directory = directory.join(OVERLAY_DIRECTORY);
+        let overlay =
+            image.0.relations.clone().recover_overlay(&overlay_directory, get_file_owner())?;
+        Ok(Self { overlay, storage: OwnedDirectory::adopt(directory.into()), image })
+    }
+
     fn get_size(&self) -> Result<u64> {
         let data_size = get_directory_size(&self.storage.path().join(DATA_DIRECTORY))?;
         Ok(data_size + self.overlay.get_size()?)
@@ -160,8 +167,25 @@ impl ShadowDatabase {
     /// Creates an overlay of `image` in `directory`, which must not exist, starts a server on it
     /// and waits until that accepts connections.
     pub async fn start(sandbox: &Sandbox, image: &DatabaseImage, directory: &Path) -> Result<Self> {
-        let (cloned_image, directory) = (image.clone(), directory.to_owned());
-        let files = run_blocking(move || Files::create(cloned_image, &directory)).await?;
+        let (image, directory) = (image.clone(), directory.to_owned());
+        Self::start_server(sandbox, run_blocking(move || Files::create(image, &directory)).await?)
+            .await
+    }
+
+    /// Starts a server on what a killed process left in `directory`, for example to examine it.
+    /// PostgreSQL can repair a page that the kill tore only under `full_page_writes=on`.
+    pub async fn recover(
+        sandbox: &Sandbox,
+        image: &DatabaseImage,
+        directory: &Path,
+    ) -> Result<Self> {
+        let (image, directory) = (image.clone(), directory.to_owned());
+        Self::start_server(sandbox, run_blocking(move || Files::recover(image, &directory)).await?)
+            .await
+    }
+
+    async fn start_server(sandbox: &Sandbox, files: Files) -> Result<Self> {
+        let image = files.image.clone();
         let spec = ServerSpec {
             programs: &image.0.programs,
             data_directory: &files.storage.path().join(DATA_DIRECTORY),

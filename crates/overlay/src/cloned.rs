@@ -1,10 +1,15 @@
 //! The backends whose overlay is an ordinary directory: reflink and plain copy.
 
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use fiemap::FiemapExtentFlags;
 use shadowtee_config::OverlayBackend;
+use walkdir::WalkDir;
 
+use crate::directory::sum_over_files;
 use crate::*;
 
 const FILES_DIRECTORY: &str = "files";
@@ -45,6 +50,17 @@ impl Image for ClonedImage {
         copy_directory(&self.files_directory, &files_directory, None, self.method, owner)?;
         Ok(Box::new(ClonedOverlay { image: self, files_directory, storage }))
     }
+
+    fn recover_overlay(
+        self: Arc<Self>,
+        directory: &Path,
+        _owner: Owner,
+    ) -> Result<Box<dyn Overlay>, OverlayError> {
+        let files_directory = directory.join(FILES_DIRECTORY);
+        files_directory.metadata().describe_path("open", &files_directory)?;
+        let storage = OwnedDirectory::adopt(directory.into());
+        Ok(Box::new(ClonedOverlay { image: self, files_directory, storage }))
+    }
 }
 
 struct ClonedOverlay {
@@ -59,11 +75,44 @@ impl Overlay for ClonedOverlay {
     }
 
     fn get_size(&self) -> Result<u64, OverlayError> {
-        Ok(get_directory_size(&self.files_directory)?.saturating_sub(self.image.size_bytes))
+        match self.image.method {
+            CopyMethod::Reflink => {
+                sum_over_files(&self.files_directory, |entry| count_unshared_bytes(entry.path()))
+            }
+            CopyMethod::Copy => {
+                Ok(get_directory_size(&self.files_directory)?.saturating_sub(self.image.size_bytes))
+            }
+        }
     }
 
     fn freeze(self: Box<Self>) -> Result<Arc<dyn Image>, OverlayError> {
         let image = ClonedImage::open(&self.files_directory, self.image.method)?;
         Ok(Arc::new(ClonedImage { _storage: Some(self.storage), ..image }))
     }
+}
+
+/// A changed block counts once the kernel has written it back. What XFS preallocates past the end
+/// of a file does not count, since XFS takes it back.
+fn count_unshared_bytes(path: &Path) -> io::Result<u64> {
+    let (size, mut byte_count) = (path.metadata()?.len(), 0);
+    for extent in fiemap::fiemap(path)? {
+        let extent = extent?;
+        if !extent.fe_flags.contains(FiemapExtentFlags::SHARED) {
+            byte_count += extent.fe_length.min(size.saturating_sub(extent.fe_logical));
+        }
+    }
+    Ok(byte_count)
+}
+
+/// Clones one file of `base_directory` into `work_directory`.
+pub(crate) fn check_reflink(
+    base_directory: &Path,
+    work_directory: &Path,
+) -> Result<(), OverlayError> {
+    let mut entries = WalkDir::new(base_directory).into_iter().flatten();
+    let Some(entry) = entries.find(|entry| entry.file_type().is_file()) else { return Ok(()) };
+    let source = File::open(entry.path()).describe_path("open", entry.path())?;
+    tempfile::tempfile_in(work_directory)
+        .and_then(|target| CopyMethod::Reflink.copy_content(&source, &target))
+        .describe_path("clone a file of the snapshot into", work_directory)
 }

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use shadowtee_config::OverlayBackend;
+
 /// A failed operation on an image, an overlay or a directory.
 #[derive(Debug, thiserror::Error)]
 pub enum OverlayError {
@@ -15,6 +17,14 @@ pub enum OverlayError {
         path: PathBuf,
         /// The system's error.
         cause: io::Error,
+    },
+    /// The configured backend does not work on this host.
+    #[error("database.overlay_backend = \"{backend}\" does not work here: {cause}")]
+    Unavailable {
+        /// The backend.
+        backend: OverlayBackend,
+        /// The failed check.
+        cause: Box<OverlayError>,
     },
     /// A copy would not fit.
     #[error(

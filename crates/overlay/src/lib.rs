@@ -1,21 +1,29 @@
 //! Writable views of a directory that is never modified.
 //!
 //! An [`Image`] is the read-only side, and each [`Overlay`] is one private view of it. Every call
-//! here blocks on the filesystem.
+//! here blocks on the filesystem. This crate mounts nothing: a sandbox does, in a mount namespace
+//! that ends with its process.
 
 mod cloned;
 mod directory;
 mod error;
+mod fuse;
 
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use shadowtee_config::OverlayBackend;
 
+use crate::cloned::ClonedImage;
 pub use crate::directory::{
     CopyMethod, OwnedDirectory, Owner, check_free_space, copy_directory, get_directory_size,
 };
 pub use crate::error::{OverlayError, PathContext};
+use crate::fuse::FuseImage;
+pub use crate::fuse::FuseServer;
+
+const FUSE_DEVICE: &str = "/dev/fuse";
 
 /// Immutable content from which overlays are created.
 pub trait Image: Send + Sync {
@@ -29,9 +37,20 @@ pub trait Image: Send + Sync {
         directory: &Path,
         owner: Owner,
     ) -> Result<Box<dyn Overlay>, OverlayError>;
+
+    /// Opens the overlay of this image that a killed process left in `directory`. It has every
+    /// change that was acknowledged, unless the host has restarted since.
+    fn recover_overlay(
+        self: Arc<Self>,
+        directory: &Path,
+        owner: Owner,
+    ) -> Result<Box<dyn Overlay>, OverlayError>;
 }
 
 /// A private, writable view of an [`Image`]. Dropping it deletes its changes.
+///
+/// It supports directories and regular files, with reads, writes, truncation, holes, renaming and
+/// removal. It need not keep permissions, times or links.
 pub trait Overlay: Send + Sync {
     /// Returns what a sandbox mounts to see the overlay.
     fn get_mount_source(&self) -> MountSource<'_>;
@@ -47,15 +66,41 @@ pub trait Overlay: Send + Sync {
 pub enum MountSource<'a> {
     /// A bind mount of this directory.
     Directory(&'a Path),
+    /// A FUSE mount whose device is given to this server.
+    Fuse(FuseServer),
 }
 
-/// Opens `base_directory` as an image whose overlays will be created under `work_directory`.
-/// Without a `backend`, it uses the best one that works for those two directories.
+/// Opens `base_directory` as an image whose overlays will be created on the filesystem of
+/// `work_directory`. Without a `backend`, it uses the first that works of FUSE, reflink and copy.
 pub fn open_image(
     base_directory: &Path,
     work_directory: &Path,
     backend: Option<OverlayBackend>,
 ) -> Result<Arc<dyn Image>, OverlayError> {
-    let _ = (work_directory, backend);
-    Ok(Arc::new(cloned::ClonedImage::open(base_directory, CopyMethod::Copy)?))
+    let check_backend = |backend| match backend {
+        OverlayBackend::Fuse => check_fuse(),
+        OverlayBackend::Reflink => cloned::check_reflink(base_directory, work_directory),
+        OverlayBackend::Copy => Ok(()),
+    };
+    let backend = match backend {
+        Some(backend) => check_backend(backend)
+            .map(|()| backend)
+            .map_err(|cause| OverlayError::Unavailable { backend, cause: Box::new(cause) })?,
+        None => [OverlayBackend::Fuse, OverlayBackend::Reflink]
+            .into_iter()
+            .find(|&backend| check_backend(backend).is_ok())
+            .unwrap_or(OverlayBackend::Copy),
+    };
+    Ok(match backend {
+        OverlayBackend::Fuse => Arc::new(FuseImage::open(base_directory)?),
+        OverlayBackend::Reflink => {
+            Arc::new(ClonedImage::open(base_directory, CopyMethod::Reflink)?)
+        }
+        OverlayBackend::Copy => Arc::new(ClonedImage::open(base_directory, CopyMethod::Copy)?),
+    })
+}
+
+fn check_fuse() -> Result<(), OverlayError> {
+    let device = File::options().read(true).write(true).open(FUSE_DEVICE);
+    device.map(drop).describe_path("open", FUSE_DEVICE.as_ref())
 }

@@ -1,0 +1,93 @@
+//! The block-level copy-on-write filesystem.
+//!
+//! An overlay's directory holds one sparse file for each file that was written, named by its inode
+//! number, and a journal of everything else: names, and which blocks were copied. Unchanged blocks
+//! are read from the image, so all overlays share the image's page cache.
+
+mod content;
+mod journal;
+mod server;
+mod tree;
+mod volume;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shadowtee_config::OverlayBackend;
+
+use self::journal::Journal;
+pub use self::server::FuseServer;
+use self::tree::Tree;
+use self::volume::Volume;
+use crate::*;
+
+pub(crate) struct FuseImage {
+    tree: Tree,
+    /// If the image is a frozen overlay: its files, and the image below it.
+    _layer: Option<(OwnedDirectory, Arc<FuseImage>)>,
+}
+
+impl FuseImage {
+    pub(crate) fn open(base_directory: &Path) -> Result<Self, OverlayError> {
+        // Each file that a server has open takes a descriptor here too.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let tree = Tree::scan(base_directory).describe_path("read", base_directory)?;
+        Ok(Self { tree, _layer: None })
+    }
+}
+
+impl Image for FuseImage {
+    fn backend(&self) -> OverlayBackend {
+        OverlayBackend::Fuse
+    }
+
+    fn create_overlay(
+        self: Arc<Self>,
+        directory: &Path,
+        owner: Owner,
+    ) -> Result<Box<dyn Overlay>, OverlayError> {
+        let storage = OwnedDirectory::create(directory)?;
+        let journal = Journal::create(storage.path(), self.tree.compute_digest());
+        let journal = journal.describe_path("create a journal in", directory)?;
+        let volume = Arc::new(Volume::new(&self.tree, storage.path(), journal));
+        Ok(Box::new(FuseOverlay { volume, owner, storage, image: self }))
+    }
+
+    fn recover_overlay(
+        self: Arc<Self>,
+        directory: &Path,
+        owner: Owner,
+    ) -> Result<Box<dyn Overlay>, OverlayError> {
+        let volume = Journal::open(directory, self.tree.compute_digest())
+            .and_then(|(journal, records)| {
+                Volume::new(&self.tree, directory, journal).recover(records)
+            })
+            .describe_path("recover the overlay in", directory)?;
+        let storage = OwnedDirectory::adopt(directory.into());
+        Ok(Box::new(FuseOverlay { volume: Arc::new(volume), owner, storage, image: self }))
+    }
+}
+
+struct FuseOverlay {
+    volume: Arc<Volume>,
+    owner: Owner,
+    storage: OwnedDirectory,
+    image: Arc<FuseImage>,
+}
+
+impl Overlay for FuseOverlay {
+    fn get_mount_source(&self) -> MountSource<'_> {
+        MountSource::Fuse(FuseServer::new(self.volume.clone(), self.owner))
+    }
+
+    fn get_size(&self) -> Result<u64, OverlayError> {
+        get_directory_size(self.storage.path())
+    }
+
+    fn freeze(self: Box<Self>) -> Result<Arc<dyn Image>, OverlayError> {
+        let tree = self.volume.copy_tree();
+        Ok(Arc::new(FuseImage { tree, _layer: Some((self.storage, self.image)) }))
+    }
+}

@@ -1,0 +1,191 @@
+//! One overlay's state, and the filesystem operations on it.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rustix::io::Errno;
+
+use super::content::{Content, OpenContent};
+use super::journal::{ContentChange, EntryName, Journal, Record, TreeChange};
+use super::tree::{Inode, Node, Tree};
+
+/// What `stat` needs.
+#[derive(Clone, Copy)]
+pub(super) struct Status {
+    pub(super) inode: Inode,
+    /// `None` for a directory.
+    pub(super) file_size: Option<u64>,
+}
+
+pub(super) struct Volume {
+    pub(super) directory: PathBuf,
+    journal: Journal,
+    state: RwLock<State>,
+}
+
+struct State {
+    tree: Tree,
+    /// An open file stays here after it has left the tree.
+    open_files: HashMap<Inode, OpenFile>,
+}
+
+struct OpenFile {
+    content: Arc<OpenContent>,
+    handle_count: u64,
+}
+
+impl State {
+    fn get_status(&self, inode: Inode) -> io::Result<Status> {
+        let file_size = match (self.tree.get_node(inode), self.open_files.get(&inode)) {
+            (Ok(Node::Directory(_)), _) => None,
+            (Ok(Node::File(content)), _) => Some(content.get_size()),
+            (Err(_), Some(file)) => Some(file.content.content.get_size()),
+            (Err(error), None) => return Err(error),
+        };
+        Ok(Status { inode, file_size })
+    }
+}
+
+impl Volume {
+    /// Creates an unchanged view of `image`, which keeps its changes in `directory`.
+    pub(super) fn new(image: &Tree, directory: &Path, journal: Journal) -> Self {
+        let tree = image.map_contents(|inode, lower| {
+            Content::create_layer(get_content_path(directory, inode), Some(lower.clone()))
+        });
+        let state = RwLock::new(State { tree, open_files: HashMap::new() });
+        Self { directory: directory.into(), journal, state }
+    }
+
+    /// Applies the records of an earlier process to an unchanged view.
+    pub(super) fn recover(self, records: Vec<Record>) -> io::Result<Self> {
+        let mut state = self.state.write();
+        for record in records {
+            match record {
+                Record::Tree(change) => self.apply_change(&mut state, change)?,
+                Record::Content(inode, change) => match state.tree.get_content(inode) {
+                    Ok(content) => content.replay_change(change),
+                    // The file was written after its removal.
+                    Err(_) => drop(std::fs::remove_file(get_content_path(&self.directory, inode))),
+                },
+            }
+        }
+        for (inode, content) in state.tree.list_contents() {
+            content.recover_size(&self.create_recorder(inode))?;
+        }
+        drop(state);
+        Ok(self)
+    }
+
+    /// Returns the current tree, for use as an image.
+    pub(super) fn copy_tree(&self) -> Tree {
+        self.state.read().tree.map_contents(|_, content| content.simplify())
+    }
+
+    pub(super) fn get_status(&self, inode: Inode) -> io::Result<Status> {
+        self.state.read().get_status(inode)
+    }
+
+    pub(super) fn find_entry(&self, entry: &EntryName) -> io::Result<Status> {
+        let state = self.state.read();
+        state.get_status(state.tree.find_inode(entry)?.ok_or(Errno::NOENT)?)
+    }
+
+    pub(super) fn list_directory(&self, inode: Inode) -> io::Result<Vec<(OsString, Status)>> {
+        let state = self.state.read();
+        let entries = state.tree.get_directory(inode)?.iter();
+        entries.map(|(name, &inode)| Ok((name.clone(), state.get_status(inode)?))).collect()
+    }
+
+    pub(super) fn create_entry(&self, entry: EntryName, is_directory: bool) -> io::Result<Status> {
+        self.change_tree(TreeChange::Create { entry: entry.clone(), is_directory })?;
+        self.find_entry(&entry)
+    }
+
+    pub(super) fn change_tree(&self, change: TreeChange) -> io::Result<()> {
+        let mut state = self.state.write();
+        state.tree.check_change(&change)?;
+        self.journal.append(&Record::Tree(change.clone()))?;
+        self.apply_change(&mut state, change)
+    }
+
+    fn apply_change(&self, state: &mut State, change: TreeChange) -> io::Result<()> {
+        let create_content =
+            |inode| Content::create_layer(get_content_path(&self.directory, inode), None);
+        if let Some((inode, Node::File(content))) =
+            state.tree.apply_change(change, create_content)?
+            && !state.open_files.contains_key(&inode)
+        {
+            content.delete_storage();
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_file(&self, inode: Inode) -> io::Result<()> {
+        let State { tree, open_files } = &mut *self.state.write();
+        let file = match open_files.entry(inode) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let content = Arc::new(OpenContent::new(tree.get_content(inode)?.clone()));
+                entry.insert(OpenFile { content, handle_count: 0 })
+            }
+        };
+        file.handle_count += 1;
+        Ok(())
+    }
+
+    pub(super) fn close_file(&self, inode: Inode) {
+        let State { tree, open_files } = &mut *self.state.write();
+        let Entry::Occupied(mut entry) = open_files.entry(inode) else { return };
+        entry.get_mut().handle_count -= 1;
+        if entry.get().handle_count == 0 {
+            let file = entry.remove();
+            if tree.get_node(inode).is_err() {
+                file.content.content.delete_storage();
+            }
+        }
+    }
+
+    pub(super) fn read_file(
+        &self,
+        inode: Inode,
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> io::Result<usize> {
+        self.get_open_content(inode)?.read(buffer, offset)
+    }
+
+    pub(super) fn write_file(&self, inode: Inode, data: &[u8], offset: u64) -> io::Result<()> {
+        self.get_open_content(inode)?.write(data, offset, &self.create_recorder(inode))
+    }
+
+    /// Changes a file's length to what `compute_size` makes of it. The file need not be open.
+    pub(super) fn resize_file(
+        &self,
+        inode: Inode,
+        compute_size: impl FnOnce(u64) -> u64,
+    ) -> io::Result<()> {
+        self.open_file(inode)?;
+        let result = self
+            .get_open_content(inode)
+            .and_then(|content| content.resize(compute_size, &self.create_recorder(inode)));
+        self.close_file(inode);
+        result
+    }
+
+    fn get_open_content(&self, inode: Inode) -> io::Result<Arc<OpenContent>> {
+        Ok(self.state.read().open_files.get(&inode).ok_or(Errno::BADF)?.content.clone())
+    }
+
+    fn create_recorder(&self, inode: Inode) -> impl Fn(ContentChange) -> io::Result<()> {
+        move |change| self.journal.append(&Record::Content(inode, change))
+    }
+}
+
+fn get_content_path(directory: &Path, inode: Inode) -> PathBuf {
+    directory.join(inode.to_string())
+}

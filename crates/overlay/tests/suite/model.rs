@@ -1,0 +1,192 @@
+//! Applies random operations to an overlay and to a plain directory, and compares the results.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed, TestRunner};
+use rustix::fs::{FallocateFlags, fallocate};
+use shadowtee_config::OverlayBackend;
+use shadowtee_overlay::{CopyMethod, OwnedDirectory, copy_directory};
+use walkdir::WalkDir;
+
+use crate::mounts::{Mounted, OWNER, Workspace};
+
+const BLOCK_BYTES: u64 = 8192;
+const BASE_FILES: [(&str, u64); 4] =
+    [("a", 5 * BLOCK_BYTES), ("b", 3 * BLOCK_BYTES + 100), ("d/a", 17), ("d/b", 0)];
+const PATHS: [&str; 10] = ["a", "a", "b", "c", "d", "d/a", "d/b", "e", "e/a", "d/e"];
+const HANDLE_COUNT: usize = 3;
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Open { handle: usize, path: &'static str, truncates: bool },
+    Write { handle: usize, offset: u64, length: u64, seed: u8 },
+    Read { handle: usize, offset: u64, length: u64 },
+    Truncate { handle: usize, size: u64 },
+    Allocate { handle: usize, offset: u64, length: u64 },
+    Append { path: &'static str, length: u64 },
+    CreateDirectory(&'static str),
+    RemoveFile(&'static str),
+    RemoveDirectory(&'static str),
+    Rename(&'static str, &'static str),
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Apply(Operation),
+    /// Continues on a new overlay of the frozen one.
+    Freeze,
+    /// Continues from the overlay's directory alone, as after a kill.
+    Recover,
+}
+
+/// Mostly at or beside a block boundary.
+fn generate_position(block_count: u64) -> impl Strategy<Value = u64> {
+    let offset = prop_oneof![Just(0), Just(1), Just(BLOCK_BYTES - 1), 0..BLOCK_BYTES];
+    (0..block_count, offset).prop_map(|(block, offset)| block * BLOCK_BYTES + offset)
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let (path, handle) = (|| prop::sample::select(&PATHS[..]), || 0..HANDLE_COUNT);
+    let range = || (handle(), generate_position(8), generate_position(3));
+    let operation = prop_oneof![
+        4 => (handle(), path(), prop::bool::weighted(0.1)).prop_map(|(handle, path, truncates)| Operation::Open { handle, path, truncates }),
+        8 => (range(), any::<u8>()).prop_map(|((handle, offset, length), seed)| Operation::Write { handle, offset, length, seed }),
+        4 => range().prop_map(|(handle, offset, length)| Operation::Read { handle, offset, length }),
+        4 => (handle(), generate_position(7)).prop_map(|(handle, size)| Operation::Truncate { handle, size }),
+        1 => range().prop_map(|(handle, offset, length)| Operation::Allocate { handle, offset, length }),
+        1 => (path(), generate_position(2)).prop_map(|(path, length)| Operation::Append { path, length }),
+        1 => path().prop_map(Operation::CreateDirectory),
+        1 => path().prop_map(Operation::RemoveFile),
+        1 => path().prop_map(Operation::RemoveDirectory),
+        2 => (path(), path()).prop_map(|(source, target)| Operation::Rename(source, target)),
+    ];
+    prop_oneof![30 => operation.prop_map(Step::Apply), 1 => Just(Step::Freeze), 1 => Just(Step::Recover)]
+}
+
+/// No byte is zero, so data and holes differ.
+fn create_data(length: u64, seed: u8) -> Vec<u8> {
+    (0..length).map(|index| ((index + u64::from(seed)) % 251) as u8 + 1).collect()
+}
+
+/// A process that has files open below `root`.
+struct Client {
+    root: PathBuf,
+    handles: [Option<File>; HANDLE_COUNT],
+}
+
+impl Client {
+    fn new(root: &Path) -> Self {
+        let open = |path| File::options().read(true).write(true).open(root.join(path)).ok();
+        Self { root: root.into(), handles: ["a", "b", "a"].map(open) }
+    }
+
+    /// Returns the bytes read and the lengths of the open files.
+    fn apply_operation(&mut self, operation: &Operation) -> io::Result<(Vec<u8>, Vec<u64>)> {
+        let get_file = |handle: usize| self.handles[handle].as_ref().ok_or(io::ErrorKind::NotFound);
+        let mut data = Vec::new();
+        match *operation {
+            Operation::Open { handle, path, truncates } => {
+                let mut options = File::options();
+                options.read(true).write(true).create(true).truncate(truncates);
+                self.handles[handle] = Some(options.open(self.root.join(path))?);
+            }
+            Operation::Write { handle, offset, length, seed } => {
+                get_file(handle)?.write_all_at(&create_data(length, seed), offset)?
+            }
+            Operation::Read { handle, offset, length } => {
+                data.resize(length as usize, 0);
+                let read_length = get_file(handle)?.read_at(&mut data, offset)?;
+                data.truncate(read_length);
+            }
+            Operation::Truncate { handle, size } => get_file(handle)?.set_len(size)?,
+            Operation::Allocate { handle, offset, length } => {
+                fallocate(get_file(handle)?, FallocateFlags::empty(), offset, length)?
+            }
+            Operation::Append { path, length } => File::options()
+                .append(true)
+                .open(self.root.join(path))?
+                .write_all(&create_data(length, 0))?,
+            Operation::CreateDirectory(path) => fs::create_dir(self.root.join(path))?,
+            Operation::RemoveFile(path) => fs::remove_file(self.root.join(path))?,
+            Operation::RemoveDirectory(path) => fs::remove_dir(self.root.join(path))?,
+            Operation::Rename(source, target) => {
+                fs::rename(self.root.join(source), self.root.join(target))?
+            }
+        }
+        Ok((
+            data,
+            self.handles.iter().flatten().map(|file| file.metadata().unwrap().len()).collect(),
+        ))
+    }
+}
+
+/// Returns each file's content, and `None` for each directory.
+fn read_tree(root: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+    let entries = WalkDir::new(root).min_depth(1).into_iter().map(Result::unwrap);
+    let describe = |entry: walkdir::DirEntry| {
+        let content = entry.file_type().is_file().then(|| fs::read(entry.path()).unwrap());
+        (entry.path().strip_prefix(root).unwrap().to_owned(), content)
+    };
+    entries.map(describe).collect()
+}
+
+fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseError> {
+    let scratch = OwnedDirectory::create(&workspace.create_path()).unwrap();
+    let model_root = scratch.path().join("model");
+    copy_directory(&workspace.get_base_directory(), &model_root, None, CopyMethod::Copy, OWNER)
+        .unwrap();
+    let (mut image, mut directory) = (workspace.open_image(), scratch.path().join("overlay"));
+    let mut mounted = Mounted::new(image.clone().create_overlay(&directory, OWNER).unwrap());
+    let mut frozen_images = Vec::new();
+    let mut clients = [Client::new(&model_root), Client::new(&mounted.path)];
+    for (index, step) in steps.iter().enumerate() {
+        if let Step::Apply(operation) = step {
+            let [expected, actual] = clients
+                .each_mut()
+                .map(|client| client.apply_operation(operation).map_err(|error| error.kind()));
+            prop_assert!(expected == actual, "step {index} differs: {step:?}");
+            continue;
+        }
+        drop(clients);
+        let (overlay, next_directory) = (mounted.unmount(), scratch.path().join(index.to_string()));
+        mounted = Mounted::new(if let Step::Freeze = step {
+            image = overlay.freeze().unwrap();
+            frozen_images.push((image.clone(), read_tree(&model_root)));
+            image.clone().create_overlay(&next_directory, OWNER).unwrap()
+        } else {
+            fs::rename(&directory, &next_directory).unwrap();
+            drop(overlay);
+            image.clone().recover_overlay(&next_directory, OWNER).unwrap()
+        });
+        directory = next_directory;
+        clients = [Client::new(&model_root), Client::new(&mounted.path)];
+    }
+    prop_assert!(read_tree(&model_root) == read_tree(&mounted.path), "the final trees differ");
+    for (image, expected) in frozen_images {
+        prop_assert!(
+            read_tree(&workspace.mount(&image).path) == expected,
+            "a frozen image changed"
+        );
+    }
+    Ok(())
+}
+
+pub fn check_against_plain_directory(backend: OverlayBackend) {
+    let workspace = Workspace::create(backend);
+    let base_directory = workspace.get_base_directory();
+    fs::create_dir(base_directory.join("d")).unwrap();
+    for (seed, (path, length)) in (100..).zip(BASE_FILES) {
+        fs::write(base_directory.join(path), create_data(length, seed)).unwrap();
+    }
+    let original_base = read_tree(&base_directory);
+    let config =
+        Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+    let steps = prop::collection::vec(generate_step(), 1..80);
+    TestRunner::new(config).run(&steps, |steps| check_steps(&workspace, steps)).unwrap();
+    assert!(read_tree(&base_directory) == original_base);
+}
