@@ -15,11 +15,14 @@ mod handshake;
 mod memory;
 mod producer;
 mod shed;
+pub mod tower;
 
 pub use clock::read_monotonic_clock;
 pub use consumer::{Cursor, TeeListener, TeeReader};
 pub use counters::{TeeCounters, TrafficCounters};
 pub use frame::is_hop_by_hop;
 pub use memory::{AGENT_REGION_BYTES, AgentRegion};
-pub use producer::{Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path};
+pub use producer::{
+    CopyOutcome, Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path,
+};
 pub use shed::ShedController;

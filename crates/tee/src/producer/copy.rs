@@ -22,6 +22,27 @@ use crate::{Direction, RequestHead, read_monotonic_clock};
 pub struct ExchangeCopy {
     member: Option<Member>,
     writer: Option<Writer>,
+    outcome: Option<CopyOutcome>,
+}
+
+/// What became of an exchange at the tee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyOutcome {
+    /// The copy is in the ring.
+    Published,
+    /// The exchange was not eligible.
+    Ineligible(IneligibleReason),
+    /// The copy was dropped.
+    Dropped(DropReason),
+}
+
+impl From<Skip> for CopyOutcome {
+    fn from(skip: Skip) -> Self {
+        match skip {
+            Skip::Ineligible(reason) => Self::Ineligible(reason),
+            Skip::Dropped(reason) => Self::Dropped(reason),
+        }
+    }
 }
 
 struct Writer {
@@ -41,7 +62,7 @@ struct Writer {
 enum Stop {
     Published,
     /// The exchange has already been counted.
-    Skipped,
+    Skipped(Skip),
     Dropped(DropReason),
 }
 
@@ -68,10 +89,12 @@ impl ExchangeCopy {
             Err(skip) => shared.count_decision(direction, Err(*skip)),
         };
         let mut copy = match decision.and(admission) {
-            Ok(writer) => Self { member: writer.get_context().map(Ok), writer: Some(writer) },
+            Ok(writer) => {
+                Self { member: writer.get_context().map(Ok), writer: Some(writer), outcome: None }
+            }
             Err(skip) => {
                 let member = (direction == Direction::Inbound).then_some(Err(skip));
-                return Self { member, writer: None };
+                return Self { member, writer: None, outcome: Some(skip.into()) };
             }
         };
         copy.update(|writer| {
@@ -86,6 +109,11 @@ impl ExchangeCopy {
     #[inline]
     pub fn is_active(&self) -> bool {
         self.writer.is_some()
+    }
+
+    /// What became of the exchange, once it is no longer being copied.
+    pub fn outcome(&self) -> Option<CopyOutcome> {
+        self.outcome
     }
 
     /// Given the values of the request's `baggage` headers, returns the one value to forward in
@@ -196,12 +224,15 @@ impl ExchangeCopy {
 
     fn stop(&mut self, stop: Stop) {
         let Some(mut writer) = self.writer.take() else { return };
-        if let Stop::Dropped(reason) = stop
-            && writer.settle_provisional().is_ok()
-        {
-            let header = writer.shared.ring.segment.header();
-            header.counters[writer.direction as usize].count_dropped(reason);
-        }
+        self.outcome = Some(match writer.settle_provisional().err().unwrap_or(stop) {
+            Stop::Published => CopyOutcome::Published,
+            Stop::Skipped(skip) => skip.into(),
+            Stop::Dropped(reason) => {
+                let header = writer.shared.ring.segment.header();
+                header.counters[writer.direction as usize].count_dropped(reason);
+                CopyOutcome::Dropped(reason)
+            }
+        });
         writer.shared.ring.discard(writer.chain);
     }
 }
@@ -289,7 +320,7 @@ impl Writer {
         {
             let session = SessionHash(u128::from_le_bytes(session));
             let decision = rules.check_session(session, self.shared.get_shed_ratio());
-            self.shared.count_decision(self.direction, decision).map_err(|_| Stop::Skipped)?;
+            self.shared.count_decision(self.direction, decision).map_err(Stop::Skipped)?;
         }
         Ok(())
     }

@@ -9,5 +9,5 @@ mod session;
 mod tee;
 
 pub use control::get_kill_switch_path;
-pub use copy::ExchangeCopy;
+pub use copy::{CopyOutcome, ExchangeCopy};
 pub use tee::{Direction, RequestHead, Tee, TeeOptions};

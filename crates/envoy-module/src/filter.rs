@@ -1,0 +1,126 @@
+//! The filter of one stream.
+
+use std::sync::Arc;
+
+use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Failure, Scheme};
+use shadowtee_tee::{Direction, ExchangeCopy, RequestHead};
+
+use crate::abi::{BodyType, EnvoyStream, Fields, HeaderType};
+use crate::config::FilterConfig;
+
+pub struct Filter {
+    config: Arc<FilterConfig>,
+    pub copy: ExchangeCopy,
+}
+
+fn find_field<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a [u8]> {
+    fields.iter().find(|field| field.0 == name.as_bytes()).map(|field| field.1)
+}
+
+impl Filter {
+    pub fn new(config: Arc<FilterConfig>) -> Self {
+        Self { config, copy: ExchangeCopy::default() }
+    }
+
+    pub fn handle_request_headers(&mut self, stream: &mut EnvoyStream, has_ended: bool) {
+        let fields = stream.get_headers(HeaderType::Request);
+        if let Some(tee) = &self.config.tee {
+            let get_field = |name| find_field(&fields, name).unwrap_or_default();
+            let method = get_field(":method");
+            let head = RequestHead {
+                method,
+                scheme: if get_field(":scheme") == b"https" { Scheme::Https } else { Scheme::Http },
+                authority: get_field(":authority"),
+                target: get_field(":path"),
+                headers: fields.iter().copied(),
+                is_upgrade: method == b"CONNECT" || !get_field("upgrade").is_empty(),
+            };
+            self.copy = tee.start_copy(self.config.direction, head);
+        }
+        let baggage_fields = fields.iter().filter(|field| field.0 == BAGGAGE_HEADER.as_bytes());
+        let values = baggage_fields.map(|field| field.1);
+        if self.config.direction == Direction::Inbound
+            || values.clone().any(|value| CallContext::find_member_value(value).is_some())
+        {
+            let baggage = self.copy.build_baggage(values);
+            drop(fields);
+            stream.set_request_header(BAGGAGE_HEADER, &baggage);
+        }
+        if has_ended {
+            self.copy.end_request();
+        }
+    }
+
+    pub fn handle_request_body(&mut self, stream: &EnvoyStream, has_ended: bool) {
+        if self.copy.is_active() {
+            stream.visit_body(BodyType::Request, |bytes| self.copy.push_request_body(bytes));
+        }
+        if has_ended {
+            self.copy.end_request();
+        }
+    }
+
+    pub fn handle_response_headers(&mut self, stream: &EnvoyStream, has_ended: bool) {
+        if !self.copy.is_active() {
+            return;
+        }
+        let fields = stream.get_headers(HeaderType::Response);
+        let status =
+            find_field(&fields, ":status").and_then(|text| str::from_utf8(text).ok()?.parse().ok());
+        let Some(status) = status else { return self.copy.fail(Failure::Reset) };
+        // The router adds these on its own, so the candidate's response could never have them.
+        let is_inbound = self.config.direction == Direction::Inbound;
+        let headers = fields
+            .iter()
+            .copied()
+            .filter(|field| !(is_inbound && field.0.starts_with(b"x-envoy-")));
+        self.copy.set_response_head(status, headers);
+        if has_ended {
+            self.copy.end_response();
+        }
+    }
+
+    pub fn handle_response_body(&mut self, stream: &EnvoyStream, has_ended: bool) {
+        if self.copy.is_active() {
+            stream.visit_body(BodyType::Response, |bytes| self.copy.push_response_body(bytes));
+        }
+        if has_ended {
+            self.copy.end_response();
+        }
+    }
+
+    pub fn handle_response_trailers(&mut self, stream: &EnvoyStream) {
+        self.copy
+            .push_response_trailers(stream.get_headers(HeaderType::ResponseTrailer).into_iter());
+        self.copy.end_response();
+    }
+
+    /// Envoy answers in the upstream's place. A calling service really gets that answer, so it is
+    /// recorded. For a user's request it is not production's answer, so it must not be compared.
+    pub fn handle_local_reply(&mut self, details: &str, is_reset: bool) {
+        if self.config.direction == Direction::Outbound && !is_reset {
+            return;
+        }
+        let is_connect_failure = ["connection_failure", "connection_timeout", "overflow"]
+            .iter()
+            .any(|part| details.contains(part));
+        self.copy.fail(if is_connect_failure {
+            Failure::ConnectFailed
+        } else if details.contains("timeout") {
+            Failure::Timeout
+        } else if details.starts_with("upstream_reset") || is_reset {
+            Failure::Reset
+        } else {
+            Failure::ConnectFailed
+        });
+    }
+
+    pub fn handle_completion(&mut self, stream: &EnvoyStream) {
+        self.copy.cancel();
+        if let Some(id) =
+            self.copy.outcome().and_then(|outcome| self.config.get_counter_id(outcome))
+        {
+            stream.increment_counter(id);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A busy-polling HTTP/1.1 client. At a fixed rate, latency counts from the scheduled send time.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+
+use crate::workload::{Sample, build_samples};
+
+/// A request that is unanswered this long after the end of the run is an error.
+const COMPLETION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(clap::Args)]
+pub struct Options {
+    address: SocketAddr,
+    /// Requests per second. Without it, each connection sends as soon as it has a response.
+    #[arg(long)]
+    rate: Option<f64>,
+    #[arg(long)]
+    seconds: f64,
+    /// Requests that start in this period before `seconds` count only toward errors and the total.
+    #[arg(long, default_value_t = 0.3)]
+    warmup_seconds: f64,
+    #[arg(long, default_value_t = 1024)]
+    body_bytes: usize,
+    #[arg(long, default_value_t = 64)]
+    connections: usize,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+}
+
+struct Connection<'a> {
+    stream: TcpStream,
+    /// The request in flight, and when it was due.
+    request: Option<(&'a Sample, Instant)>,
+    unsent: &'a [u8],
+    input: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Totals {
+    latencies: Vec<Duration>,
+    due_count: u64,
+    correct_count: u64,
+}
+
+impl Connection<'_> {
+    /// Makes progress. Returns the due time of a request once its correct response is complete.
+    fn advance(&mut self, is_readable: bool, scratch: &mut [u8]) -> io::Result<Option<Instant>> {
+        let Some((sample, due_time)) = self.request else { return Ok(None) };
+        while !self.unsent.is_empty() {
+            let length = self.stream.write(self.unsent)?;
+            self.unsent = &self.unsent[length..];
+        }
+        let mut has_input = is_readable;
+        while has_input {
+            let length = self.stream.read(scratch)?;
+            if length == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            self.input.extend_from_slice(&scratch[..length]);
+            let expected_body = &sample.bytes[sample.body_start..];
+            let head_end = memchr::memmem::find(&self.input, b"\r\n\r\n");
+            let body = head_end.map_or(&[][..], |index| &self.input[index + 4..]);
+            if body.len() >= expected_body.len() {
+                let is_correct = self.input.starts_with(b"HTTP/1.1 200") && body == expected_body;
+                self.request = None;
+                self.input.clear();
+                return if is_correct {
+                    Ok(Some(due_time))
+                } else {
+                    Err(ErrorKind::InvalidData.into())
+                };
+            }
+            has_input = length == scratch.len();
+        }
+        Ok(None)
+    }
+}
+
+/// A connection that fails is not used again, and its request is not counted as correct.
+fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
+    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(256));
+    let connect = |index| {
+        let stream = std::net::TcpStream::connect(options.address)?;
+        stream.set_nodelay(true)?;
+        stream.set_nonblocking(true)?;
+        let mut stream = TcpStream::from_std(stream);
+        poll.registry().register(
+            &mut stream,
+            Token(index),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        Ok(Connection { stream, request: None, unsent: &[], input: Vec::new() })
+    };
+    let connection_count = options.connections / options.threads;
+    let mut connections = (0..connection_count).map(connect).collect::<io::Result<Vec<_>>>()?;
+    let mut idle_indexes: VecDeque<_> = (0..connection_count).collect();
+    let (mut totals, mut scratch) = (Totals::default(), vec![0; 256 << 10]);
+    let mut samples = samples.iter().cycle().skip(rand::random_range(0..samples.len()));
+    let interval = options.rate.map(|rate| Duration::from_secs_f64(options.threads as f64 / rate));
+    let mut next_due_time = Instant::now();
+    let start = next_due_time + Duration::from_secs_f64(options.warmup_seconds);
+    let end = start + Duration::from_secs_f64(options.seconds);
+    loop {
+        let now = Instant::now();
+        let due_time = interval.map_or(now, |_| next_due_time);
+        let is_complete = due_time >= end && idle_indexes.len() == connection_count;
+        if is_complete || now > end + COMPLETION_TIMEOUT {
+            let unsent_time = end.saturating_duration_since(next_due_time);
+            totals.due_count +=
+                interval.map_or(0, |interval| unsent_time.div_duration_f64(interval) as u64);
+            return Ok(totals);
+        }
+        if due_time <= now
+            && due_time < end
+            && let Some(index) = idle_indexes.pop_front()
+            && let Some(sample) = samples.next()
+        {
+            next_due_time += interval.unwrap_or_default();
+            totals.due_count += 1;
+            let connection = &mut connections[index];
+            (connection.request, connection.unsent) = (Some((sample, due_time)), &sample.bytes);
+            let _ = connection.advance(false, &mut scratch);
+            if interval.is_none() {
+                continue;
+            }
+        }
+        poll.poll(&mut events, Some(Duration::ZERO))?;
+        for event in &events {
+            let Token(index) = event.token();
+            if let Ok(Some(due_time)) =
+                connections[index].advance(event.is_readable(), &mut scratch)
+            {
+                totals.correct_count += 1;
+                totals.latencies.extend((due_time >= start).then(|| due_time.elapsed()));
+                idle_indexes.push_back(index);
+            }
+        }
+    }
+}
+
+pub fn run(options: &Options) -> anyhow::Result<()> {
+    let samples = build_samples(options.body_bytes);
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..options.threads).map(|_| scope.spawn(|| run_thread(options, &samples))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a load thread panicked")).collect()
+    });
+    let mut totals = Totals::default();
+    for result in results {
+        let Totals { latencies, due_count, correct_count } = result?;
+        totals.latencies.extend(latencies);
+        totals.due_count += due_count;
+        totals.correct_count += correct_count;
+    }
+    totals.latencies.sort_unstable();
+    let get_quantile_ms = |quantile: f64| {
+        let index = (totals.latencies.len() as f64 * quantile) as usize;
+        totals.latencies.get(index).map(|latency| latency.as_secs_f64() * 1e3)
+    };
+    let result = serde_json::json!({
+        "request_count": totals.due_count,
+        "error_count": totals.due_count - totals.correct_count,
+        "rate": totals.latencies.len() as f64 / options.seconds,
+        "p50_ms": get_quantile_ms(0.5),
+        "p99_ms": get_quantile_ms(0.99),
+    });
+    println!("{result}");
+    Ok(())
+}
