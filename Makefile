@@ -1,4 +1,4 @@
-.PHONY: build demo test lint test-dependencies
+.PHONY: bench bench-gateway build demo test lint test-dependencies
 
 build:
 	@scripts/install-dependencies runtime
@@ -15,10 +15,20 @@ test-dependencies:
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
 
+bench: build
+	python3 benches/run_all.py
+
+bench-gateway: build
+	@scripts/install-dependencies bench
+	@scripts/install-test-packages python
+	cargo build --release --locked --package shadowtee-proxy --example http_load
+	PYTHONPATH=benches python3 -m gateway $(ARGUMENTS)
+
 lint: test-dependencies
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	.tools/python/bin/ruff check
 	.tools/python/bin/ruff format --check
+	.tools/python/bin/mypy --strict benches
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

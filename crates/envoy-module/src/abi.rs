@@ -103,10 +103,10 @@ impl Buffer {
     ///
     /// Envoy must have provided the buffer, and must keep it valid for `'a`.
     pub unsafe fn to_slice<'a>(self) -> &'a [u8] {
-        // SAFETY: guaranteed by the caller. An empty buffer may have a null pointer.
         if self.start.is_null() {
             &[]
         } else {
+            // SAFETY: guaranteed by the caller. Only an empty buffer has a null pointer.
             unsafe { slice::from_raw_parts(self.start, self.length) }
         }
     }

@@ -13,6 +13,9 @@ const ABI_VERSION: &CStr = c"v0.2.0";
 /// `Continue`, in each of the status enums.
 const CONTINUE: u32 = 0;
 
+/// Envoy's reference to a configuration. Each stream's filter holds another.
+struct ConfigHandle(Arc<FilterConfig>);
+
 #[unsafe(no_mangle)]
 extern "C" fn envoy_dynamic_module_on_program_init() -> *const c_char {
     let _ = tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).try_init();
@@ -25,27 +28,24 @@ extern "C" fn envoy_dynamic_module_on_http_filter_config_new(
     envoy: EnvoyConfig,
     filter_name: Buffer,
     json: Buffer,
-) -> Option<Box<Arc<FilterConfig>>> {
+) -> Option<Box<ConfigHandle>> {
     // SAFETY: Envoy keeps both buffers valid until the hook returns.
     let (filter_name, json) = unsafe { (filter_name.to_slice(), json.to_slice()) };
     let create = || FilterConfig::new(&envoy, &String::from_utf8_lossy(filter_name), json);
     let config = catch_unwind(AssertUnwindSafe(create)).ok()?;
     let config = config.inspect_err(|error| tracing::error!("invalid shadowtee filter: {error}"));
-    Some(Box::new(Arc::new(config.ok()?)))
+    Some(Box::new(ConfigHandle(Arc::new(config.ok()?))))
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn envoy_dynamic_module_on_http_filter_config_destroy(
-    _: Option<Box<Arc<FilterConfig>>>,
-) {
-}
+extern "C" fn envoy_dynamic_module_on_http_filter_config_destroy(_: Option<Box<ConfigHandle>>) {}
 
 #[unsafe(no_mangle)]
 extern "C" fn envoy_dynamic_module_on_http_filter_new(
-    config: &Arc<FilterConfig>,
+    config: &ConfigHandle,
     _: EnvoyStream,
 ) -> Box<Filter> {
-    Box::new(Filter::new(Arc::clone(config)))
+    Box::new(Filter::new(Arc::clone(&config.0)))
 }
 
 #[unsafe(no_mangle)]

@@ -1,0 +1,98 @@
+"""Child processes that are pinned to cores, measured through /proc and killed on exit."""
+
+from __future__ import annotations
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+RELEASE_DIRECTORY = REPOSITORY / "target/release"
+SHADOWTEE = RELEASE_DIRECTORY / "shadowtee"
+HTTP_LOAD = RELEASE_DIRECTORY / "examples/http_load"
+STARTUP_TIMEOUT_SECONDS = 60
+REQUIRED_CORE_COUNT = 14
+
+Command = Sequence[str | Path | int | float]
+
+
+@dataclass(frozen=True)
+class Cores:
+    """The cores of each role. They overlap on a machine with fewer than 14."""
+
+    proxy: list[int]
+    agent: list[int]
+    load: list[int]
+    upstream: list[int]
+    shadow: list[int]
+    cluster: list[int]
+
+    @staticmethod
+    def assign() -> Cores:
+        available = sorted(os.sched_getaffinity(0), reverse=True)
+        stride = 2 if len(available) >= 2 * REQUIRED_CORE_COUNT else 1  # Skips likely SMT siblings.
+        cores = (available[::stride] * REQUIRED_CORE_COUNT)[:REQUIRED_CORE_COUNT]
+        return Cores(cores[:1], cores[1:2], cores[2:4], cores[4:7], cores[7:9], cores[9:])
+
+
+def pin_command(command: Command, cores: list[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)]
+
+
+@dataclass(frozen=True)
+class Process:
+    """A process group."""
+
+    pid: int
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.pid, number)
+
+    def list_directories(self) -> list[Path]:
+        """Returns the /proc directories of the process and its children, such as nginx's worker."""
+        children = Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text().split()
+        return [Path(f"/proc/{pid}") for pid in [self.pid, *children]]
+
+    def read_cpu_seconds(self) -> float:
+        paths = [path for root in self.list_directories() for path in root.glob("task/*/schedstat")]
+        return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+    def read_resident_mib(self) -> float:
+        statistics = [(root / "statm").read_text().split() for root in self.list_directories()]
+        return sum(int(fields[1]) for fields in statistics) * os.sysconf("SC_PAGE_SIZE") / 2**20
+
+
+@contextmanager
+def run_process(command: Command, cores: list[int], output_file: Path) -> Iterator[Process]:
+    with output_file.open("ab") as output:
+        arguments = pin_command(command, cores)
+        child = subprocess.Popen(arguments, stdout=output, stderr=output, process_group=0)
+    process = Process(child.pid)
+    try:
+        yield process
+    finally:
+        process.send_signal(signal.SIGKILL)
+        child.wait()
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {STARTUP_TIMEOUT_SECONDS} s for {description}")
+        time.sleep(0.05)
+
+
+def wait_for_port(port: int) -> None:
+    def is_listening() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    wait_until(is_listening, f"a listener on port {port}")

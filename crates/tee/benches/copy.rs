@@ -1,0 +1,79 @@
+//! Times the tee on the request thread for a 2.5 KB exchange, while a reader drains the ring.
+
+#[path = "../tests/support/mod.rs"]
+mod support;
+
+use std::hint::{black_box, spin_loop};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use shadowtee_config::DEFAULT_RING_BYTES;
+use shadowtee_tee::{Direction, Tee};
+use support::{TestAgent, build_config, copy_exchange, drain_captures};
+
+const DURATION: Duration = Duration::from_secs(3);
+const READ_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the time of each copy, including its baggage value and two clock reads.
+fn time_copies(tee: &Tee, rate: u32) -> Vec<Duration> {
+    let body = [b'x'; 1024];
+    let start = Instant::now();
+    let time_copy = |index: u32| {
+        let customer = index.to_string();
+        let headers = [
+            ("user-agent", "shop-app/5.2 (Android 15; Pixel 9)"),
+            ("accept", "application/json"),
+            ("accept-language", "en-GB"),
+            ("content-type", "application/json"),
+            ("content-length", "1024"),
+            ("traceparent", "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"),
+            ("x-customer", &customer),
+        ];
+        while start.elapsed() < Duration::from_secs(1) * index / rate {
+            spin_loop();
+        }
+        let copy_start = Instant::now();
+        let copy = copy_exchange(tee, Direction::Inbound, "/carts/1/checkout", &headers, &body);
+        black_box(copy.build_baggage(std::iter::empty()));
+        copy_start.elapsed()
+    };
+    (0..rate * DURATION.as_secs() as u32).map(time_copy).collect()
+}
+
+/// Prints the quantiles and returns the p99 in microseconds.
+fn measure_case(thread_count: usize, rate: u32, is_draining: bool) -> f64 {
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), DEFAULT_RING_BYTES);
+    let is_running = AtomicBool::new(is_draining);
+    let mut times: Vec<_> = thread::scope(|scope| {
+        scope.spawn(|| {
+            while is_running.load(Ordering::Relaxed) {
+                drain_captures(&mut reader);
+                thread::sleep(READ_INTERVAL);
+            }
+        });
+        let threads: Vec<_> =
+            (0..thread_count).map(|_| scope.spawn(|| time_copies(&tee, rate))).collect();
+        let times = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
+        is_running.store(false, Ordering::Relaxed);
+        times
+    });
+    times.sort_unstable();
+    let [p50, p99, p999] = [0.5, 0.99, 0.999]
+        .map(|quantile| times[(times.len() as f64 * quantile) as usize].as_secs_f64() * 1e6);
+    let dropped_count = tee.read_counters().inbound.dropped.total();
+    println!(
+        "{thread_count} x {rate}/s, draining {is_draining}: p50 {p50:.2} us, p99 {p99:.2} us, \
+         p99.9 {p999:.2} us, {dropped_count} dropped"
+    );
+    p99
+}
+
+fn main() {
+    let p99 = measure_case(1, 4000, true);
+    measure_case(1, 50_000, true);
+    measure_case(8, 500, true);
+    measure_case(8, 20_000, true);
+    measure_case(1, 50_000, false);
+    println!("{{\"tee_p99_us\": {p99:.2}}}");
+}
