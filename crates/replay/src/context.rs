@@ -32,6 +32,7 @@ impl TextMasker for ComparisonMasker {
     }
 
     fn is_redacted(&self, text: &str) -> bool {
+        // A redacted CVC is `111`, which may as well be an identifier or an amount.
         text == REDACTED_TEXT
     }
 }
@@ -136,6 +137,13 @@ impl RunContext {
 
     pub fn derive_session_id(&self, session: SessionHash) -> SessionId {
         self.masker.derive_session_id(session)
+    }
+
+    /// Whether `request` had no session key, and so is a session of its own.
+    pub fn is_keyless(&self, request: &RecordedRequest) -> bool {
+        let header = &request.record.header;
+        let hash = SessionHash::from_key(&header.id.0);
+        hash.slot() == header.slot && self.derive_session_id(hash) == request.session
     }
 
     /// Keeps `stalls` current in the background.

@@ -21,7 +21,7 @@ use crate::generations::{Generations, filter_generations, select_generation};
 use crate::history::{MAX_LATENCY, fetch_histories};
 use crate::intake::RecordedRequest;
 use crate::run_log::RunLog;
-use crate::session_table::SessionTable;
+use crate::session_table::{Continuation, SessionTable};
 use crate::{Host, ReplayError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -128,14 +128,17 @@ async fn execute_requests(
     context.watch_for_stalls();
     for request in &requests {
         let (id, timestamp) = (request.session, request.timestamp());
-        let session = sessions.continue_session(id, timestamp).unwrap_or_else(|| {
-            let session;
-            (session, snapshot_timestamp) =
-                generations.create_session(select_generation(catalog, timestamp), timestamp, false);
-            let session = Rc::new(session);
-            sessions.insert(id, timestamp, timestamp, session.clone());
-            session
-        });
+        let session = match sessions.continue_session(id, timestamp) {
+            Continuation::SameSession(session) | Continuation::Rollover(Some(session)) => session,
+            Continuation::Rollover(None) | Continuation::NewSession => {
+                let generation = select_generation(catalog, timestamp);
+                let created = generations.create_session(generation, timestamp, false);
+                let session = Rc::new(created.0);
+                snapshot_timestamp = created.1;
+                sessions.insert(id, timestamp, timestamp, session.clone());
+                session
+            }
+        };
         let is_compared = timestamp > context.run.start;
         if !is_compared && timestamp <= snapshot_timestamp {
             continue;

@@ -90,6 +90,13 @@ impl Generations {
             .collect()
     }
 
+    /// Returns the newest generation that is ready. New sessions never use an older one.
+    pub fn get_newest_ready(&self) -> Option<GenerationId> {
+        let entries = self.entries.borrow();
+        let ready_entries = entries.values().filter(|entry| entry.environment.initialized());
+        *ready_entries.max_by_key(|entry| entry.timestamp)?.lease
+    }
+
     pub fn get_generation_ids(&self) -> Vec<GenerationId> {
         self.entries.borrow().keys().flatten().copied().collect()
     }

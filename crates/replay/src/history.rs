@@ -14,7 +14,10 @@ const MAX_HISTORY_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct SessionHistory {
-    /// The session's earlier requests with their calls, in order.
+    /// When the session began, if that was before the cursor.
+    pub started_at: Option<Timestamp>,
+    /// The session's earlier requests with their calls, in order. If it began because its
+    /// predecessor reached `max_age`, they include that one's last `idle_timeout`.
     pub requests: Vec<RecordedRequest>,
     /// The session may have made further requests up to this timestamp, which are not available.
     pub missing_through: Timestamp,
@@ -68,7 +71,11 @@ pub(crate) async fn fetch_histories(
         let timestamps: Vec<_> =
             history.requests.iter().rev().map(RecordedRequest::timestamp).collect();
         let start_index = limits.find_session_start(&timestamps, next.timestamp());
-        requests.extend(history.requests.drain(..).rev().skip(start_index));
+        history.started_at = timestamps.get(start_index).copied();
+        let oldest = history.started_at.unwrap_or(next.timestamp()) - limits.idle_timeout;
+        requests.extend(
+            history.requests.drain(..).rev().filter(|request| request.timestamp() >= oldest),
+        );
     }
     if let Some(oldest) = requests.iter().map(RecordedRequest::timestamp).min() {
         log.fetch_calls(&mut requests, oldest - MAX_LATENCY).await?;

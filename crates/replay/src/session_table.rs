@@ -51,7 +51,16 @@ impl SessionLimits {
 struct Entry<Session> {
     started_at: Timestamp,
     last_seen_at: Timestamp,
-    session: Rc<Session>,
+    /// `None` if the session has reached `max_age` and its generation is draining.
+    session: Option<Rc<Session>>,
+}
+
+/// How a request relates to the earlier requests with its session key.
+pub(crate) enum Continuation<Session> {
+    SameSession(Rc<Session>),
+    /// The previous session is not idle, but has reached `max_age`.
+    Rollover(Option<Rc<Session>>),
+    NewSession,
 }
 
 pub(crate) struct SessionTable<Session> {
@@ -70,13 +79,25 @@ impl<Session> SessionTable<Session> {
         self.buckets[get_bucket_index(id)].contains_key(&id)
     }
 
-    /// Returns the session that a request at `timestamp` continues, and extends it.
-    pub fn continue_session(&mut self, id: SessionId, timestamp: Timestamp) -> Option<Rc<Session>> {
-        let entry = self.buckets[get_bucket_index(id)].get_mut(&id)?;
-        self.limits.continues(entry.started_at, entry.last_seen_at, timestamp).then(|| {
-            entry.last_seen_at = timestamp;
-            entry.session.clone()
-        })
+    /// Classifies a request at `timestamp`, and extends the session that it continues.
+    pub fn continue_session(
+        &mut self,
+        id: SessionId,
+        timestamp: Timestamp,
+    ) -> Continuation<Session> {
+        let entry = self.buckets[get_bucket_index(id)].get_mut(&id);
+        let Some(entry) =
+            entry.filter(|entry| timestamp <= entry.last_seen_at + self.limits.idle_timeout)
+        else {
+            return Continuation::NewSession;
+        };
+        entry.last_seen_at = timestamp;
+        match entry.session.clone() {
+            Some(session) if timestamp <= entry.started_at + self.limits.max_age => {
+                Continuation::SameSession(session)
+            }
+            session => Continuation::Rollover(session),
+        }
     }
 
     /// Adds a session, replacing an ended one with the same ID.
@@ -87,19 +108,28 @@ impl<Session> SessionTable<Session> {
         last_seen_at: Timestamp,
         session: Rc<Session>,
     ) {
-        self.buckets[get_bucket_index(id)].insert(id, Entry { started_at, last_seen_at, session });
+        self.buckets[get_bucket_index(id)]
+            .insert(id, Entry { started_at, last_seen_at, session: Some(session) });
     }
 
-    /// Removes sessions that no request after `timestamp` can continue. One call visits at least
-    /// one bucket, and more until it has seen `min_visit_count` sessions.
-    pub fn remove_ended(&mut self, timestamp: Timestamp, min_visit_count: usize) {
+    /// Removes the sessions that are idle at `timestamp`, and releases those past `max_age` that
+    /// are `is_draining`. It visits one bucket, and more until it has seen `min_visit_count`.
+    pub fn remove_ended(
+        &mut self,
+        timestamp: Timestamp,
+        min_visit_count: usize,
+        is_draining: impl Fn(&Session) -> bool,
+    ) {
         let mut visit_count = 0;
         for _ in 0..BUCKET_COUNT {
             let bucket = &mut self.buckets[self.next_sweep_index];
             self.next_sweep_index = (self.next_sweep_index + 1) % BUCKET_COUNT;
             visit_count += bucket.len();
             bucket.retain(|_, entry| {
-                self.limits.continues(entry.started_at, entry.last_seen_at, timestamp)
+                if timestamp > entry.started_at + self.limits.max_age {
+                    entry.session.take_if(|session| is_draining(session));
+                }
+                timestamp <= entry.last_seen_at + self.limits.idle_timeout
             });
             if bucket.len() < bucket.capacity() / 4 {
                 bucket.shrink_to(bucket.len() * 2);
@@ -127,13 +157,19 @@ mod tests {
         let id = SessionId([1; 16]);
         let mut table = SessionTable::new(LIMITS);
         table.insert(id, Timestamp(100), Timestamp(100), Rc::new(()));
-        assert!(table.continue_session(id, Timestamp(111)).is_none());
-        assert!(table.continue_session(id, Timestamp(110)).is_some());
-        assert!(table.continue_session(id, Timestamp(120)).is_some());
-        assert!(table.continue_session(id, Timestamp(126)).is_none());
-        table.remove_ended(Timestamp(125), usize::MAX);
-        assert!(table.contains(id));
-        table.remove_ended(Timestamp(126), usize::MAX);
+        let classify = |table: &mut SessionTable<()>, time| match table
+            .continue_session(id, Timestamp(time))
+        {
+            Continuation::SameSession(_) => "same",
+            Continuation::Rollover(Some(_)) => "rollover",
+            Continuation::Rollover(None) => "released",
+            Continuation::NewSession => "new",
+        };
+        let classes = [111, 110, 120, 126].map(|time| classify(&mut table, time));
+        assert_eq!(classes, ["new", "same", "same", "rollover"]);
+        table.remove_ended(Timestamp(126), usize::MAX, |_| true);
+        assert_eq!(classify(&mut table, 127), "released");
+        table.remove_ended(Timestamp(138), usize::MAX, |_| false);
         assert!(!table.contains(id));
     }
 

@@ -235,9 +235,12 @@ impl Partition {
             sleep(MAINTENANCE_INTERVAL).await;
             let mut scheduler = self.scheduler.borrow_mut();
             scheduler.set_byte_limit(self.context.host.get_partition_buffer_bytes());
-            self.sessions
-                .borrow_mut()
-                .remove_ended(scheduler.admitted_through(), SWEEP_SESSION_COUNT);
+            let newest_generation = self.generations.get_newest_ready();
+            self.sessions.borrow_mut().remove_ended(
+                scheduler.admitted_through(),
+                SWEEP_SESSION_COUNT,
+                |session| *session.generation < newest_generation,
+            );
             let oldest_usable =
                 scheduler.executed_through() - call_window - SHARED_RECORDING_MARGIN;
             self.context.remove_shared_recordings(oldest_usable);

@@ -14,6 +14,7 @@ use crate::history::{SessionHistory, fetch_histories};
 use crate::intake::{Intake, RecordedRequest};
 use crate::run_log::retry_call;
 use crate::session::Session;
+use crate::session_table::{Continuation, SessionLimits};
 
 /// A live run that is less than this far behind does not wait for a new generation to start.
 const MAX_CAUGHT_UP_LAG: Duration = Duration::from_secs(30);
@@ -45,7 +46,7 @@ impl Partition {
             requests.retain(|request| request.timestamp() <= self.last_timestamp.get());
             let mut histories = self.fetch_histories(&requests).await?;
             for request in requests {
-                self.admit_request(request, &mut histories);
+                self.admit_request(request, &mut histories).await?;
             }
             self.scheduler.borrow_mut().set_admitted_through(intake.released_through());
             self.dispatch_signal.notify_one();
@@ -63,34 +64,39 @@ impl Partition {
         let first_requests: Vec<_> = (requests.iter())
             .take_while(|request| request.timestamp() <= self.initial_cursor + idle_timeout)
             .filter(|request| !self.sessions.borrow().contains(request.session))
+            .filter(|request| !self.context.is_keyless(request))
             .filter(|request| seen_sessions.insert(request.session))
             .collect();
         let limits = (&self.context.run.spec.replay).into();
         fetch_histories(&self.log, limits, &first_requests, self.initial_cursor).await
     }
 
-    fn admit_request(
+    async fn admit_request(
         &self,
         request: RecordedRequest,
         histories: &mut HashMap<SessionId, SessionHistory>,
-    ) {
+    ) -> Result<(), ReplayError> {
         let (id, timestamp) = (request.session, request.timestamp());
-        let session = self.sessions.borrow_mut().continue_session(id, timestamp);
-        let job = match session {
-            Some(session) => {
+        let continuation = self.sessions.borrow_mut().continue_session(id, timestamp);
+        let job = match continuation {
+            Continuation::SameSession(session) => {
                 Job { request, session, is_first_of_session: false, history: Vec::new() }
             }
-            None => self.begin_session(request, histories.remove(&id).unwrap_or_default()),
+            Continuation::Rollover(previous) => Box::pin(self.roll_over(request, previous)).await?,
+            Continuation::NewSession => {
+                self.begin_session(request, histories.remove(&id).unwrap_or_default())
+            }
         };
         let byte_count =
             job.history.iter().chain([&job.request]).map(RecordedRequest::byte_count).sum();
         self.scheduler.borrow_mut().admit(timestamp, id, byte_count, job);
+        Ok(())
     }
 
     fn begin_session(&self, request: RecordedRequest, history: SessionHistory) -> Job {
-        let SessionHistory { requests: mut history, missing_through } = history;
-        let started_at = history.first().unwrap_or(&request).timestamp();
-        let is_first_of_session = history.is_empty();
+        let SessionHistory { started_at, requests: mut history, missing_through } = history;
+        let is_first_of_session = started_at.is_none();
+        let started_at = started_at.unwrap_or(request.timestamp());
         let (session, snapshot_timestamp) = self.create_session(started_at);
         // The snapshot already has the writes of the requests that precede it.
         history.retain(|request| request.timestamp() > snapshot_timestamp);
@@ -101,9 +107,37 @@ impl Partition {
             }
         }
         let session = Rc::new(session);
-        let mut sessions = self.sessions.borrow_mut();
-        sessions.insert(request.session, started_at, request.timestamp(), session.clone());
+        if !self.context.is_keyless(&request) {
+            let mut sessions = self.sessions.borrow_mut();
+            sessions.insert(request.session, started_at, request.timestamp(), session.clone());
+        }
         Job { request, session, is_first_of_session, history }
+    }
+
+    /// Begins the successor of a session that has reached `max_age`. Its client may be in the middle
+    /// of a checkout, so it keeps the state, or on a new generation repeats the latest requests.
+    async fn roll_over(
+        &self,
+        request: RecordedRequest,
+        previous: Option<Rc<Session>>,
+    ) -> Result<Job, ReplayError> {
+        let timestamp = request.timestamp();
+        let (session, snapshot_timestamp) = self.create_session(timestamp);
+        let previous = previous.filter(|previous| previous.generation == session.generation);
+        let mut history = Vec::new();
+        if previous.is_none() {
+            let idle_timeout = self.context.run.spec.replay.idle_timeout;
+            let limits = SessionLimits { idle_timeout, max_age: idle_timeout };
+            let cursor = timestamp - Duration::from_nanos(1);
+            let histories = fetch_histories(&self.log, limits, &[&request], cursor).await?;
+            history.extend(histories.into_values().flat_map(|history| history.requests));
+            history.retain(|request| request.timestamp() > snapshot_timestamp);
+        }
+        let was_dropped = previous.as_ref().is_some_and(|old| old.drop_reason.get().is_some());
+        session.has_gap.set(was_dropped);
+        let session = previous.filter(|_| !was_dropped).unwrap_or_else(|| Rc::new(session));
+        self.sessions.borrow_mut().insert(request.session, timestamp, timestamp, session.clone());
+        Ok(Job { request, session, is_first_of_session: false, history })
     }
 
     /// Returns a new session on the newest generation that precedes it, and that one's timestamp.

@@ -1,0 +1,185 @@
+//! Measures a real worker: compared requests per second of its CPU and its interceptors', and with
+//! `--memory` its memory per live session. The last line of the output is JSON.
+//!
+//!     cargo bench -p shadowtee --bench replay -- [--memory] [--session-count N]
+
+#[allow(dead_code)]
+#[path = "../../tests/replay/cluster.rs"]
+mod cluster;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, allocate_address, build_command, list_descendants, wait_until};
+use crate::workload::{POLICY, Traffic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 40_000)]
+    session_count: u64,
+    /// The rate at which the traffic is captured.
+    #[arg(long, default_value_t = 10_000)]
+    request_rate: u64,
+    #[arg(long, default_value_t = 3)]
+    repeat_count: usize,
+    /// Keeps every session live, and reports memory instead of speed.
+    #[arg(long)]
+    memory: bool,
+    /// Other `shadowtee` binaries whose workers are measured in turn with this one.
+    #[arg(long)]
+    baseline: Vec<String>,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+    #[arg(long, hide = true, num_args = 4)]
+    serve: Vec<String>,
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    if !arguments.serve.is_empty() {
+        return workload::serve(&arguments.serve);
+    }
+    let mut cluster = start_cluster();
+    let traffic = Traffic {
+        session_count: arguments.session_count,
+        request_rate: arguments.request_rate,
+        is_one_request_per_session: arguments.memory,
+    };
+    if arguments.memory {
+        return println!("{}", measure_memory(&mut cluster, traffic));
+    }
+    cluster.read_output(&["run", "start"]);
+    let wrong_count = traffic.send(cluster.gateway);
+    cluster.read_output(&["run", "stop"]);
+    cluster.read_output(&["run", "stop", "--cancel"]);
+
+    let mut rates: BTreeMap<bool, Vec<u64>> = BTreeMap::new();
+    let own_program = env!("CARGO_BIN_EXE_shadowtee").to_owned();
+    for _ in 0..arguments.repeat_count {
+        for has_control in [true, false] {
+            for program in arguments.baseline.iter().chain([&own_program]) {
+                let mut result = measure_speed(&mut cluster, program, has_control);
+                result["expected_mismatch"] = wrong_count.into();
+                eprintln!("{program}: {result}");
+                if *program == own_program {
+                    let rate = result["compared_per_core_second"].as_u64().unwrap();
+                    rates.entry(has_control).or_default().push(rate);
+                }
+            }
+        }
+    }
+    rates.values_mut().for_each(|rates| rates.sort_unstable());
+    let get_median = |has_control| rates[&has_control][arguments.repeat_count / 2];
+    let result = json!({
+        "compared_per_core_second": get_median(true),
+        "compared_per_core_second_without_control": get_median(false),
+        "runs": { "with_control": rates[&true], "without_control": rates[&false] },
+    });
+    println!("{result}");
+}
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::create();
+    let program = std::env::current_exe().unwrap().display().to_string();
+    let (service, provider) = (allocate_address(), allocate_address());
+    let provider_url = format!("http://{}", cluster.recorder);
+    for (name, address) in [("production", service), ("provider", provider)] {
+        let arguments = ["--serve", &address.to_string(), &provider_url, "100000", "correct"];
+        cluster.spawn(name, build_command(&program).args(arguments));
+        wait_until(|| TcpStream::connect(address).map_err(|error| error.to_string()));
+    }
+    let mut settings = String::from(
+        "cluster.shard_count = 1
+         capture.session_key.cookie = 'sid'
+         storage.closing_lag = '5s'
+         replay = { candidate = 'faulty', control = 'correct' }\n",
+    );
+    for variant in ["correct", "faulty"] {
+        settings += &format!(
+            "[service.{variant}]
+             command = ['{program}', '--serve', '127.0.0.1:8080', '{provider_url}', '900000000', '{variant}']
+             mounts = ['{program}']
+             port = 8080\n"
+        );
+    }
+    cluster.start(service, provider, &settings, POLICY);
+    cluster
+}
+
+/// Returns the user and system time of a process, without that of its children.
+fn read_cpu_seconds(process_id: u32) -> Option<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+    let fields = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    Some(fields.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / 100.0)
+}
+
+/// Returns a field of `/proc/PID/status` in bytes.
+fn read_memory_bytes(process_id: u32, field: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with(field)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+}
+
+fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Value {
+    let worker_id = cluster.start_worker_program(program, "first");
+    let control_arguments =
+        if has_control { &["--control", "correct"][..] } else { &["--no-control"] };
+    cluster.read_output(&[&["run", "start", "--range-of", "1"], control_arguments].concat());
+    let started_at = Instant::now();
+    let mut interceptor_seconds = BTreeMap::new();
+    // The interceptors end with the run, so their time is sampled while it lasts.
+    while cluster.read_json(&["run", "list"]).to_string().contains("running") {
+        for id in list_descendants(worker_id, "interceptor") {
+            interceptor_seconds.extend(read_cpu_seconds(id).map(|seconds| (id, seconds)));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    let (elapsed, worker_seconds) = (started_at.elapsed(), read_cpu_seconds(worker_id).unwrap());
+    let peak_bytes = read_memory_bytes(worker_id, "VmHWM");
+    cluster.stop_process("first", Signal::TERM);
+    let report = cluster.read_json(&["report"]);
+    let compared_count = report["ledger"]["compared"].as_f64().unwrap();
+    let interceptor_seconds: f64 = interceptor_seconds.values().sum();
+    let to_microseconds = |seconds: f64| (seconds * 1e7 / compared_count).round() / 10.0;
+    json!({
+        "has_control": has_control,
+        "compared_per_core_second": (compared_count / (worker_seconds + interceptor_seconds)) as u64,
+        "worker_us": to_microseconds(worker_seconds),
+        "interceptor_us": to_microseconds(interceptor_seconds),
+        "elapsed_seconds": elapsed.as_secs(),
+        "worker_peak_mib": peak_bytes >> 20,
+        "verdicts": report["verdicts"],
+    })
+}
+
+fn measure_memory(cluster: &mut Cluster, traffic: Traffic) -> Value {
+    let worker_id = cluster.start_worker("first");
+    cluster.read_output(&["run", "start"]);
+    traffic.send(cluster.gateway);
+    let report = loop {
+        let report = cluster.read_json(&["report"]);
+        if report["ledger"]["pending"] == 0 && report["ledger"]["in_flight"] == 0 {
+            break report;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    };
+    let session_count = report["ledger"]["compared"].as_u64().unwrap();
+    let worker_bytes = read_memory_bytes(worker_id, "VmRSS");
+    json!({
+        "live_session_count": session_count,
+        "worker_mib": worker_bytes >> 20,
+        "worker_peak_mib": read_memory_bytes(worker_id, "VmHWM") >> 20,
+        "worker_bytes_per_session": worker_bytes / session_count,
+        "log_mib": read_memory_bytes(list_descendants(cluster.get_process_id("up"), "\0log\0")[0], "VmRSS") >> 20,
+        "verdicts": report["verdicts"],
+    })
+}

@@ -1,0 +1,107 @@
+//! Workers that die, pause, join, or cannot do their job.
+//!
+//! `/count` returns how often its session has called it, so it matches only if the sandbox has
+//! executed each of the session's earlier requests exactly once.
+
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::cluster::{list_descendants, wait_until};
+use crate::fixture::Fixture;
+
+const SESSION_COUNT: usize = 16;
+
+/// Sends a request that depends on the session's history, and one with a recorded call, in each
+/// session.
+fn send_round(fixture: &mut Fixture) {
+    for session in (0..SESSION_COUNT).map(|index| format!("session-{index}")) {
+        fixture.post(&session, "/count", json!({}));
+        fixture.post(&session, "/pay", json!({ "fault": "none", "has_context": true }));
+    }
+}
+
+fn wait_for_stderr(fixture: &Fixture, name: &str, expected: &str) {
+    wait_until(|| {
+        let stderr = fixture.cluster.read_stderr(name);
+        if stderr.contains(expected) { Ok(()) } else { Err(stderr) }
+    });
+}
+
+#[test]
+fn sessions_keep_their_state_across_a_crash_a_join_and_a_pause() {
+    let mut fixture = Fixture::start("");
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start"]);
+    let note = fixture.post("notes", "/create", json!({ "text": "Ring twice" }));
+    let note_path = format!("/read/{}", note["note_id"].as_str().unwrap());
+    send_round(&mut fixture);
+    fixture.wait_for_report();
+
+    send_round(&mut fixture);
+    fixture.cluster.stop_process("first", Signal::KILL);
+    fixture.cluster.start_worker("first");
+    fixture.cluster.start_worker("second");
+    send_round(&mut fixture);
+    fixture.post("notes", &note_path, json!({}));
+    wait_for_stderr(&fixture, "second", "replaying from");
+    fixture.wait_for_report();
+
+    send_round(&mut fixture);
+    fixture.cluster.send_signal("second", Signal::STOP);
+    fixture.wait_for_report();
+    fixture.cluster.send_signal("second", Signal::CONT);
+    send_round(&mut fixture);
+    fixture.post("notes", &note_path, json!({}));
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn a_failed_sandbox_is_replaced_and_never_blamed_on_the_candidate() {
+    let mut fixture = Fixture::start("");
+    let worker_id = fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start"]);
+    send_round(&mut fixture);
+    fixture.wait_for_report();
+
+    send_round(&mut fixture);
+    let interceptor_id = list_descendants(worker_id, "interceptor")[0];
+    let interceptor = rustix::process::Pid::from_raw(interceptor_id as i32).unwrap();
+    rustix::process::kill_process(interceptor, Signal::KILL).unwrap();
+    send_round(&mut fixture);
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+    wait_for_stderr(&fixture, "first", "starting again on new overlays");
+
+    let descendants = list_descendants(worker_id, "");
+    assert!(fixture.cluster.stop_process("first", Signal::TERM));
+    wait_until(|| {
+        let is_running = |id: &&u32| Path::new(&format!("/proc/{id}/exe")).exists();
+        descendants
+            .iter()
+            .find(is_running)
+            .map_or(Ok(()), |id| Err(format!("process {id} is left")))
+    });
+}
+
+#[test]
+fn status_names_a_candidate_that_does_not_start_and_a_wrong_key() {
+    let mut fixture = Fixture::start("");
+    fixture.cluster.start_worker("first");
+    let wait_for_status = |fixture: &Fixture, expected: &str| {
+        wait_until(|| {
+            let status =
+                String::from_utf8(fixture.cluster.run_command(&["status"]).stdout).unwrap();
+            if status.contains(expected) { Ok(()) } else { Err(status) }
+        });
+    };
+    fixture.cluster.read_output(&["run", "start", "--candidate", "broken"]);
+    wait_for_status(&fixture, "cannot start the candidate `broken`");
+    wait_for_status(&fixture, "no such table");
+
+    fixture.cluster.stop_process("first", Signal::TERM);
+    std::fs::remove_file(fixture.cluster.path().join("masking.key")).unwrap();
+    fixture.cluster.read_output(&["key", "generate", "masking.key"]);
+    fixture.cluster.start_worker("second");
+    wait_for_status(&fixture, "copy the cluster's key file");
+}

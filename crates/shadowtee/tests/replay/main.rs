@@ -1,0 +1,6 @@
+//! Workers as real processes, replaying what a real gateway captured.
+
+mod cluster;
+mod failover;
+mod fixture;
+mod verdicts;

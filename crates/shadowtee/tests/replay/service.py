@@ -1,0 +1,132 @@
+"""A service and its provider for the replay tests. Its state is in memory, so a new sandbox has none.
+
+Environment: LISTEN_ADDRESS, PROVIDER_URL, JWT_SECRET, and VARIANT (correct, faulty or slow).
+"""
+
+import base64
+import collections
+import gzip
+import hmac
+import json
+import os
+import sys
+import threading
+import time
+import urllib.error
+import urllib.request
+import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+VARIANT = os.environ.get("VARIANT", "correct")
+counters = collections.Counter()
+notes = {}
+
+
+def call_provider(path, body, baggage, idempotency_key=None):
+    headers = {"content-type": "application/json"}
+    if baggage:
+        headers["baggage"] = baggage
+    if idempotency_key:
+        headers["idempotency-key"] = idempotency_key
+    url = os.environ["PROVIDER_URL"] + path
+    request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+    try:
+        with urllib.request.urlopen(request) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        return {"error": error.code}
+
+
+def is_valid_token(token):
+    message, _, signature = token.rpartition(".")
+    digest = hmac.digest(os.environ["JWT_SECRET"].encode(), message.encode(), "sha256")
+    if base64.urlsafe_b64encode(digest).rstrip(b"=").decode() != signature:
+        return False
+    claims = json.loads(base64.urlsafe_b64decode(message.split(".")[1] + "=="))
+    return claims["exp"] > time.time()
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def log_message(self, *_):
+        pass
+
+    def do_POST(self):
+        self.body = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        self.session = self.headers.get("cookie", "")
+        self.baggage = self.headers.get("baggage")
+        self.response_headers = {}
+        result = getattr(self, "handle_" + self.path.split("/")[1])()
+        content = json.dumps(result).encode()
+        if self.path == "/count":
+            content = gzip.compress(content)
+            self.response_headers["content-encoding"] = "gzip"
+        self.send_response(200)
+        self.send_header("content-type", "application/json")
+        self.send_header("content-length", str(len(content)))
+        for name, value in self.response_headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(content)
+
+    def handle_provider(self):
+        return {"receipt": uuid.uuid4().hex}
+
+    def handle_login(self):
+        self.response_headers["set-cookie"] = f"sid={uuid.uuid4().hex}; Path=/"
+        return call_provider("/provider/welcome", self.body, self.baggage)
+
+    def handle_count(self):
+        if VARIANT == "slow":
+            time.sleep(0.5)
+        counters[self.session] += 1
+        return {"count": counters[self.session]}
+
+    def handle_create(self):
+        note_id = str(uuid.uuid4())
+        notes[self.session, note_id] = self.body["text"]
+        return {"note_id": note_id}
+
+    def handle_read(self):
+        return {"text": notes.get((self.session, self.path.split("/")[2]))}
+
+    def handle_pay(self):
+        """A retry is harmless, and a second charge has another key."""
+        key = uuid.uuid4().hex
+        baggage = self.baggage if self.body["has_context"] else None
+        answer = call_provider("/provider/charge", self.body, baggage, key)
+        if VARIANT == "faulty" and self.body["fault"] == "retry":
+            answer = call_provider("/provider/charge", self.body, baggage, key)
+        if VARIANT == "faulty" and self.body["fault"] == "repeat":
+            call_provider("/provider/charge", self.body, baggage, uuid.uuid4().hex)
+        return answer
+
+    def handle_notify(self):
+        if VARIANT != "faulty" or self.body["fault"] != "omit":
+            arguments = ("/provider/message", self.body, self.baggage)
+            threading.Timer(0.05, call_provider, arguments).start()
+        return {}
+
+    def handle_flags(self):
+        return call_provider("/provider/flags", {}, None)
+
+    def handle_authorize(self):
+        return {"is_valid": is_valid_token(self.headers["authorization"].removeprefix("Bearer "))}
+
+    def handle_crash(self):
+        if VARIANT == "faulty":
+            print("crashing; contact maria.keller@example.com", file=sys.stderr, flush=True)
+            os._exit(3)
+        return {}
+
+    def handle_hang(self):
+        if VARIANT == "faulty":
+            threading.Event().wait()
+        return {}
+
+
+host, port = os.environ["LISTEN_ADDRESS"].split(":")
+ThreadingHTTPServer.request_queue_size = 128
+ThreadingHTTPServer((host, int(port)), Handler).serve_forever()
