@@ -1,6 +1,8 @@
 //! Length-prefixed postcard frames on a unix socket, with one write for all frames that are ready.
 
+use std::io::{self, Write};
 use std::marker::PhantomData;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -8,8 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
-use tokio::net::UnixStream;
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::task::AbortOnDropHandle;
@@ -17,15 +18,21 @@ use tokio_util::task::AbortOnDropHandle;
 const MAX_FRAME_BYTES: usize = 512 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// Splits `stream`. The connection closes when the receiver is dropped.
-pub(crate) fn open_channel<T>(stream: UnixStream) -> (Arc<Sender>, Receiver<T>) {
-    let (reader, writer) = stream.into_split();
+/// Splits a socket. The connection closes when the receiver is dropped.
+pub(crate) fn open_channel<T>(writer: UnixStream) -> io::Result<(Arc<Sender>, Receiver<T>)> {
+    writer.set_nonblocking(true)?;
+    // Unlike tokio's `UnixStream`, this is not polled for writability, which would wake the process
+    // each time that its peer reads.
+    let reader = pipe::Receiver::from_owned_fd_unchecked(writer.try_clone()?.into())?;
     let (written_sender, written_count) = watch::channel(0);
     let sender = Arc::new(Sender { queue: Mutex::default(), ready: Notify::new(), written_count });
     let task = tokio::spawn(write_frames(sender.clone(), writer, written_sender));
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let frames = FramedRead::with_capacity(reader, codec, BUFFER_BYTES);
-    (sender, Receiver { frames, _writer_task: AbortOnDropHandle::new(task), message: PhantomData })
+    Ok((
+        sender,
+        Receiver { frames, _writer_task: AbortOnDropHandle::new(task), message: PhantomData },
+    ))
 }
 
 /// The server bounds the queues of both ends: it holds a byte permit for each frame until the frame
@@ -65,11 +72,7 @@ impl Sender {
     }
 }
 
-async fn write_frames(
-    sender: Arc<Sender>,
-    mut writer: OwnedWriteHalf,
-    written: watch::Sender<u64>,
-) {
+async fn write_frames(sender: Arc<Sender>, writer: UnixStream, written: watch::Sender<u64>) {
     let mut buffer = Vec::new();
     loop {
         sender.ready.notified().await;
@@ -78,7 +81,7 @@ async fn write_frames(
             std::mem::swap(&mut queue.bytes, &mut buffer);
             queue.frame_count
         };
-        if writer.write_all(&buffer).await.is_err() {
+        if write_bytes(&writer, &buffer).await.is_err() {
             return;
         }
         written.send_replace(frame_count);
@@ -87,8 +90,18 @@ async fn write_frames(
     }
 }
 
+async fn write_bytes(mut socket: &UnixStream, bytes: &[u8]) -> io::Result<()> {
+    let written_count = match socket.write(bytes) {
+        Ok(written_count) if written_count == bytes.len() => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+        result => result?,
+    };
+    let mut writer = pipe::Sender::from_owned_fd_unchecked(socket.try_clone()?.into())?;
+    writer.write_all(&bytes[written_count..]).await
+}
+
 pub(crate) struct Receiver<T> {
-    frames: FramedRead<OwnedReadHalf, LengthDelimitedCodec>,
+    frames: FramedRead<pipe::Receiver, LengthDelimitedCodec>,
     _writer_task: AbortOnDropHandle<()>,
     message: PhantomData<fn() -> T>,
 }

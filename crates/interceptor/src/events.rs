@@ -1,11 +1,12 @@
 //! The worker's end of the connection to the server.
 
+use std::io;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shadowtee_capture::{CallContext, Outcome, Request};
-use tokio::net::UnixStream;
 
 use crate::channel::{Receiver, Sender, open_channel};
 use crate::protocol::{Reply, ServerMessage, WireContext};
@@ -90,9 +91,12 @@ pub struct InterceptorEvents {
 impl InterceptorEvents {
     /// Wraps the worker's end of the server's socket. `undeclared_names` receives the hostnames
     /// that the server resolves.
-    pub fn new(stream: UnixStream, undeclared_names: Arc<Mutex<UndeclaredNames>>) -> Self {
-        let (sender, receiver) = open_channel(stream);
-        Self { sender, receiver, undeclared_names }
+    pub fn new(
+        stream: UnixStream,
+        undeclared_names: Arc<Mutex<UndeclaredNames>>,
+    ) -> io::Result<Self> {
+        let (sender, receiver) = open_channel(stream)?;
+        Ok(Self { sender, receiver, undeclared_names })
     }
 
     /// Returns the next event, or `None` if the server has ended. Cancel safe.

@@ -109,8 +109,7 @@ async fn start_interceptor(
     let create_sockets = || {
         let (control, server_control) = UnixStream::pair()?;
         let (events, server_events) = UnixStream::pair()?;
-        events.set_nonblocking(true)?;
-        let events = tokio::net::UnixStream::from_std(events)?;
+        let events = InterceptorEvents::new(events, namespace.undeclared_names.clone())?;
         std::io::Result::Ok((ControlSocket::new(control)?, server_control, events, server_events))
     };
     let (control, server_control, events, server_events) =
@@ -125,7 +124,7 @@ async fn start_interceptor(
     };
     let descriptors = [server_events.into()].into_iter().chain(listeners).map(Arc::new).collect();
     match control.call::<()>(settings, descriptors).await {
-        Ok(_) => Ok((process, InterceptorEvents::new(events, namespace.undeclared_names.clone()))),
+        Ok(_) => Ok((process, events)),
         Err(error) => Err(process.explain_helper_failure(error).await),
     }
 }

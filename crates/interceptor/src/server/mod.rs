@@ -7,14 +7,16 @@ mod response;
 mod tls;
 mod worker_link;
 
+use std::convert::Infallible;
 use std::io;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shadowtee_config::Stub;
-use tokio::net::{TcpListener, TcpStream, UdpSocket, UnixStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
 use self::tls::TlsConfigs;
@@ -59,20 +61,20 @@ struct Server {
 }
 
 /// Serves until the DNS socket fails.
-pub async fn serve(settings: Settings, sockets: Sockets) -> io::Error {
+pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallible> {
     let server = Arc::new(Server {
         destinations: settings.destinations,
         stubs: settings.stubs.iter().filter_map(CompiledStub::compile).collect(),
         resolves_undeclared_names: settings.resolves_undeclared_names,
         undeclared_names: Mutex::default(),
         tls_configs: TlsConfigs::new(settings.authority),
-        worker: WorkerLink::start(sockets.worker),
+        worker: WorkerLink::start(sockets.worker)?,
     });
     for listener in sockets.call_listeners {
         tokio::spawn(accept_connections(server.clone(), listener, connection::serve_connection));
     }
     tokio::spawn(accept_connections(server.clone(), sockets.dns_listener, dns::serve_tcp));
-    dns::serve_udp(&server, sockets.dns_socket).await
+    Err(dns::serve_udp(&server, sockets.dns_socket).await)
 }
 
 async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(

@@ -72,7 +72,12 @@ fn convert_fields(fields: &Headers) -> HeaderMap {
         Some((HeaderName::try_from(name).ok()?, HeaderValue::from_bytes(value).ok()?))
     };
     let end_to_end_fields = fields.iter().filter(|(name, _)| !CONNECTION_HEADERS.contains(name));
-    end_to_end_fields.filter_map(convert_field).collect()
+    let mut converted = HeaderMap::try_with_capacity(fields.iter().count()).unwrap_or_default();
+    for (name, value) in end_to_end_fields.filter_map(convert_field) {
+        // Fails only above 24,576 fields.
+        let _ = converted.try_append(name, value);
+    }
+    converted
 }
 
 /// The status is 501, which clients treat as a failure and most retry policies exclude.

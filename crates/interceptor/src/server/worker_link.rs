@@ -1,11 +1,12 @@
 //! The server's end of the connection to the worker.
 
 use std::collections::HashMap;
+use std::io;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shadowtee_capture::Request;
-use tokio::net::UnixStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::RefusalReason;
@@ -38,8 +39,8 @@ struct PendingCalls {
 }
 
 impl WorkerLink {
-    pub(super) fn start(stream: UnixStream) -> Arc<Self> {
-        let (sender, mut receiver) = open_channel::<(u64, Reply)>(stream);
+    pub(super) fn start(stream: UnixStream) -> io::Result<Arc<Self>> {
+        let (sender, mut receiver) = open_channel::<(u64, Reply)>(stream)?;
         let link = Arc::new(Self {
             sender,
             pending_calls: Mutex::new(Some(PendingCalls::default())),
@@ -57,7 +58,7 @@ impl WorkerLink {
             }
             *task_link.pending_calls.lock() = None;
         });
-        link
+        Ok(link)
     }
 
     /// Does not wait: bodies that each held a part of the budget would deadlock.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_interceptor::server::{Sockets, serve};
-use tokio::net::{TcpListener, UdpSocket, UnixStream};
+use tokio::net::{TcpListener, UdpSocket};
 
 use super::{WorkerSocket, build_runtime};
 use crate::error::{Result, SetupContext};
@@ -24,7 +24,7 @@ pub(super) fn run_interceptor(worker: &WorkerSocket) -> Result<ExitCode> {
         let sockets =
             register_sockets(descriptors).describe("register the interceptor's sockets")?;
         worker.send_reply((), &[])?;
-        Err(serve(settings, sockets).await).describe("serve DNS")
+        match serve(settings, sockets).await.describe("serve the sandbox's calls")? {}
     })
 }
 
@@ -35,7 +35,7 @@ fn register_sockets(descriptors: Vec<OwnedFd>) -> io::Result<Sockets> {
     let mut descriptors = descriptors.into_iter();
     let mut take_descriptor = || descriptors.next().ok_or(io::ErrorKind::NotFound);
     Ok(Sockets {
-        worker: UnixStream::from_std(take_descriptor()?.into())?,
+        worker: take_descriptor()?.into(),
         dns_socket: UdpSocket::from_std(take_descriptor()?.into())?,
         dns_listener: TcpListener::from_std(take_descriptor()?.into())?,
         call_listeners: descriptors
