@@ -54,7 +54,7 @@ pub struct Report {
     /// Columns that only one side has.
     pub schema_changes: Vec<String>,
     /// Connections to production's database addresses, all of which led to an overlay.
-    pub database_connections: BTreeMap<Side, u64>,
+    pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
     /// The number of requests to which each of the run's rules applied.
     pub rule_usage: BTreeMap<String, u64>,
     /// The run's rules that never applied.
@@ -108,6 +108,8 @@ pub struct Refusal {
     pub routes: BTreeMap<String, u64>,
     /// The reason of the rule that accepts the attempts.
     pub accepted_reason: Option<String>,
+    /// The diagnoses other than an undeclared destination.
+    pub causes: Vec<String>,
 }
 
 /// The coverage and performance of one route.
@@ -250,7 +252,7 @@ fn list_refusals(input: ReportInput) -> Vec<Refusal> {
     let mut refusals = Vec::new();
     for (&side, destinations) in &input.summary.refusals {
         for (destination, refusal) in destinations {
-            let count = refusal.occurrences.count;
+            let count @ 1.. = refusal.occurrences.count else { continue };
             let unknown_route = (refusal.routes.values().sum::<u64>() < count).then_some("");
             let routes = refusal.routes.keys().map(String::as_str).chain(unknown_route);
             let reasons: Option<Vec<_>> =
@@ -260,6 +262,7 @@ fn list_refusals(input: ReportInput) -> Vec<Refusal> {
                 destination: destination.clone(),
                 count,
                 routes: refusal.routes.clone(),
+                causes: refusal.causes.iter().cloned().collect(),
                 accepted_reason: reasons.and_then(|reasons| reasons.into_iter().next()),
             });
         }

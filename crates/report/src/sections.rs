@@ -114,7 +114,12 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
         "Accepted differences",
         vec![build_table(&["route", "difference", "requests", "reason"], accepted)],
     );
-    add_section(&mut blocks, "Refused destinations", vec![build_refusals(report)]);
+    add_section(
+        &mut blocks,
+        "Refused destinations",
+        vec![build_refusals(report), list_refusal_causes(report)],
+    );
+    add_section(&mut blocks, "Database connections", vec![build_database_connections(report)]);
     add_section(&mut blocks, "Schema changes", vec![Block::List(report.schema_changes.clone())]);
     add_section(
         &mut blocks,
@@ -185,6 +190,22 @@ fn build_verdicts(report: &Report) -> Block<'_> {
         &[],
         kinds.map(|(name, count)| build_row(name.into(), count, "")).into_iter().chain(reasons),
     )
+}
+
+fn list_refusal_causes(report: &Report) -> Block<'_> {
+    let lines = report.refusals.iter().flat_map(|refusal| {
+        refusal.causes.iter().map(|cause| format!("{}: {cause}", refusal.destination))
+    });
+    Block::List(lines.collect::<std::collections::BTreeSet<_>>().into_iter().collect())
+}
+
+fn build_database_connections(report: &Report) -> Block<'_> {
+    let rows = report.database_connections.iter().flat_map(|(side, logins)| {
+        logins
+            .iter()
+            .map(|(login, &count)| vec![login.clone(), side.to_string(), format_count(count)])
+    });
+    build_table(&["role@database", "side", "connections"], rows)
 }
 
 fn build_refusals(report: &Report) -> Block<'_> {

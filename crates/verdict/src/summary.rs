@@ -35,8 +35,9 @@ pub struct RunSummary {
     pub groups: DifferenceGroups,
     /// Refused attempts to leave the sandbox, by side and destination.
     pub refusals: BTreeMap<Side, BTreeMap<String, RefusalSummary>>,
-    /// Connections to production's database addresses, all of which led to the overlay.
-    pub database_connections: BTreeMap<Side, u64>,
+    /// Connections to production's database addresses, all of which led to the overlay, by side
+    /// and `ROLE@DATABASE`.
+    pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
     /// Row changes that belong to no request, by side and table.
     pub unattributed_rows: BTreeMap<Side, BTreeMap<String, u64>>,
     /// The number of requests to which each rule applied, by its name.
@@ -80,6 +81,8 @@ pub struct RefusalSummary {
     pub occurrences: Occurrences,
     /// The attempts that belong to a request, by its route.
     pub routes: BTreeMap<String, u64>,
+    /// The diagnoses other than an undeclared destination, such as a rejected TLS handshake.
+    pub causes: BTreeSet<String>,
 }
 
 /// How often something happened, and when.
@@ -160,9 +163,16 @@ impl RunSummary {
         }
     }
 
-    /// Counts connections that `side` made to its overlay.
-    pub fn add_database_connections(&mut self, side: Side, connection_count: u64) {
-        *self.database_connections.entry(side).or_default() += connection_count;
+    /// Notes why `destination` was refused. `cause` is one of a few fixed texts.
+    pub fn add_refusal_cause(&mut self, side: Side, destination: &str, cause: &str) {
+        let refusal = get_entry(self.refusals.entry(side).or_default(), destination, MAX_KEY_COUNT);
+        refusal.causes.insert(cause.into());
+    }
+
+    /// Counts connections that `side` made to its overlay. `login` is `ROLE@DATABASE`.
+    pub fn add_database_connections(&mut self, side: Side, login: &str, connection_count: u64) {
+        *get_entry(self.database_connections.entry(side).or_default(), login, MAX_KEY_COUNT) +=
+            connection_count;
     }
 
     /// Counts changes to `table` that belong to no request.
@@ -188,12 +198,16 @@ impl RunSummary {
             for (destination, summary) in destinations {
                 let refusal =
                     get_entry(self.refusals.entry(side).or_default(), destination, MAX_KEY_COUNT);
-                refusal.occurrences.merge(&summary.occurrences);
+                // A cause can be committed before the request that it belongs to.
+                if summary.occurrences.count > 0 {
+                    refusal.occurrences.merge(&summary.occurrences);
+                }
+                refusal.causes.extend(summary.causes.iter().cloned());
                 merge_counts(&mut refusal.routes, &summary.routes, MAX_REFUSAL_ROUTE_COUNT);
             }
         }
-        for (&side, &connection_count) in &other.database_connections {
-            self.add_database_connections(side, connection_count);
+        for (&side, logins) in &other.database_connections {
+            merge_counts(self.database_connections.entry(side).or_default(), logins, MAX_KEY_COUNT);
         }
         for (&side, tables) in &other.unattributed_rows {
             merge_counts(self.unattributed_rows.entry(side).or_default(), tables, MAX_KEY_COUNT);

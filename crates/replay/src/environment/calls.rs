@@ -146,6 +146,10 @@ impl Environment {
         let mut open_requests = self.open_requests.borrow_mut();
         let parent = refusal.context.and_then(|context| open_requests.get_mut(&context.parent));
         let destination = self.context.scrub_text(&refusal.destination);
+        if refusal.reason != RefusalReason::UndeclaredDestination {
+            let cause = refusal.reason.description();
+            self.context.summary.borrow_mut().add_refusal_cause(side, &destination, cause);
+        }
         match (parent, refusal.request) {
             (Some(parent), _) => parent.add_refusal(side, destination),
             (None, Some(request)) => {

@@ -8,7 +8,9 @@ use std::time::Duration;
 use shadowtee_capture::{GenerationId, RunId};
 use shadowtee_cluster::Generation;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
-use shadowtee_database::{ChangeBatch, ChangeStream, DatabaseError, DatabaseImage, ShadowDatabase};
+use shadowtee_database::{
+    ChangeBatch, ChangeStream, ConnectionCount, DatabaseError, DatabaseImage, ShadowDatabase,
+};
 use shadowtee_sandbox::{Sandbox, Service};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -93,11 +95,11 @@ impl InstanceDatabase {
         }
     }
 
-    /// Measures the overlay, and returns the number of connections since the last call.
-    pub(super) async fn update_statistics(&self) -> Result<u64, DatabaseError> {
+    /// Measures the overlay, and returns the connections since the last call.
+    pub(super) async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, DatabaseError> {
         let database = self.get_database().lock().await;
         self.size.set(database.get_size().await?);
-        Ok(database.take_connection_counts().iter().map(|connections| connections.count).sum())
+        Ok(database.take_connection_counts())
     }
 
     pub fn get_overlay_backend(&self) -> String {

@@ -257,13 +257,17 @@ impl Instance {
             self.context.count_refusals(self.side, &destination, refusal.count);
         }
         if let Some(database) = &self.database {
-            let connection_count =
-                database.update_statistics().await.map_err(|error| to_error(&error))?;
-            if connection_count > 0 {
-                self.context
-                    .summary
-                    .borrow_mut()
-                    .add_database_connections(self.side, connection_count);
+            for connections in
+                database.update_statistics().await.map_err(|error| to_error(&error))?
+            {
+                let [role, name] = [&connections.role, &connections.database]
+                    .map(|text| self.context.scrub_text(text));
+                let mut summary = self.context.summary.borrow_mut();
+                summary.add_database_connections(
+                    self.side,
+                    &format!("{role}@{name}"),
+                    connections.count,
+                );
             }
         }
         Ok(())

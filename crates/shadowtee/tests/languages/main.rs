@@ -42,14 +42,21 @@ fn python_service_replays_with_official_sdks() {
         get_successful_stdout(&output.unwrap()).trim(),
     )
     .unwrap();
-    scenario.check_service(Service {
-        command: vec![to_text(&python), to_text(&source)],
-        mounts: vec![environment, source],
-        environment: vec![
-            ("REQUESTS_CA_BUNDLE", to_text(&scenario.get_ca_path())),
-            ("PGSSLROOTCERT", to_text(&scenario.get_ca_path())),
+    scenario.check_service(
+        Service {
+            command: vec![to_text(&python), to_text(&source)],
+            mounts: vec![environment, source],
+            environment: vec![
+                ("REQUESTS_CA_BUNDLE", to_text(&scenario.get_ca_path())),
+                ("PGSSLROOTCERT", to_text(&scenario.get_ca_path())),
+            ],
+        },
+        &[
+            "api.stripe.test:443: The client rejected the sandbox's certificate",
+            "analytics.test:80",
+            "127.0.0.1:8125/udp",
         ],
-    });
+    );
 }
 
 #[test]
@@ -58,14 +65,17 @@ fn node_service_replays_with_official_sdks() {
     let (modules, source) = (get_tools_path("node/node_modules"), get_program_path("service.cjs"));
     let output = Command::new("node").args(["--print", "process.execPath"]).output();
     let node = PathBuf::from(get_successful_stdout(&output.unwrap()).trim());
-    scenario.check_service(Service {
-        command: vec![to_text(&node), to_text(&source)],
-        environment: vec![
-            ("NODE_PATH", to_text(&modules)),
-            ("NODE_EXTRA_CA_CERTS", to_text(&scenario.get_ca_path())),
-        ],
-        mounts: vec![node, modules, source],
-    });
+    scenario.check_service(
+        Service {
+            command: vec![to_text(&node), to_text(&source)],
+            environment: vec![
+                ("NODE_PATH", to_text(&modules)),
+                ("NODE_EXTRA_CA_CERTS", to_text(&scenario.get_ca_path())),
+            ],
+            mounts: vec![node, modules, source],
+        },
+        &[],
+    );
 }
 
 #[test]
@@ -92,9 +102,12 @@ fn java_service_replays_with_jdbc_and_the_jdk_client() {
         "jdbc:postgresql://db.test/shop?user=checkout&password=production-password&sslmode=verify-full&sslrootcert={}",
         to_text(&scenario.get_ca_path())
     );
-    scenario.check_service(Service {
-        command: ["java", "-cp", &class_path, "Service"].map(String::from).into(),
-        mounts: vec![classes],
-        environment: vec![("JAVA_TOOL_OPTIONS", trust_options), ("JDBC_URL", jdbc_url)],
-    });
+    scenario.check_service(
+        Service {
+            command: ["java", "-cp", &class_path, "Service"].map(String::from).into(),
+            mounts: vec![classes],
+            environment: vec![("JAVA_TOOL_OPTIONS", trust_options), ("JDBC_URL", jdbc_url)],
+        },
+        &[],
+    );
 }

@@ -85,8 +85,8 @@ impl Scenario {
     }
 
     /// Records concurrent orders, and replays them against the same service with and without its
-    /// proxy setting, and against one that charges twice.
-    pub fn check_service(&self, service: Service) {
+    /// proxy setting, and against one that charges twice, whose report must have `expected_refusals`.
+    pub fn check_service(&self, service: Service, expected_refusals: &[&str]) {
         let config = build_service_config(service);
         let mut command = self.workspace.create_command(&config.command[0]);
         command.args(&config.command[1..]).env_clear().envs(&config.environment);
@@ -99,12 +99,17 @@ impl Scenario {
         assert_eq!(provider_calls.lines().count(), ORDER_COUNT * 9 / 2, "{provider_calls}");
 
         self.run_shadowtee("run stop --wait");
-        self.assert_verdicts(json!({"match": ORDER_COUNT, "mismatch": 0, "inconclusive": 0}));
+        let report =
+            self.assert_verdicts(json!({"match": ORDER_COUNT, "mismatch": 0, "inconclusive": 0}));
+        assert_contains(&report, "checkout@shop");
 
         self.run_shadowtee("run start --range-of 1 --candidate faulty --wait");
         let report =
             self.assert_verdicts(json!({"match": 0, "mismatch": ORDER_COUNT, "inconclusive": 0}));
         assert_contains(&report, "POST api.stripe.test/v1/payment_intents repeated");
+        for expected in expected_refusals {
+            assert_contains(&report, expected);
+        }
 
         assert_eq!(fs::read_to_string(self.get_path("provider.log")).unwrap(), provider_calls);
         let mut query = Command::new("psql");
@@ -118,7 +123,7 @@ impl Scenario {
         let mut direct = proxied.clone();
         direct.environment.retain(|name, _| !PROXY_VARIABLES.contains(&name.as_str()));
         let mut faulty = direct.clone();
-        faulty.environment.insert("CHARGES_TWICE".into(), "1".into());
+        faulty.environment.insert("IS_FAULTY".into(), "1".into());
         let services =
             BTreeMap::from([("proxied", proxied), ("direct", direct), ("faulty", faulty)]);
         let services = toml::to_string(&BTreeMap::from([("service", services)])).unwrap();

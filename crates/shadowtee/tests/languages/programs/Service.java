@@ -75,7 +75,7 @@ public class Service {
     private String createOrder(String order, String baggage) throws Exception {
         var parameters = "amount=" + findField(order, "amount") + "&currency=gbp";
         var payment = findField(callProvider(PAYMENTS_URL, parameters, baggage), "id");
-        if (System.getenv("CHARGES_TWICE") != null) {
+        if (System.getenv("IS_FAULTY") != null) {
             callProvider(PAYMENTS_URL, parameters, baggage);
         }
         var statuses = new ArrayList<String>();

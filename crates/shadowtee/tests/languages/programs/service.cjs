@@ -14,7 +14,7 @@ const { Pool } = require("pg");
 const Stripe = require("stripe");
 const twilio = require("twilio");
 
-const { CHARGES_TWICE, DATABASE_URL, HTTPS_PROXY } = process.env;
+const { IS_FAULTY, DATABASE_URL, HTTPS_PROXY } = process.env;
 const pool = new Pool({ connectionString: DATABASE_URL });
 const payments = new Stripe("sk_test_placeholder", {
   host: "api.stripe.test",
@@ -26,7 +26,7 @@ messaging.api.baseUrl = "https://api.twilio.test";
 async function createOrder(order) {
   const parameters = { amount: order.amount, currency: "gbp" };
   const payment = await payments.paymentIntents.create(parameters);
-  if (CHARGES_TWICE) {
+  if (IS_FAULTY) {
     await payments.paymentIntents.create(parameters);
   }
   const statuses = [];

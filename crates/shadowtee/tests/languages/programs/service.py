@@ -1,10 +1,15 @@
 """A checkout that uses Stripe's and Twilio's SDKs, a psycopg pool and OpenTelemetry."""
 
+import contextlib
 import json
 import os
+import socket
 import socketserver
+import ssl
+import urllib.request
 from wsgiref.simple_server import WSGIServer, make_server
 
+import requests
 import stripe
 import twilio.rest
 from opentelemetry import trace
@@ -25,10 +30,21 @@ messaging = twilio.rest.Client("AC00000000000000000000000000000001", "placeholde
 messaging.api.base_url = "https://api.twilio.test"
 
 
+def make_refused_attempts():
+    """The report must show these although the service ignores their errors."""
+    requests.post("http://analytics.test/events", timeout=60)
+    with socket.socket(type=socket.SOCK_DGRAM) as statsd:
+        statsd.sendto(b"orders:1|c", ("127.0.0.1", 8125))
+    context_without_roots = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with contextlib.suppress(OSError):
+        urllib.request.urlopen("https://api.stripe.test", context=context_without_roots)
+
+
 def create_order(order):
     parameters = {"amount": order["amount"], "currency": "gbp"}
     payment = payments.v1.payment_intents.create(parameters)
-    if os.environ.get("CHARGES_TWICE"):
+    if os.environ.get("IS_FAULTY"):
+        make_refused_attempts()
         payments.v1.payment_intents.create(parameters)
     statuses = []
     while "succeeded" not in statuses:
