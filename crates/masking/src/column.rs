@@ -117,7 +117,8 @@ impl ColumnMasker {
     ) -> std::result::Result<(), MaskError> {
         let policy = &self.masker.policy;
         let log = self.masker.log.samples.is_some().then_some(&mut self.masker.log);
-        let mut walker = Walker::new(&self.masker.tokenizer, policy, log);
+        let mut walker =
+            Walker::new(&self.masker.tokenizer, policy, log).with_cache(&mut self.masker.cache);
         let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);
         let column = Column { column_type: &self.column_type, action: self.action, cursor };
         column.write_value(&mut walker, value, output).map_err(|error| MaskError {

@@ -110,6 +110,11 @@ pub fn scrub_key(key: &str) -> &str {
 
 /// Whether the last key of `path` names a password or a card security code.
 pub fn is_secret_name(path: &str) -> bool {
+    // Every suffix has one of these letters near its end, and most names have none.
+    let tail = path.bytes().rev().take(20).take_while(|&byte| byte != 0);
+    if !tail.map(|byte| byte | 0x20).any(|byte| matches!(byte, b'w' | b'v' | b'y' | b'h')) {
+        return false;
+    }
     let mut ending = [0; 24];
     let symbols =
         path.bytes().rev().take_while(|&byte| byte != 0).filter(u8::is_ascii_alphanumeric);

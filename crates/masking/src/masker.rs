@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::fields::FieldLog;
 use crate::format::header::Message;
 use crate::policy::{Route, get_template};
-use crate::token::Tokenizer;
+use crate::token::{TokenCache, Tokenizer};
 use crate::walker::Walker;
 use crate::{
     ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
@@ -66,6 +66,7 @@ pub struct Masker {
     pub(crate) policy: Policy,
     fingerprint: Fingerprint,
     pub(crate) log: FieldLog,
+    pub(crate) cache: TokenCache,
     /// Created by the first call of [`Masker::mask_capture`].
     encoder: Option<PayloadEncoder>,
 }
@@ -79,6 +80,7 @@ impl Clone for Masker {
             policy,
             fingerprint: self.fingerprint,
             log: FieldLog::default(),
+            cache: TokenCache::default(),
             encoder: None,
         }
     }
@@ -98,6 +100,7 @@ impl Masker {
             policy: policy.clone(),
             fingerprint,
             log: FieldLog::default(),
+            cache: TokenCache::default(),
             encoder: None,
         }
     }
@@ -151,6 +154,7 @@ impl Masker {
             });
         }
         let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
+            .with_cache(&mut self.cache)
             .mask_exchange(direction, route, &capture.exchange);
         let is_route_declared = route.is_some();
         let record = exchange.and_then(|exchange| {
@@ -191,6 +195,7 @@ impl Masker {
         self.log.route =
             format_route_name(&exchange.request, &get_template(route, &exchange.request));
         Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
+            .with_cache(&mut self.cache)
             .mask_exchange(direction, route, exchange)
             .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
     }

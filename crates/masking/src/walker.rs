@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::fields::{FieldLog, KEY_SEPARATOR, is_secret_name};
 use crate::format::percent::{self, Dialect};
 use crate::policy::Cursor;
-use crate::token::{SpanKind, Tokenizer, may_be_sensitive, split_spans};
+use crate::token::{SpanKind, TokenCache, Tokenizer, may_be_sensitive, split_spans};
 use crate::{Action, MaskError, Policy, redact_text};
 
 /// The most levels of objects, arrays, elements, parts and embedded documents.
@@ -20,6 +20,7 @@ pub struct Walker<'a> {
     pub tokenizer: &'a Tokenizer,
     pub policy: &'a Policy,
     pub log: Option<&'a mut FieldLog>,
+    cache: Option<&'a mut TokenCache>,
     /// The keys of the current field, each after a [`KEY_SEPARATOR`].
     pub path: String,
     depth: usize,
@@ -31,7 +32,11 @@ impl<'a> Walker<'a> {
         policy: &'a Policy,
         log: Option<&'a mut FieldLog>,
     ) -> Self {
-        Self { tokenizer, policy, log, path: String::new(), depth: 0 }
+        Self { tokenizer, policy, log, cache: None, path: String::new(), depth: 0 }
+    }
+
+    pub fn with_cache(self, cache: &'a mut TokenCache) -> Self {
+        Self { cache: Some(cache), ..self }
     }
 
     /// Runs `visit` one level deeper, and then restores the path.
@@ -171,7 +176,10 @@ impl<'a> Walker<'a> {
             output.push_str(&text[copied_length..range.start]);
             copied_length = range.end;
             if kind != SpanKind::Jwt || !self.mask_jwt(&text[range.clone()], output)? {
-                self.tokenizer.write_span(&text[range], kind, output);
+                match &mut self.cache {
+                    Some(cache) => cache.write_span(self.tokenizer, &text[range], kind, output),
+                    None => self.tokenizer.write_span(&text[range], kind, output),
+                }
             }
         }
         if copied_length > 0 {

@@ -58,7 +58,7 @@ pub fn generate_capture(random: &mut StdRng) -> RawCapture {
             "is_available": true,
         })
     };
-    let items: Vec<_> = (0..5).map(generate_item).collect();
+    let items: Vec<_> = (0..6).map(generate_item).collect();
     let delivery = json!({
         "street": format!("{} {}", random.random_range(1..300), generate_words(random, 2)),
         "postcode": format!("EH{} {}PZ", random.random_range(1..55), random.random_range(1..10)),

@@ -1,10 +1,11 @@
-//! FF1 (NIST SP 800-38G) with AES-256, on numeral strings whose halves fit in 64 bits.
+//! FF1 (NIST SP 800-38G) with AES-128, on numeral strings whose halves fit in 64 bits.
 //!
 //! The `fpe` crate computes the same function, at 4 times the cost or more: see
 //! `journal/masking-tokens.md`. The tests compare the two.
 
-use aes::Aes256Enc;
-use aes::cipher::{BlockEncrypt, KeyInit};
+use aes::Aes128Enc;
+use aes::cipher::consts::U16;
+use aes::cipher::{BlockBackend, BlockClosure, BlockEncrypt, BlockSizeUser, KeyInit};
 
 const ROUND_COUNT: u8 = 10;
 const BLOCK_LENGTH: usize = 16;
@@ -15,11 +16,11 @@ pub const MAX_DOMAIN_SIZE: u128 = 1 << 120;
 
 /// A keyed family of permutations.
 #[derive(Clone)]
-pub struct Ff1(Aes256Enc);
+pub struct Ff1(Aes128Enc);
 
 impl Ff1 {
-    pub fn new(key: &[u8; 32]) -> Self {
-        Self(Aes256Enc::new(key.into()))
+    pub fn new(key: &[u8; 16]) -> Self {
+        Self(Aes128Enc::new(key.into()))
     }
 
     /// Applies the permutation of `0..domain_size` that the low 56 bits of `tweak` select.
@@ -33,12 +34,13 @@ impl Ff1 {
         while radix > 1 << 16 {
             (radix, length) = (compute_ceiling_root(radix.into()), length * 2);
         }
-        let modulus = u128::from(radix.pow(length / 2));
+        let modulus = radix.pow(length / 2);
         let tweak = &tweak.to_le_bytes()[..TWEAK_LENGTH];
-        let mut halves = [(value / modulus) as u64, (value % modulus) as u64];
+        let left = divide(value, modulus);
+        let mut halves = [left as u64, (value - left * u128::from(modulus)) as u64];
         loop {
             halves = self.encrypt(radix as u32, length, tweak, halves);
-            let result = u128::from(halves[0]) * modulus + u128::from(halves[1]);
+            let result = u128::from(halves[0]) * u128::from(modulus) + u128::from(halves[1]);
             if result < domain_size {
                 return result;
             }
@@ -47,7 +49,29 @@ impl Ff1 {
 
     /// Algorithm 7 of the standard. `halves` are `NUM(A)` and `NUM(B)`, each below 2^63.
     #[inline(always)]
-    fn encrypt(&self, radix: u32, length: u32, tweak: &[u8], halves: [u64; 2]) -> [u64; 2] {
+    fn encrypt(&self, radix: u32, length: u32, tweak: &[u8], mut halves: [u64; 2]) -> [u64; 2] {
+        self.0.encrypt_with_backend(Rounds { radix, length, tweak, halves: &mut halves });
+        halves
+    }
+}
+
+/// One encryption. As a closure over the AES backend, it selects the CPU's instructions once, and
+/// its blocks stay in registers.
+struct Rounds<'a> {
+    radix: u32,
+    length: u32,
+    tweak: &'a [u8],
+    halves: &'a mut [u64; 2],
+}
+
+impl BlockSizeUser for Rounds<'_> {
+    type BlockSize = U16;
+}
+
+impl BlockClosure for Rounds<'_> {
+    #[inline(always)]
+    fn call<B: BlockBackend<BlockSize = U16>>(self, backend: &mut B) {
+        let Self { radix, length, tweak, halves } = self;
         let left_length = length / 2;
         let moduli = [left_length, length - left_length].map(|count| u64::from(radix).pow(count));
         let half_byte_count = ((moduli[1] - 1).ilog2() as usize + 1).div_ceil(8);
@@ -59,21 +83,20 @@ impl Ff1 {
             | tweak.len() as u128;
 
         // The CBC-MAC state up to the last block is the same in every round.
-        let mut state = self.encrypt_block(parameters);
+        let mut state = encrypt_block(backend, parameters);
         for chunk in tweak.chunks(BLOCK_LENGTH) {
-            let mut block = [0; BLOCK_LENGTH];
-            block[..chunk.len()].copy_from_slice(chunk);
-            state ^= u128::from_be_bytes(block);
+            let block = chunk.iter().fold(0, |block, &byte| block << 8 | u128::from(byte));
+            state ^= block << (8 * (BLOCK_LENGTH - chunk.len()));
             if chunk.len() + 1 + half_byte_count > BLOCK_LENGTH {
-                state = self.encrypt_block(state);
+                state = encrypt_block(backend, state);
             }
         }
 
-        let [mut left, mut right] = halves;
+        let [mut left, mut right] = *halves;
         for round in 0..ROUND_COUNT {
             let modulus = moduli[usize::from(round % 2)];
             let input = u128::from(round) << (8 * half_byte_count) | u128::from(right);
-            let output = self.encrypt_block(state ^ input);
+            let output = encrypt_block(backend, state ^ input);
             let offset = match half_byte_count {
                 ..=4 => (output >> 64) as u64 % modulus,
                 _ => ((output >> 32) % u128::from(modulus)) as u64,
@@ -81,20 +104,29 @@ impl Ff1 {
             let sum = left + offset;
             (left, right) = (right, sum.min(sum.wrapping_sub(modulus)));
         }
-        [left, right]
+        *halves = [left, right];
     }
+}
 
-    #[inline(always)]
-    fn encrypt_block(&self, input: u128) -> u128 {
-        let mut block = input.to_be_bytes().into();
-        self.0.encrypt_block(&mut block);
-        u128::from_be_bytes(block.into())
-    }
+#[inline(always)]
+fn encrypt_block(backend: &mut impl BlockBackend<BlockSize = U16>, input: u128) -> u128 {
+    let mut block = input.to_be_bytes().into();
+    backend.proc_block_inplace(&mut block);
+    u128::from_be_bytes(block.into())
+}
+
+/// Avoids the slow 128-bit division where `value` fits in 64 bits.
+#[inline]
+pub fn divide(value: u128, divisor: u64) -> u128 {
+    u64::try_from(value)
+        .map_or_else(|_| value / u128::from(divisor), |value| (value / divisor).into())
 }
 
 /// Returns the smallest integer whose square is at least `value`.
 fn compute_ceiling_root(value: u128) -> u64 {
     match u64::try_from(value - 1) {
+        // IEEE 754 square roots are correctly rounded, so this is exact on every machine.
+        Ok(predecessor @ ..0x1_0000_0000_0000) => (predecessor as f64).sqrt() as u64 + 1,
         Ok(predecessor) => predecessor.isqrt() + 1,
         Err(_) => (value - 1).isqrt() as u64 + 1,
     }
@@ -108,9 +140,9 @@ mod tests {
 
     use super::*;
 
-    const NIST_KEY: &str = "2B7E151628AED2A6ABF7158809CF4F3CEF4359D8D580AA4F7F036D6F04FC6A94";
+    const NIST_KEY: &str = "2B7E151628AED2A6ABF7158809CF4F3C";
 
-    fn get_nist_key() -> [u8; 32] {
+    fn get_nist_key() -> [u8; 16] {
         hex::decode(NIST_KEY).unwrap().try_into().unwrap()
     }
 
@@ -121,13 +153,13 @@ mod tests {
         })
     }
 
-    /// Samples 7 to 9 of NIST's FF1 examples, which are the ones with AES-256.
+    /// Samples 1 to 3 of NIST's FF1 examples, which are the ones with AES-128.
     #[test]
     fn matches_nist_samples() {
         for (radix, tweak, plaintext, ciphertext) in [
-            (10, "", "0123456789", "6657667009"),
-            (10, "39383736353433323130", "0123456789", "1001623463"),
-            (36, "3737373770717273373737", "0123456789abcdefghi", "xs8a0azh2avyalyzuwd"),
+            (10, "", "0123456789", "2433477484"),
+            (10, "39383736353433323130", "0123456789", "6124200773"),
+            (36, "3737373770717273373737", "0123456789abcdefghi", "a9tv40mll9kdu509eum"),
         ] {
             let parse = |text: &str| {
                 let numerals: Vec<_> =
@@ -156,7 +188,7 @@ mod tests {
             let numerals: Vec<_> =
                 (0..length).map(|_| random.random_range(0..radix) as u16).collect();
             let tweak: [u8; TWEAK_LENGTH] = random.random();
-            let reference = FF1::<aes::Aes256>::new(&get_nist_key(), radix).unwrap();
+            let reference = FF1::<aes::Aes128>::new(&get_nist_key(), radix).unwrap();
             let expected: Vec<u16> = reference
                 .encrypt(&tweak, &FlexibleNumeralString::from(numerals.clone()))
                 .unwrap()

@@ -1,6 +1,7 @@
 //! The token function. A token depends on the key and the value alone.
 
 mod alphabet;
+mod cache;
 mod card;
 mod datetime;
 mod ff1;
@@ -10,6 +11,7 @@ mod word;
 
 use std::net::Ipv4Addr;
 
+pub(crate) use cache::TokenCache;
 use ff1::Ff1;
 pub use span::split_words;
 pub(crate) use span::{SpanKind, may_be_sensitive, split_spans};
@@ -40,7 +42,7 @@ pub(crate) struct Tokenizer {
 impl Tokenizer {
     pub fn new(key: &Key) -> Self {
         Self {
-            cipher: Ff1::new(&key.derive_subkey("shadowtee token cipher")),
+            cipher: Ff1::new(&key.derive_subkey("shadowtee token cipher").as_chunks().0[0]),
             hash_key: key.derive_subkey("shadowtee token hash"),
         }
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::card::find_brand_prefix_length;
 use super::datetime::DateTime;
 use super::number::is_complete_mobile_number;
-use super::word::{compute_iban_remainder, is_hex_word};
+use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
 use crate::jwt;
 
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
@@ -109,37 +109,48 @@ pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)>
     })
 }
 
-/// A quick test that is true for every text with a sensitive span.
+/// A quick test that is true for every text with a sensitive span: it has an `@`, an escape, 8
+/// digits, or the punctuation or capitals of a credential.
+#[inline]
 pub fn may_be_sensitive(text: &str) -> bool {
+    const THRESHOLD: usize = 8;
+    const WEIGHTS: [u8; 256] = {
+        let mut weights = [0; 256];
+        let mut digit = b'0';
+        while digit <= b'9' {
+            weights[digit as usize] = 1;
+            digit += 1;
+        }
+        (weights[b'@' as usize], weights[b'%' as usize]) = (THRESHOLD as u8, THRESHOLD as u8);
+        weights
+    };
     if text.len() < "a@b.cd".len() {
         return false;
     }
-    let weigh_byte = |byte: u8| {
-        usize::from(byte.is_ascii_digit()) + 8 * usize::from(matches!(byte, b'@' | b'%'))
+    if text.bytes().map(|byte| usize::from(WEIGHTS[usize::from(byte)])).sum::<usize>() >= THRESHOLD
+    {
+        return !(text.len() == UUID_SHAPE.len() && is_uuid(text));
+    }
+    let has_credential_start = |pair: &[u8]| {
+        matches!(
+            pair,
+            b"ey" | b"ew" | b"k_" | b"wh" | b"gh" | b"b_" | b"gl" | b"xo" | b"AK" | b"AS" | b"AI"
+        )
     };
-    text.bytes().map(weigh_byte).sum::<usize>() >= 8
-        || (text.len() >= MIN_SECRET_LENGTH
-            && text.as_bytes().windows(3).any(|window| {
-                matches!(
-                    window,
-                    b"eyJ"
-                        | b"k_l"
-                        | b"k_t"
-                        | b"whs"
-                        | b"ghp"
-                        | b"gho"
-                        | b"ghs"
-                        | b"b_p"
-                        | b"glp"
-                        | b"xox"
-                        | b"AKI"
-                        | b"ASI"
-                        | b"AIz"
-                )
-            }))
+    text.len() >= MIN_SECRET_LENGTH && text.as_bytes().windows(2).any(has_credential_start)
 }
 
-/// Whether `text` starts with `shape`, in which `0` is a digit and `x` is a hexadecimal digit.
+/// Whether `text` starts with a UUID. It has no branch per byte, so it is vectorized.
+fn is_uuid(text: &str) -> bool {
+    let Some(bytes) = text.as_bytes().first_chunk::<{ UUID_SHAPE.len() }>() else {
+        return false;
+    };
+    let hex_count: u8 = bytes.iter().map(|byte| u8::from(byte.is_ascii_hexdigit())).sum();
+    usize::from(hex_count) == UUID_DIGIT_COUNT
+        && [8, 13, 18, 23].iter().all(|&index| bytes[index] == b'-')
+}
+
+/// Whether `text` starts with `shape`, in which `0` is a digit.
 pub fn has_shape(text: &str, shape: &str) -> bool {
     has_separated_shape(text, shape, b'-')
 }
@@ -148,7 +159,6 @@ fn has_separated_shape(text: &str, shape: &str, separator: u8) -> bool {
     text.len() >= shape.len()
         && text.bytes().zip(shape.bytes()).all(|(byte, expected)| match expected {
             b'0' => byte.is_ascii_digit(),
-            b'x' => byte.is_ascii_hexdigit(),
             b'-' => byte == separator,
             _ => byte == expected,
         })
@@ -162,6 +172,7 @@ fn count_digits(text: &str) -> usize {
     text.bytes().take_while(u8::is_ascii_digit).count()
 }
 
+#[inline]
 fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
     &text[..text.find(|character| !is_member(character)).unwrap_or(text.len())]
 }
@@ -169,7 +180,7 @@ fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
 /// Matches the span that starts `text`, whose first character is alphanumeric.
 fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
     let word = get_prefix(text, char::is_alphanumeric);
-    if word.len() == 8 && has_shape(text, UUID_SHAPE) && is_word_end(text, UUID_SHAPE.len()) {
+    if word.len() == 8 && is_uuid(text) && is_word_end(text, UUID_SHAPE.len()) {
         return (UUID_SHAPE.len(), SpanKind::Uuid);
     }
     if count_digits(word) == word.len() {
@@ -309,6 +320,9 @@ fn match_email(text: &str) -> Option<usize> {
 }
 
 fn match_secret(text: &str) -> Option<usize> {
+    if !matches!(text.as_bytes(), [b's' | b'r' | b'w' | b'g' | b'x' | b'A', ..]) {
+        return None;
+    }
     let prefix = SECRET_PREFIXES.iter().find(|prefix| text.starts_with(**prefix))?;
     let secret = get_prefix(text, |symbol| symbol.is_alphanumeric() || "_-".contains(symbol));
     let is_aws_key = secret.len() == 20 && !secret.contains(['_', '-']);

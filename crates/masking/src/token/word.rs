@@ -1,8 +1,10 @@
 //! Tokens for words, UUIDs and IBANs: a permutation of the strings that have the same shape.
 
+use smallvec::SmallVec;
+
 use super::Tokenizer;
 use super::alphabet::find_in_alphabet;
-use super::ff1::MAX_DOMAIN_SIZE;
+use super::ff1::{MAX_DOMAIN_SIZE, divide};
 
 const DIGITS: &[char] = &['0', '1', '2', '3', '4', '5', '6', '7', '8', '9'];
 const LETTERS: &[char] = &[
@@ -17,6 +19,8 @@ pub const UUID_DIGIT_COUNT: usize = 32;
 const UUID_FIXED_INDEXES: [usize; 2] = [12, 16];
 const FNV_PRIME: u64 = 0x100_0000_01b3;
 
+type Symbols = SmallVec<[Symbol; UUID_DIGIT_COUNT]>;
+
 /// One position of a word. An empty `alphabet` means that `original` is kept.
 pub struct Symbol {
     original: char,
@@ -26,6 +30,7 @@ pub struct Symbol {
 }
 
 impl Symbol {
+    #[inline]
     fn new(original: char, is_hex: bool) -> Self {
         let (alphabet, index, is_uppercase) = match original {
             '0'..='9' => (DIGITS, original as usize - '0' as usize, false),
@@ -40,10 +45,12 @@ impl Symbol {
         Self { original, alphabet, index, is_uppercase }
     }
 
+    #[inline]
     fn to_character(&self) -> char {
         match self.alphabet.get(self.index) {
             None => self.original,
             Some(&character) if !self.is_uppercase => character,
+            Some(&character) if character.is_ascii() => character.to_ascii_uppercase(),
             Some(&character) => character.to_uppercase().next().unwrap_or(character),
         }
     }
@@ -70,7 +77,7 @@ impl Tokenizer {
         if is_fixed_word(word) {
             return output.push_str(word);
         }
-        let mut symbols: Vec<_> = word.chars().map(|symbol| Symbol::new(symbol, is_hex)).collect();
+        let mut symbols: Symbols = word.chars().map(|symbol| Symbol::new(symbol, is_hex)).collect();
         keep_leading_zeros(&mut symbols);
         // Cycle walking keeps the permutation inside the class of `word`.
         let start = output.len();
@@ -88,7 +95,7 @@ impl Tokenizer {
     /// Appends the token of 32 hexadecimal digits, with or without hyphens.
     pub(super) fn write_uuid(&self, uuid: &str, output: &mut String) {
         let digits = uuid.chars().filter(|&character| character != '-');
-        let mut symbols: Vec<_> = digits.map(|digit| Symbol::new(digit, true)).collect();
+        let mut symbols: Symbols = digits.map(|digit| Symbol::new(digit, true)).collect();
         for index in UUID_FIXED_INDEXES {
             symbols[index].alphabet = &[];
         }
@@ -101,7 +108,7 @@ impl Tokenizer {
     /// and `0.50` stay equal.
     pub(super) fn write_fraction(&self, digits: &str, output: &mut String) {
         let significant = digits.trim_end_matches('0');
-        let mut symbols: Vec<_> =
+        let mut symbols: Symbols =
             significant.chars().map(|digit| Symbol::new(digit, true)).collect();
         symbols.last_mut().map(Symbol::exclude_zero);
         self.permute_symbols(&mut symbols);
@@ -112,7 +119,7 @@ impl Tokenizer {
     /// Appends the token of a valid IBAN: the same country, with new check digits.
     pub(super) fn write_iban(&self, iban: &str, output: &mut String) {
         let account = iban[4..].chars().filter(char::is_ascii_alphanumeric);
-        let mut symbols: Vec<_> = account.map(|symbol| Symbol::new(symbol, false)).collect();
+        let mut symbols: Symbols = account.map(|symbol| Symbol::new(symbol, false)).collect();
         self.permute_symbols(&mut symbols);
         let account: String = symbols.iter().map(Symbol::to_character).collect();
         let country = &iban[..2];
@@ -128,7 +135,7 @@ impl Tokenizer {
             let (mut value, mut domain_size, mut symbol_count) = (0_u128, 1_u128, 0);
             for symbol in symbols.iter() {
                 let radix = symbol.alphabet.len().max(1) as u128;
-                if domain_size.saturating_mul(radix) > MAX_DOMAIN_SIZE {
+                if domain_size >> 64 != 0 && domain_size.saturating_mul(radix) > MAX_DOMAIN_SIZE {
                     break;
                 }
                 if let Some(&first) = symbol.alphabet.first() {
@@ -144,10 +151,7 @@ impl Tokenizer {
             let (chunk, rest) = symbols.split_at_mut(symbol_count);
             for symbol in chunk.iter_mut().rev().filter(|symbol| !symbol.alphabet.is_empty()) {
                 let radix = symbol.alphabet.len() as u64;
-                let quotient = match u64::try_from(value) {
-                    Ok(small_value) => u128::from(small_value / radix),
-                    Err(_) => value / u128::from(radix),
-                };
+                let quotient = divide(value, radix);
                 symbol.index = (value - quotient * u128::from(radix)) as usize;
                 value = quotient;
             }
