@@ -43,9 +43,13 @@ pub struct UnclassifiedField {
 /// One unmasked leaf, for the set-up tools. It implements neither `Debug` nor `Serialize`.
 #[derive(Clone)]
 pub struct FieldSample {
+    /// The keys from the root, such as `request`, or from the column.
     pub keys: Vec<String>,
+    /// The decoded text, or the literal of a number or boolean.
     pub value: String,
+    /// What the policy does with it.
     pub action: Action,
+    /// Whether a rule selects it.
     pub is_classified: bool,
 }
 
@@ -104,7 +108,7 @@ pub fn scrub_key(key: &str) -> &str {
         && !name.starts_with(|first: char| first.is_ascii_digit())
         && name.bytes().filter(u8::is_ascii_digit).count() <= 3
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
-        && !crate::token::split_spans(name).any(|(_, kind)| kind.is_sensitive());
+        && !crate::has_sensitive_value(name);
     if is_identifier { key } else { "*" }
 }
 

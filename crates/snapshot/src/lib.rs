@@ -15,6 +15,6 @@ pub use crate::error::SnapshotError;
 pub use crate::progress::{Phase, Progress, ProgressReport};
 pub use crate::schema::{
     Column, Constraint, ConstraintKind, DatabaseSchema, QualifiedName, Table, ValueType,
-    read_schema,
+    quote_identifier, read_schema,
 };
 pub use crate::source::Source;

@@ -13,7 +13,8 @@ use std::sync::Arc;
 pub(crate) use automaton::{Automaton, Cursor};
 use file::{PRESETS, PolicyFile, Scope, check_result};
 pub(crate) use route::{PathSegment, RoutePattern};
-pub(crate) use selector::{Segment, format_selector};
+pub use selector::format_selector;
+pub(crate) use selector::{Segment, is_match};
 use shadowtee_capture::Request;
 use shadowtee_config::{ConfigError, InvalidValue, parse_toml};
 
@@ -150,12 +151,6 @@ impl Policy {
     /// Whether a route matches `request`.
     pub fn is_declared(&self, direction: Direction, request: &Request) -> bool {
         self.find_route(direction, request).is_some()
-    }
-
-    /// Whether the two policies mask every database column alike.
-    pub fn has_same_table_rules(&self, other: &Self) -> bool {
-        let describe = |policy: &Self| describe_rules(policy.list_table_sections());
-        describe(self) == describe(other)
     }
 
     pub(crate) fn find_route(&self, direction: Direction, request: &Request) -> Option<&Route> {

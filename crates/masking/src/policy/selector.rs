@@ -56,7 +56,6 @@ pub fn format_selector<'a>(keys: impl IntoIterator<Item = &'a str>) -> String {
 }
 
 /// Whether `segments` match `keys`, or only their beginning if `allows_descendants`.
-#[allow(dead_code)]
 pub fn is_match(segments: &[Segment], keys: &[String], allows_descendants: bool) -> bool {
     let is_rest_match = |rest, skipped: usize| is_match(rest, &keys[skipped..], allows_descendants);
     match segments.split_first() {

@@ -42,11 +42,13 @@ mod key;
 mod ledger;
 mod log;
 mod mask;
+mod policy;
 mod recorder;
 mod replay;
 mod report;
 mod run;
 mod sandbox;
+mod scan;
 mod snapshot;
 mod status;
 mod teardown;
@@ -68,11 +70,13 @@ define_commands! {
     Ledger => ledger,
     Log => log,
     Mask => mask,
+    Policy => policy,
     Recorder => recorder,
     Replay => replay,
     Report => report,
     Run => run,
     Sandbox => sandbox,
+    Scan => scan,
     Snapshot => snapshot,
     Status => status,
     Teardown => teardown,

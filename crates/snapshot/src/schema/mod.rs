@@ -50,7 +50,8 @@ impl fmt::Display for QualifiedName {
     }
 }
 
-pub(crate) fn quote_identifier(name: &str) -> String {
+/// Returns `name` as an SQL identifier.
+pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -1,0 +1,168 @@
+//! OpenAPI 2 and 3 descriptions, in JSON or YAML. Each response of each operation becomes one
+//! exchange with placeholder values. The file's own examples are not read.
+
+use std::path::Path;
+
+use serde_json::{Map, Value, json};
+use shadowtee_capture::{Exchange, Headers, Outcome, Request, Response};
+use shadowtee_masking::Direction;
+
+use crate::{AuditError, Sample, read_text};
+
+/// The placeholder of a string that the description limits to an enumeration.
+pub const ENUM_PLACEHOLDER: &str = "enumerated";
+const TEXT_PLACEHOLDER: &str = "text";
+const METHODS: &[&str] = &["get", "put", "post", "delete", "options", "head", "patch"];
+const MAX_DEPTH: usize = 12;
+/// Bounds the expansion of schemas that refer to each other.
+const MAX_SCHEMAS_PER_BODY: usize = 5000;
+
+/// Reads the operations of the description at `path` as inbound traffic.
+pub fn read_openapi(path: &Path) -> Result<Vec<Sample>, AuditError> {
+    let to_error = |message| AuditError::Invalid { path: path.into(), message };
+    let text = read_text(path)?;
+    // YAML allows keys that are not strings, such as status codes.
+    let document: Value = serde_json::from_str(&text).or_else(|_| {
+        let yaml: serde_norway::Value =
+            serde_norway::from_str(&text).map_err(|error| to_error(error.to_string()))?;
+        serde_json::to_value(yaml).map_err(|error| to_error(error.to_string()))
+    })?;
+    let paths = document["paths"]
+        .as_object()
+        .ok_or_else(|| to_error("an OpenAPI file must have `paths`".into()))?;
+    let server =
+        document["servers"][0]["url"].as_str().or(document["basePath"].as_str()).unwrap_or("");
+    let server = server.split_once("://").map_or(server, |(_, location)| location);
+    let base_path = server[server.find('/').unwrap_or(server.len())..].trim_end_matches('/');
+
+    let description = Description(&document);
+    let mut samples = Vec::new();
+    for (template, item) in paths.iter().filter(|(template, _)| template.starts_with('/')) {
+        let (template, item) = (format!("{base_path}{template}"), description.resolve(item));
+        for (method, operation) in
+            METHODS.iter().filter_map(|method| Some((method, item.get(method)?)))
+        {
+            let request = description.build_request(method, &template, item, operation);
+            let responses = operation["responses"].as_object().into_iter().flat_map(Map::values);
+            for response in responses.chain([&Value::Null]) {
+                let (headers, body) = description.build_content(response);
+                let outcome = Outcome::Response(Response {
+                    headers,
+                    body: body.into(),
+                    ..Response::default()
+                });
+                let exchange = Exchange { request: request.clone(), outcome };
+                samples.push(Sample {
+                    direction: Direction::Inbound,
+                    template: Some(template.clone()),
+                    exchange,
+                });
+            }
+        }
+    }
+    Ok(samples)
+}
+
+struct Description<'a>(&'a Value);
+
+impl<'a> Description<'a> {
+    /// Follows references within the file.
+    fn resolve(&self, value: &'a Value) -> &'a Value {
+        let follow = |value: &&Value| self.0.pointer(value["$ref"].as_str()?.strip_prefix('#')?);
+        std::iter::successors(Some(value), follow).take(MAX_DEPTH).last().unwrap_or(value)
+    }
+
+    fn build_request(
+        &self,
+        method: &str,
+        template: &str,
+        item: &'a Value,
+        operation: &'a Value,
+    ) -> Request {
+        let (mut headers, mut body) = self.build_content(&operation["requestBody"]);
+        let (mut path, mut query) =
+            (template.to_owned(), form_urlencoded::Serializer::new(String::new()));
+        let lists =
+            [item, operation].into_iter().filter_map(|owner| owner["parameters"].as_array());
+        for parameter in lists.flatten().map(|parameter| self.resolve(parameter)) {
+            let name = parameter["name"].as_str().unwrap_or_default();
+            let example = self.build_example(parameter.get("schema").unwrap_or(parameter));
+            let example = example.get(0).unwrap_or(&example);
+            let value = example.as_str().map_or_else(|| example.to_string(), str::to_owned);
+            match parameter["in"].as_str() {
+                Some("path") => path = path.replace(&format!("{{{name}}}"), &value),
+                Some("query") => _ = query.append_pair(name, &value),
+                Some("header") => headers.push(name, value.as_bytes()),
+                Some("cookie") => headers.push("cookie", format!("{name}={value}").as_bytes()),
+                Some("body") => body = self.build_content(parameter).1,
+                _ => {}
+            }
+        }
+        let target = format!("{path}?{}", query.finish());
+        Request {
+            method: method.to_ascii_uppercase(),
+            target,
+            headers,
+            body: body.into(),
+            ..Request::default()
+        }
+    }
+
+    /// Builds a JSON body whatever the media type, because selectors are the same for all.
+    fn build_content(&self, message: &'a Value) -> (Headers, Vec<u8>) {
+        let message = self.resolve(message);
+        let media_types = message["content"].as_object().into_iter().flat_map(Map::values);
+        let schema = media_types.chain([message]).find_map(|owner| owner.get("schema"));
+        let names = message["headers"].as_object().into_iter().flat_map(Map::keys);
+        let body = schema.map(|schema| self.build_example(schema).to_string());
+        (names.map(|name| (name, TEXT_PLACEHOLDER)).collect(), body.unwrap_or_default().into())
+    }
+
+    fn build_example(&self, schema: &'a Value) -> Value {
+        self.expand_schema(schema, &mut Vec::new(), &mut 0)
+    }
+
+    /// Returns a value with every field of `schema`. Arrays are transparent to selectors, so the
+    /// members of `allOf`, `anyOf` and `oneOf` become the elements of one.
+    fn expand_schema(
+        &self,
+        schema: &'a Value,
+        ancestors: &mut Vec<&'a Value>,
+        schema_count: &mut usize,
+    ) -> Value {
+        let schema = self.resolve(schema);
+        let is_recursive = ancestors.iter().any(|ancestor| std::ptr::eq(*ancestor, schema));
+        if is_recursive || ancestors.len() > MAX_DEPTH || *schema_count > MAX_SCHEMAS_PER_BODY {
+            return Value::Null;
+        }
+        *schema_count += 1;
+        ancestors.push(schema);
+        let mut expand = |child| self.expand_schema(child, ancestors, schema_count);
+        let members = ["allOf", "anyOf", "oneOf"]
+            .into_iter()
+            .filter_map(|key| schema[key].as_array())
+            .flatten();
+        let mut parts: Vec<_> = members.chain(schema.get("items")).map(&mut expand).collect();
+        let properties = schema["properties"].as_object().into_iter().flatten();
+        let mut fields: Map<_, _> =
+            properties.map(|(name, child)| (name.clone(), expand(child))).collect();
+        if schema["additionalProperties"].is_object() {
+            fields.insert("*".into(), expand(&schema["additionalProperties"]));
+        }
+        ancestors.pop();
+
+        let type_name = schema["type"].as_str().or(schema["type"][0].as_str());
+        match (type_name, parts.is_empty(), fields.is_empty()) {
+            (_, false, _) => {
+                parts.push(fields.into());
+                parts.into()
+            }
+            (_, _, false) | (Some("object"), ..) => fields.into(),
+            _ if schema["enum"].is_array() => ENUM_PLACEHOLDER.into(),
+            (Some("integer" | "number"), ..) => json!(1),
+            (Some("boolean"), ..) => json!(true),
+            _ if schema["format"] == "email" => "user@example.test".into(),
+            _ => TEXT_PLACEHOLDER.into(),
+        }
+    }
+}

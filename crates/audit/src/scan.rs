@@ -1,0 +1,245 @@
+//! Searches stored data for values that masking should have removed.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use aho_corasick::AhoCorasick;
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
+use serde::Serialize;
+use shadowtee_capture::Capture;
+use shadowtee_masking::{Masker, find_unmasked_values};
+
+use crate::{AuditError, read_text};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+/// Each chunk is searched with this much of its neighbors. It exceeds every pattern.
+const CONTEXT_BYTES: usize = 16 << 10;
+/// Shorter values occur in tokens and binary data by chance.
+const VALUE_LENGTHS: std::ops::RangeInclusive<usize> = 4..=2048;
+const MIN_ENCODED_LENGTH: usize = 8;
+const MAX_LEAK_COUNT: usize = 1000;
+
+/// The occurrences of one value, or one kind of value, in one file or record.
+#[derive(Debug, Serialize)]
+pub struct Leak {
+    /// The file, capture or run.
+    pub location: String,
+    /// The kind of value, or its line in the list. Never the value.
+    pub description: String,
+    /// The offset of the first occurrence, after decompression.
+    pub offset: u64,
+    /// The number of occurrences.
+    pub count: u64,
+}
+
+/// Finds listed values in any of their usual encodings, and values that cannot be tokens.
+pub struct Scanner {
+    searcher: AhoCorasick,
+    /// For each pattern of `searcher`, the line of its value.
+    line_numbers: Vec<usize>,
+    masker: Option<Masker>,
+    leaks: BTreeMap<(String, String), Leak>,
+    /// The bytes searched so far.
+    pub byte_count: u64,
+    /// The occurrences found so far. Only the first 1,000 locations are listed.
+    pub leak_count: u64,
+}
+
+impl Scanner {
+    /// `values_file` has one value per line. Without `masker`, only listed cards are found.
+    pub fn new(values_file: Option<&Path>, masker: Option<Masker>) -> Result<Self, AuditError> {
+        let to_error = |message| AuditError::Invalid {
+            path: values_file.unwrap_or(Path::new("")).into(),
+            message,
+        };
+        let mut patterns = BTreeMap::new();
+        let text = values_file.map(read_text).transpose()?.unwrap_or_default();
+        for (line_number, value) in
+            (1..).zip(text.lines().map(str::trim)).filter(|(_, value)| !value.is_empty())
+        {
+            if !VALUE_LENGTHS.contains(&value.len()) || value.contains('\r') {
+                return Err(to_error(format!(
+                    "line {line_number} must be one value of {VALUE_LENGTHS:?} bytes, ended by LF or CRLF"
+                )));
+            }
+            patterns.extend(
+                list_encodings(value)
+                    .into_iter()
+                    .map(|pattern| (pattern.to_ascii_lowercase(), line_number)),
+            );
+        }
+        if values_file.is_some() && patterns.is_empty() {
+            return Err(to_error("the file lists no value".into()));
+        }
+        let searcher = AhoCorasick::builder().ascii_case_insensitive(true).build(patterns.keys());
+        let searcher = searcher.map_err(|error| to_error(error.to_string()))?;
+        Ok(Self {
+            searcher,
+            line_numbers: patterns.into_values().collect(),
+            masker,
+            leaks: BTreeMap::new(),
+            byte_count: 0,
+            leak_count: 0,
+        })
+    }
+
+    /// Searches the regular files at or under `root`, except `excluded_file`, and returns their
+    /// number. It decompresses gzip and zstd files, and follows no link below `root`.
+    pub fn scan_path(
+        &mut self,
+        root: &Path,
+        excluded_file: Option<&Path>,
+    ) -> Result<u64, AuditError> {
+        let excluded_file = excluded_file.and_then(|path| path.canonicalize().ok());
+        let mut file_count = 0;
+        for entry in walkdir::WalkDir::new(root).sort_by_file_name() {
+            let (path, result) = match entry {
+                Ok(entry)
+                    if !entry.file_type().is_file()
+                        || entry.path().canonicalize().ok() == excluded_file =>
+                {
+                    continue;
+                }
+                Ok(entry) => (entry.path().to_owned(), self.scan_file(entry.path())),
+                Err(error) => (error.path().unwrap_or(root).to_owned(), Err(error.into())),
+            };
+            match result {
+                Ok(()) => file_count += 1,
+                // A running cluster deletes files.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && path != root => {}
+                Err(source) => return Err(AuditError::Read { path, source }),
+            }
+        }
+        Ok(file_count)
+    }
+
+    fn scan_file(&mut self, path: &Path) -> io::Result<()> {
+        let mut file = BufReader::new(File::open(path)?);
+        let location = path.display().to_string();
+        match file.fill_buf()? {
+            [0x1f, 0x8b, 8, ..] => {
+                self.scan_stream(&location, flate2::bufread::MultiGzDecoder::new(file))
+            }
+            [0x28, 0xb5, 0x2f, 0xfd, ..] => {
+                self.scan_stream(&location, zstd::Decoder::with_buffer(file)?)
+            }
+            _ => self.scan_stream(&location, file),
+        }
+    }
+
+    fn scan_stream(&mut self, location: &str, mut input: impl Read) -> io::Result<()> {
+        let (mut window, mut window_offset, mut start) = (Vec::new(), 0, 0);
+        while input.by_ref().take(CHUNK_BYTES).read_to_end(&mut window)? as u64 == CHUNK_BYTES {
+            self.scan_window(location, &window, start..window.len() - CONTEXT_BYTES, window_offset);
+            window_offset += window.drain(..window.len() - 2 * CONTEXT_BYTES).len() as u64;
+            start = CONTEXT_BYTES;
+        }
+        self.scan_window(location, &window, start..window.len(), window_offset);
+        Ok(())
+    }
+
+    /// Searches every part of a saved capture.
+    pub fn scan_capture(&mut self, capture: &Capture) {
+        let request = &capture.exchange.request;
+        let mut parts =
+            vec![request.authority.as_bytes(), request.target.as_bytes(), &request.body];
+        let response = capture.exchange.outcome.response();
+        parts.extend(response.map(|response| &response.body[..]));
+        let header_lists =
+            response.into_iter().flat_map(|response| [&response.headers, &response.trailers]);
+        let fields = header_lists.chain([&request.headers]).flat_map(|headers| headers.iter());
+        parts.extend(fields.flat_map(|(name, value)| [name.as_bytes(), value]));
+        self.scan_bytes(
+            &format!("capture {} ({})", capture.header.id, capture.route),
+            &parts.join(&b'\n'),
+        );
+    }
+
+    /// Searches `bytes`, which came from `location`.
+    pub fn scan_bytes(&mut self, location: &str, bytes: &[u8]) {
+        self.scan_window(location, bytes, 0..bytes.len(), 0);
+    }
+
+    /// Records the matches in `window` that start in `range`.
+    fn scan_window(
+        &mut self,
+        location: &str,
+        window: &[u8],
+        range: std::ops::Range<usize>,
+        window_offset: u64,
+    ) {
+        self.byte_count += range.len() as u64;
+        let describe_line =
+            |index: usize| format!("the value on line {}", self.line_numbers[index]);
+        let listed = self
+            .searcher
+            .find_iter(window)
+            .map(|found| (found.start(), describe_line(found.pattern().as_usize())));
+        let ascii: String =
+            window.iter().map(|&byte| if byte.is_ascii() { byte.into() } else { '\0' }).collect();
+        let detected = find_unmasked_values(&ascii, self.masker.as_ref())
+            .map(|(found, kind)| (found.start, kind.to_owned()));
+        for (start, description) in
+            listed.chain(detected).filter(|(start, _)| range.contains(start))
+        {
+            self.leak_count += 1;
+            let key = (location.to_owned(), description.clone());
+            if self.leaks.len() < MAX_LEAK_COUNT || self.leaks.contains_key(&key) {
+                let leak = Leak {
+                    location: location.into(),
+                    description,
+                    offset: window_offset + start as u64,
+                    count: 0,
+                };
+                self.leaks.entry(key).or_insert(leak).count += 1;
+            }
+        }
+    }
+
+    /// Lists what was found, by location.
+    pub fn list_leaks(&self) -> Vec<&Leak> {
+        self.leaks.values().collect()
+    }
+}
+
+/// Returns `value` as text, URLs, forms, JSON, XML, UTF-16, hexadecimal and base64 write it.
+fn list_encodings(value: &str) -> Vec<Vec<u8>> {
+    let form: String = form_urlencoded::byte_serialize(value.as_bytes()).collect();
+    let json = serde_json::json!(value).to_string();
+    let json = &json[1..json.len() - 1];
+    let escape_unit = |unit: u16| {
+        if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") }
+    };
+    let texts = [
+        value.into(),
+        value.to_uppercase(),
+        value.to_lowercase(),
+        form.replace('+', "%20"),
+        form,
+        json.into(),
+        json.encode_utf16().map(escape_unit).collect(),
+        value.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
+    ];
+    let mut derived = vec![
+        hex::encode(value).into_bytes(),
+        value.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    if !value.contains(char::is_alphabetic) {
+        derived.push(value.bytes().filter(u8::is_ascii_digit).collect());
+    }
+    // Base64 has one form for each of the three alignments. Whole groups do not depend on context.
+    for aligned in
+        (0..3).map(|skipped| value.as_bytes()[skipped..].as_chunks::<3>().0.as_flattened())
+    {
+        derived.extend(
+            [STANDARD_NO_PAD.encode(aligned), URL_SAFE_NO_PAD.encode(aligned)]
+                .map(String::into_bytes),
+        );
+    }
+    derived.retain(|pattern| pattern.len() >= MIN_ENCODED_LENGTH);
+    derived.extend(texts.map(String::into_bytes));
+    derived
+}

@@ -1,0 +1,85 @@
+//! Guesses a field's action from its name and its sampled values. In doubt, it is tokenized.
+
+use heck::ToSnakeCase;
+use shadowtee_masking::{Action, has_sensitive_value, is_secret_name};
+
+use crate::sample::ENUM_PLACEHOLDER;
+
+/// Words that make a field and everything below it personal, even if its name ends in `id`.
+const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gender health iban income licence license medical \
+    national passport religion salary secret session sex sid ssn token vat";
+const PERSONAL_WORDS: &str = "account address card city comment email firstname ip lastname lat latitude lng login lon \
+    longitude message mobile name note notes phone postal postcode street surname text username zip";
+const IDENTIFIER_WORDS: &str = "id ids sku uuid";
+const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes offset page pence \
+    percent position price qty quantity rate rating seconds size stock subtotal tax tip total version";
+const ENUM_WORDS: &str = "brand category channel currency direction error format kind lang language level locale method \
+    mode platform role sort state status tier type unit version";
+const TIME_WORDS: &str = "at created expires timestamp update updated";
+
+/// An action, and the comment that explains it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Suggestion(pub Action, pub &'static str);
+
+pub const PERSONAL: Suggestion = Suggestion(Action::Tokenize, "named like personal data");
+pub const UNKNOWN: Suggestion =
+    Suggestion(Action::Tokenize, "unknown: keep it if the service branches on it");
+
+/// What the sampled values of a field have in common.
+#[derive(Clone, Copy, Default)]
+pub struct ValueSummary {
+    value_count: usize,
+    number_count: usize,
+    boolean_count: usize,
+    has_enumeration: bool,
+    has_sensitive_value: bool,
+    has_free_text: bool,
+}
+
+impl ValueSummary {
+    pub fn add_value(&mut self, value: &str) {
+        self.value_count += usize::from(!value.is_empty());
+        self.number_count += usize::from(value.parse::<f64>().is_ok());
+        self.boolean_count += usize::from(matches!(value, "true" | "false"));
+        self.has_enumeration |= value == ENUM_PLACEHOLDER;
+        self.has_sensitive_value |= has_sensitive_value(value);
+        self.has_free_text |= value.len() > 64 || value.trim().contains(' ');
+    }
+}
+
+/// Suggests the action on the field at `keys`.
+pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
+    let name = keys.last().map_or("", String::as_str);
+    let (snake_name, snake_path) = (name.to_snake_case(), keys.join("_").to_snake_case());
+    let last_word = snake_name.rsplit('_').next().unwrap_or_default();
+    let is_listed = |list: &str, word: &str| list.split(' ').any(|listed| listed == word);
+    let has_word = |list, text: &str| text.split('_').any(|word| is_listed(list, word));
+    let keep = |reason| Suggestion(Action::Keep, reason);
+
+    if values.boolean_count > 0 && values.boolean_count == values.value_count {
+        keep("boolean")
+    } else if is_secret_name(name) || snake_name.ends_with("api_key") {
+        Suggestion(Action::Redact, "named like a secret")
+    } else if values.has_sensitive_value {
+        Suggestion(Action::Tokenize, "a detector matched its values")
+    } else if has_word(SENSITIVE_WORDS, &snake_path) || snake_name == "tax_id" {
+        PERSONAL
+    } else if values.has_enumeration {
+        keep("enum")
+    } else if is_listed(IDENTIFIER_WORDS, last_word) && !values.has_free_text {
+        keep("identifier")
+    } else if is_listed(AMOUNT_WORDS, last_word) && values.number_count == values.value_count {
+        keep("amount")
+    } else if is_listed(ENUM_WORDS, last_word)
+        && !values.has_free_text
+        && !snake_path.contains("address")
+    {
+        keep("named like an enum")
+    } else if is_listed(TIME_WORDS, last_word) {
+        keep("timestamp")
+    } else if has_word(PERSONAL_WORDS, &snake_path) {
+        PERSONAL
+    } else {
+        UNKNOWN
+    }
+}

@@ -1,0 +1,172 @@
+//! `shadowtee policy`
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use shadowtee_audit::{
+    DatabaseSample, Sample, check_policy, read_har, read_openapi, record_live_samples,
+    suggest_policy,
+};
+use shadowtee_masking::{Direction, Policy};
+
+use super::options::ConfigOption;
+use super::output::print_json;
+
+/// Drafts and checks the masking policy. No sampled value is stored or printed.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    config: ConfigOption,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Writes a commented draft of a policy to stdout.
+    #[command(after_help = "Examples:
+  shadowtee policy suggest --openapi api.yaml --database > policy.toml
+  shadowtee policy suggest --har browser.har --outbound-har providers.har > policy.toml
+  shadowtee policy suggest --live-socket /run/shadowtee/sample.sock --duration 1m > policy.toml")]
+    Suggest(Sources),
+    /// Finds violated constraints, broken joins, undeclared routes and rules that never match.
+    ///
+    /// The exit status is 1 if it finds any. Without a source, it checks only the syntax.
+    #[command(after_help = "Examples:
+  shadowtee policy check --database --har browser.har
+  shadowtee policy check --policy draft.toml --openapi api.yaml --json")]
+    Check {
+        /// The policy. Default: masking.policy_file of the configuration.
+        #[arg(long, value_name = "FILE")]
+        policy: Option<PathBuf>,
+        #[command(flatten)]
+        sources: Sources,
+        /// Prints the findings as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Sources {
+    /// Reads the schema and the first rows of each table at database.source_url.
+    #[arg(long)]
+    database: bool,
+    /// The service's OpenAPI description, in JSON or YAML. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    openapi: Vec<PathBuf>,
+    /// An HTTP Archive of requests to the service. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    har: Vec<PathBuf>,
+    /// An HTTP Archive of the service's own calls. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    outbound_har: Vec<PathBuf>,
+    /// Samples the tees that have this as their agent socket. Restart them before an agent uses it.
+    #[arg(long, value_name = "SOCKET")]
+    live_socket: Option<PathBuf>,
+    /// The longest time to sample live traffic.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The most rows per table, and the most live exchanges.
+    #[arg(long, value_name = "COUNT", default_value_t = 1000)]
+    sample_size: usize,
+}
+
+impl Sources {
+    async fn read(
+        &self,
+        config: &ConfigOption,
+    ) -> anyhow::Result<(Vec<Sample>, Option<DatabaseSample>)> {
+        let mut samples = Vec::new();
+        for path in &self.openapi {
+            samples.extend(read_openapi(path)?);
+        }
+        for (paths, direction) in
+            [(&self.har, Direction::Inbound), (&self.outbound_har, Direction::Outbound)]
+        {
+            for path in paths {
+                samples.extend(read_har(path, direction)?);
+            }
+        }
+        if let Some(socket) = &self.live_socket {
+            let capture =
+                if config.config.exists() { config.load()?.capture } else { Default::default() };
+            let live_samples =
+                record_live_samples(socket, &capture, self.duration, self.sample_size)?;
+            ensure!(
+                !live_samples.is_empty(),
+                "no tee sent an exchange to {} within --duration",
+                socket.display()
+            );
+            samples.extend(live_samples);
+        }
+        if !self.database {
+            return Ok((samples, None));
+        }
+        let database = config
+            .load()?
+            .database
+            .context("--database needs a [database] section in the configuration")?;
+        Ok((samples, Some(DatabaseSample::read(&database, self.sample_size).await?)))
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    // This process holds unmasked samples.
+    shadowtee_agent::harden_process()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let config = &arguments.config;
+    match arguments.command {
+        Command::Suggest(sources) => {
+            let (samples, database) = runtime.block_on(sources.read(config))?;
+            let has_input = !samples.is_empty() || database.is_some();
+            ensure!(
+                has_input,
+                "no samples: pass --database, --openapi, --har, --outbound-har or --live-socket"
+            );
+            write!(std::io::stdout(), "{}", suggest_policy(&samples, database.as_ref()))?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Check { policy, sources, json } => {
+            let path = policy
+                .map_or_else(|| config.load().map(|config| config.masking.policy_file), Ok)?;
+            runtime.block_on(run_check(&Policy::load(&path)?, &sources, config, json))
+        }
+    }
+}
+
+async fn run_check(
+    policy: &Policy,
+    sources: &Sources,
+    config: &ConfigOption,
+    is_json: bool,
+) -> anyhow::Result<ExitCode> {
+    let (samples, database) = sources.read(config).await?;
+    let findings = check_policy(policy, &samples, database.as_ref()).await?;
+    let error_count = findings.iter().filter(|finding| finding.kind.is_error()).count();
+    if is_json {
+        print_json(&json!({ "error_count": error_count, "findings": findings }))?;
+    } else {
+        let mut output = std::io::stdout();
+        for finding in &findings {
+            let severity = if finding.kind.is_error() { "error" } else { "note" };
+            writeln!(
+                output,
+                "{severity} ({}): {}",
+                json!(finding.kind).as_str().unwrap_or_default(),
+                finding.message
+            )?;
+        }
+        let database = if database.is_some() { "the database" } else { "no database" };
+        writeln!(
+            output,
+            "Checked against {} exchanges and {database}. Errors: {error_count}.",
+            samples.len()
+        )?;
+    }
+    Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

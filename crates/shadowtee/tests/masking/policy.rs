@@ -1,0 +1,147 @@
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use shadowtee_capture::Scheme;
+use shadowtee_tee::{Direction, RequestHead, Tee, TeeOptions};
+
+use crate::Workspace;
+
+const OPENAPI: &str = "
+openapi: 3.0.3
+servers: [{url: 'https://shop.test/v2'}]
+paths:
+  /orders/{orderId}:
+    parameters: [{name: orderId, in: path, schema: {type: integer}}]
+    get:
+      parameters: [{name: page, in: query, schema: {type: integer}}]
+      responses:
+        200: {content: {application/json: {schema: {$ref: '#/components/schemas/Order'}}}}
+components:
+  schemas:
+    Order:
+      allOf:
+        - properties:
+            stage: {type: string, enum: [new, paid]}
+            totalCents: {type: integer}
+            parent: {$ref: '#/components/schemas/Order'}
+        - properties:
+            contact: {type: string, format: email, example: margaret@example.test}
+";
+
+fn build_har() -> String {
+    let build_entry = |name: &str| {
+        let request = json!({
+            "customer_id": 918273, "first_name": name, "password": "hunter2secret", "currency": "GBP",
+            "items": [{"sku": "A1", "quantity": 2}], "splits": {format!("{name}@example.test"): 5},
+            "votes": {name: 1},
+        });
+        json!({
+            "request": {
+                "method": "POST",
+                "url": format!("https://shop.test/wallet/{}/carts/918273?page=2", name.to_lowercase()),
+                "headers": [{"name": "Cookie", "value": "uid=918273"}, {"name": ":path", "value": name}],
+                "postData": {"mimeType": "application/json", "text": request.to_string()},
+            },
+            "response": {
+                "headers": [{"name": "Content-Encoding", "value": "gzip"}],
+                "content": {"mimeType": "application/json", "text": r#"{"customer":{"id":918273},"status":"paid"}"#},
+            },
+        })
+    };
+    json!({"log": {"entries": [build_entry("Margaret"), build_entry("Fairweather")]}}).to_string()
+}
+
+/// Returns the name of the list that has `selector` in a suggested policy.
+fn find_action<'a>(policy: &'a str, selector: &str) -> Option<&'a str> {
+    let before = &policy[..policy.find(&format!("\"{selector}\","))?];
+    before.lines().rev().find_map(|line| line.strip_suffix(" = ["))
+}
+
+#[test]
+fn suggests_a_policy_without_values_that_passes_the_check() {
+    let workspace = Workspace::create();
+    workspace.write_file("a.har", format!("\u{feff}{}", build_har()));
+    workspace.write_file("api.yaml", OPENAPI.replace('\n', "\r\n"));
+    let policy = workspace.run_command("policy suggest --har a.har --openapi api.yaml", 0);
+    for value in ["margaret", "fairweather", "hunter2", "918273"] {
+        assert!(!policy.to_lowercase().contains(value), "{policy}");
+    }
+    assert!(policy.contains(r#"[inbound."POST /wallet/{segment2}/carts/{cart_id}"]"#), "{policy}");
+    assert!(policy.contains(r#"[inbound."GET /v2/orders/{orderId}"]"#), "{policy}");
+    for (expected_action, selectors) in [
+        (
+            "keep",
+            "path.cart_id path.orderId query.page request.items.quantity request.currency response.stage response.totalCents",
+        ),
+        ("tokenize", "path.segment2 request.first_name response.contact cookie.uid"),
+        ("redact", "request.password"),
+        ("tokenize_keys", "request.splits request.votes"),
+    ] {
+        for selector in selectors.split(' ') {
+            assert_eq!(
+                find_action(&policy, selector),
+                Some(expected_action),
+                "{selector} in {policy}"
+            );
+        }
+    }
+    workspace.write_file("policy.toml", policy);
+    workspace.run_command("policy check --policy policy.toml --har a.har --openapi api.yaml", 0);
+}
+
+#[test]
+fn check_finds_broken_joins_undeclared_routes_and_unused_rules() {
+    let workspace = Workspace::create();
+    workspace.write_file("a.har", build_har());
+    workspace.write_file("api.yaml", OPENAPI);
+    workspace.write_file(
+        "policy.toml",
+        "[inbound.'POST /{*rest}']\nkeep = ['request.customer_id', 'request.curency']",
+    );
+    let output = workspace
+        .run_command("policy check --policy policy.toml --har a.har --openapi api.yaml --json", 1);
+    assert!(!output.contains("918273") && !output.contains("example.test"), "{output}");
+    let result: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(result["error_count"], 3, "{output}");
+    let expected = [
+        ("broken_join", "response.customer.id"),
+        ("undeclared_route", "/v2/orders/{orderId}"),
+        ("unused_rule", "request.curency"),
+    ];
+    for (finding, (kind, subject)) in result["findings"].as_array().unwrap().iter().zip(expected) {
+        assert!(
+            finding["kind"] == kind && finding["message"].as_str().unwrap().contains(subject),
+            "{finding}"
+        );
+    }
+}
+
+#[test]
+fn suggests_a_policy_from_a_live_tee() {
+    let workspace = Workspace::create();
+    let agent_socket = workspace.0.path().join("sample.sock");
+    let tee =
+        Tee::new(TeeOptions { name: "gateway".into(), agent_socket, ring_bytes: 8 << 20 }).unwrap();
+    let policy = std::thread::scope(|scope| {
+        let command = scope.spawn(|| {
+            workspace.run_command("policy suggest --live-socket sample.sock --sample-size 3", 0)
+        });
+        while !command.is_finished() {
+            let head = RequestHead {
+                method: "POST",
+                scheme: Scheme::Http,
+                authority: "shop.test",
+                target: "/orders/918273",
+            };
+            let mut copy = tee.start_exchange(Direction::Inbound, head, [("accept", &b"*/*"[..])]);
+            copy.push_request_body(br#"{"tip":150,"note":"Margaret"}"#);
+            copy.end_request();
+            copy.set_response_head(204, []);
+            copy.end_response();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        command.join().unwrap()
+    });
+    assert!(policy.contains("POST /orders/{order_id}") && !policy.contains("Margaret"), "{policy}");
+    assert_eq!(find_action(&policy, "request.tip"), Some("keep"));
+}

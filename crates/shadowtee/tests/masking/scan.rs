@@ -1,0 +1,61 @@
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde_json::{Value, json};
+
+use crate::{MASK_JSON, Workspace};
+
+const SCAN: &str = "scan --key-file masking.key --values values.txt --json";
+const JWT: &str = "eyJhbGciOiJIUzI1NiJ9.eyJzdWIiOiJBbm4ifQ.c2lnbmF0dXJlLXNpZ25hdHVyZQ";
+
+#[test]
+fn finds_listed_values_in_each_encoding_and_across_chunks() {
+    let workspace = Workspace::create();
+    workspace.write_file("values.txt", "\u{feff}Zoë Fairweather\r\n\r\n+44 7700 900123\r\n");
+    let contents = [
+        "ZOË FAIRWEATHER".to_owned(),
+        "Zo%c3%ab+Fairweather".into(),
+        "Zo\\u00EB Fairweather".into(),
+        STANDARD.encode("x: Zoë Fairweather!"),
+        STANDARD.encode("xy: Zoë Fairweather!"),
+        "to=447700900123".into(),
+        " ".repeat((1 << 20) - 5) + "Zoë Fairweather",
+        " ".repeat((1 << 20) - (16 << 10) - 5) + "Zoë Fairweather" + &" ".repeat(3 << 20),
+    ];
+    for content in contents {
+        workspace.write_file("data", &content);
+        let output = workspace.run_command(&format!("{SCAN} ."), 1);
+        assert!(!output.contains("Fairweather") && !output.contains("900123"), "{output}");
+        let result: Value = serde_json::from_str(&output).unwrap();
+        assert_eq!(
+            (&result["leak_count"], &result["leaks"][0]["location"]),
+            (&json!(1), &json!("./data")),
+            "{}",
+            content.trim()
+        );
+    }
+    workspace.run_command(&format!("{SCAN} missing"), 2);
+}
+
+#[test]
+fn tells_unlisted_cards_and_credentials_from_their_tokens() {
+    let workspace = Workspace::create();
+    workspace.write_file("values.txt", "Margaret");
+    let body = json!([
+        "Margaret",
+        "4111 1111 1111 1111",
+        5555555555554444_u64,
+        JWT,
+        "sk_live_0123456789abcdef"
+    ]);
+    workspace.write_file("stdin", body.to_string());
+    let result: Value =
+        serde_json::from_str(&workspace.run_command(&format!("{SCAN} stdin"), 1)).unwrap();
+    // Under a random key, each of the two cards passes for a token once in 10,000 runs.
+    assert!(
+        result["leak_count"].as_u64().unwrap() >= 4
+            && result["leaks"].as_array().unwrap().len() == 4,
+        "{result}"
+    );
+    workspace.write_file("masked", workspace.run_command(MASK_JSON, 0));
+    workspace.run_command(&format!("{SCAN} masked"), 0);
+}
