@@ -120,23 +120,25 @@ fn check_finds_broken_joins_undeclared_routes_and_unused_rules() {
 fn suggests_a_policy_from_a_live_tee() {
     let workspace = Workspace::create();
     let agent_socket = workspace.0.path().join("sample.sock");
-    let tee =
-        Tee::new(TeeOptions { name: "gateway".into(), agent_socket, ring_bytes: 8 << 20 }).unwrap();
+    let tee = Tee::start(TeeOptions { name: "gateway".into(), agent_socket, ring_bytes: 8 << 20 })
+        .unwrap();
     let policy = std::thread::scope(|scope| {
         let command = scope.spawn(|| {
             workspace.run_command("policy suggest --live-socket sample.sock --sample-size 3", 0)
         });
         while !command.is_finished() {
             let head = RequestHead {
-                method: "POST",
+                method: b"POST",
                 scheme: Scheme::Http,
-                authority: "shop.test",
-                target: "/orders/918273",
+                authority: b"shop.test",
+                target: b"/orders/918273",
+                headers: std::iter::empty(),
+                is_upgrade: false,
             };
-            let mut copy = tee.start_exchange(Direction::Inbound, head, [("accept", &b"*/*"[..])]);
+            let mut copy = tee.check_route(Direction::Inbound, head);
             copy.push_request_body(br#"{"tip":150,"note":"Margaret"}"#);
             copy.end_request();
-            copy.set_response_head(204, []);
+            copy.set_response_head(204, std::iter::empty());
             copy.end_response();
             std::thread::sleep(Duration::from_millis(10));
         }
