@@ -129,6 +129,7 @@ fn find_encoding(
     }
     let declared_label = find_parameter(content_type, "charset").map(str::as_bytes).or_else(|| {
         let declaration = content.strip_prefix(b"<?xml").filter(|_| format == Format::Xml)?;
+        declaration.first().filter(|byte| b" \t\r\n".contains(byte))?;
         let declaration = declaration.split(|&byte| byte == b'>').next()?;
         let attribute = &declaration[memchr::memmem::find(declaration, b"encoding")?..];
         attribute.split(|byte| b"\"'".contains(byte)).nth(1)

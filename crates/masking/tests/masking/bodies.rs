@@ -196,6 +196,7 @@ fn drops_what_it_cannot_decode() {
         ("application/x-protobuf", "", b"Margaret"),
         ("text/xml", "", b"<a>Margaret</b>"),
         ("text/xml", "", b"<a>Margaret"),
+        ("text/xml", "", b"<?xml2 encoding='latin1'?><a>\xe9</a>"),
         ("text/xml", "", b"<!DOCTYPE a [<!ENTITY n 'Margaret'>]><a>&n;</a>"),
         ("multipart/mixed; boundary=B", "", b"--B\r\n\r\nMargaret"),
     ] {

@@ -135,7 +135,7 @@ fn suggests_a_policy_from_a_live_tee() {
                 headers: std::iter::empty(),
                 is_upgrade: false,
             };
-            let mut copy = tee.check_route(Direction::Inbound, head);
+            let mut copy = tee.start_copy(Direction::Inbound, head);
             copy.push_request_body(br#"{"tip":150,"note":"Margaret"}"#);
             copy.end_request();
             copy.set_response_head(204, std::iter::empty());
