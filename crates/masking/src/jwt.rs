@@ -32,21 +32,22 @@ pub fn find_jwts(text: &str) -> impl Iterator<Item = Range<usize>> {
     split_spans(text).filter(|(_, kind)| *kind == SpanKind::Jwt).map(|(range, _)| range)
 }
 
-/// Returns the length of the JWT that starts `text`.
-pub(crate) fn match_jwt(text: &str) -> Option<usize> {
-    /// Bounds the work on text that repeats `eyJ-`.
-    const MAX_HEADER_LENGTH: usize = 8192;
+/// Returns the length of the JWT that starts `text`. Otherwise the error is the length of a prefix
+/// in which no JWT starts, so that the caller's search takes linear time.
+pub(crate) fn match_jwt(text: &str) -> std::result::Result<usize, usize> {
     let count_symbols = |bytes: &[u8]| {
         bytes.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count()
     };
     let bytes = text.as_bytes();
     if !matches!(bytes, [b'e', b'y', b'J' | b'A', ..] | [b'e', b'w', b'o' | b'0', ..]) {
-        return None;
+        return Err(0);
     }
-    let header_length = count_symbols(&bytes[..bytes.len().min(MAX_HEADER_LENGTH)]);
-    let claims = bytes[header_length..].strip_prefix(b".").filter(|_| header_length >= 8)?;
-    let signature = claims[count_symbols(claims)..].strip_prefix(b".")?;
-    Some(bytes.len() - signature.len() + count_symbols(signature))
+    let header_length = count_symbols(bytes);
+    let claims = bytes[header_length..].strip_prefix(b".").filter(|_| header_length >= 8);
+    let signature = claims.and_then(|claims| claims[count_symbols(claims)..].strip_prefix(b"."));
+    signature
+        .map(|signature| bytes.len() - signature.len() + count_symbols(signature))
+        .ok_or(header_length)
 }
 
 impl<'a> Walker<'a> {

@@ -153,14 +153,18 @@ impl<'a> Walker<'a> {
         if is_kept && !may_be_sensitive(text) {
             return Ok(false);
         }
-        if percent::has_utf8_escapes(text) {
-            return self.descend(|walker| {
+        // If the decoded text has nothing to mask, an escape may have been the start of a card.
+        let has_escapes = percent::has_utf8_escapes(text);
+        if has_escapes
+            && self.descend(|walker| {
                 percent::mask_encoded(text, Dialect::PATH, output, |decoded, output| {
                     walker.mask_text(decoded, is_kept, output)
                 })
-            });
+            })?
+        {
+            return Ok(true);
         }
-        self.mask_spans(text, is_kept, output)
+        self.mask_spans(text, is_kept || has_escapes, output)
     }
 
     pub fn write_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<()> {

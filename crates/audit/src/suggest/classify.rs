@@ -11,8 +11,8 @@ const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gen
 const PERSONAL_WORDS: &str = "account address card city comment email firstname ip lastname lat latitude lng login lon \
     longitude message mobile name note notes phone postal postcode street surname text username zip";
 const IDENTIFIER_WORDS: &str = "id ids sku uuid";
-const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes offset page pence \
-    percent position price qty quantity rate rating seconds size stock subtotal tax tip total version";
+const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes month offset page pence \
+    percent position price qty quantity rate rating seconds size stock subtotal tax tip total version year";
 const ENUM_WORDS: &str = "brand category channel currency direction error format kind lang language level locale method \
     mode platform role sort state status tier type unit version";
 const TIME_WORDS: &str = "at created expires timestamp update updated";

@@ -16,17 +16,30 @@ use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy};
 use crate::corpus::{ROUTE, RULES, generate_capture, generate_words};
 
 const CAPTURE_COUNT: usize = 8192;
-const PASS_COUNT: usize = 9;
+const PASS_COUNT: usize = 5;
+const BATCH_SIZE: usize = 128;
 
-/// Returns the best, median and worst microseconds per item over the passes.
+/// Returns the microseconds per item of the fastest, median and 90th percentile batch. On a busy
+/// machine, the fastest batch is the closest to an idle core.
 fn measure_passes<T>(items: &[T], mut process: impl FnMut(&T)) -> [f64; 3] {
-    let mut times = [(); PASS_COUNT].map(|()| {
+    let measure_batch = |batch: &[T]| {
         let start = Instant::now();
-        items.iter().for_each(&mut process);
-        (start.elapsed().as_secs_f64() * 1e8 / items.len() as f64).round() / 100.0
-    });
+        batch.iter().for_each(&mut process);
+        (start.elapsed().as_secs_f64() * 1e8 / batch.len() as f64).round() / 100.0
+    };
+    let mut times: Vec<_> =
+        (0..PASS_COUNT).flat_map(|_| items.chunks_exact(BATCH_SIZE)).map(measure_batch).collect();
     times.sort_by(f64::total_cmp);
-    [times[0], times[PASS_COUNT / 2], times[PASS_COUNT - 1]]
+    [0, 5, 9].map(|tenths| times[times.len() * tenths / 10])
+}
+
+/// Trains a dictionary on other masked captures, as the log does for its agents.
+fn train_dictionary(masker: &mut Masker, random: &mut StdRng) -> Vec<u8> {
+    let encode_sample = |_| {
+        let record = masker.mask_capture(&generate_capture(random), Timestamp(1)).unwrap();
+        zstd::decode_all(&record.record().payload[1..]).unwrap()
+    };
+    zstd::dict::from_samples(&(0..1000).map(encode_sample).collect::<Vec<_>>(), 32 << 10).unwrap()
 }
 
 fn main() {
@@ -50,6 +63,8 @@ fn main() {
         let record = masker.mask_capture(&captures[0], Timestamp(1)).unwrap().into_record();
         let decoded = PayloadDecoder::new().unwrap().decode(&record).unwrap();
         assert!(!format!("{decoded:?}").contains("4242424242424242"));
+        let dictionary = train_dictionary(&mut masker, &mut random);
+        masker.set_dictionary(&dictionary).unwrap();
         let mask_us = measure_passes(&captures, |capture| {
             black_box(masker.mask_exchange(Direction::Inbound, &capture.exchange).unwrap());
         });

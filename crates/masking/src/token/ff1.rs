@@ -1,6 +1,6 @@
 //! FF1 (NIST SP 800-38G) with AES-128, on numeral strings whose halves fit in 64 bits.
 //!
-//! The `fpe` crate computes the same function, at 4 times the cost or more: see
+//! The `fpe` crate computes the same function, at 4 times the cost: see
 //! `journal/masking-tokens.md`. The tests compare the two.
 
 use aes::Aes128Enc;

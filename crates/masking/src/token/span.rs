@@ -45,6 +45,9 @@ const SECRET_PREFIXES: &[&str] = &[
     "AIza",
 ];
 const MIN_SECRET_LENGTH: usize = 16;
+const AWS_KEY_LENGTH: usize = 20;
+/// With spaces, and one more character so that a longer word is not cut to fit.
+const MAX_IBAN_LENGTH: usize = 48;
 const MAX_LOCAL_PART_LENGTH: usize = 128;
 const MAX_PHONE_DIGIT_COUNT: usize = 15;
 
@@ -85,7 +88,7 @@ pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
 
 pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
     let has_at_sign = memchr::memchr(b'@', text.as_bytes()).is_some();
-    let mut position = 0;
+    let (mut position, mut next_jwt_start) = (0, 0);
     std::iter::from_fn(move || {
         let start = position + text[position..].find(char::is_alphanumeric)?;
         let rest = &text[start..];
@@ -98,6 +101,15 @@ pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)>
             position = start + length;
             let plus_index = text[..start].rfind('+')?;
             return Some((plus_index..position, SpanKind::Phone));
+        }
+        if email_length.is_none() && start >= next_jwt_start {
+            match jwt::match_jwt(rest) {
+                Ok(length) => {
+                    position = start + length;
+                    return Some((start..position, SpanKind::Jwt));
+                }
+                Err(length) => next_jwt_start = start + length,
+            }
         }
         let is_after_dot = preceding == b"." && position > 0;
         let (length, kind) = match email_length {
@@ -185,9 +197,6 @@ fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
     }
     if count_digits(word) == word.len() {
         return match_number(text, word, is_after_dot);
-    }
-    if let Some(length) = jwt::match_jwt(text) {
-        return (length, SpanKind::Jwt);
     }
     if let Some(length) = match_secret(text) {
         return (length, SpanKind::Secret);
@@ -324,10 +333,12 @@ fn match_secret(text: &str) -> Option<usize> {
         return None;
     }
     let prefix = SECRET_PREFIXES.iter().find(|prefix| text.starts_with(**prefix))?;
+    if prefix.ends_with("IA") {
+        return (get_prefix(text, char::is_alphanumeric).len() == AWS_KEY_LENGTH)
+            .then_some(AWS_KEY_LENGTH);
+    }
     let secret = get_prefix(text, |symbol| symbol.is_alphanumeric() || "_-".contains(symbol));
-    let is_aws_key = secret.len() == 20 && !secret.contains(['_', '-']);
-    (secret.len() >= MIN_SECRET_LENGTH && (is_aws_key || !prefix.ends_with("IA")))
-        .then_some(secret.len())
+    (secret.len() >= MIN_SECRET_LENGTH).then_some(secret.len())
 }
 
 /// Matches an IBAN, in one word or in groups of four, that starts with `word`.
@@ -340,7 +351,10 @@ fn match_iban(text: &str, word: &str) -> Option<usize> {
         return None;
     }
     let (mut length, mut symbol_count) = (0, 0);
-    for group in text.split(' ').take(9).map(|group| get_prefix(group, char::is_alphanumeric)) {
+    for group in text[..text.floor_char_boundary(MAX_IBAN_LENGTH)]
+        .split(' ')
+        .map(|group| get_prefix(group, char::is_alphanumeric))
+    {
         if group.is_empty() || !group.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9'))
         {
             break;

@@ -147,6 +147,8 @@ fn detectors_find_values_inside_kept_text() {
         "call «+44 7700 900123» 2 times, or «020 7946 0958» or («415) 555-2671».",
         "in 2024 «4111 1111 1111 1111» 12/25 and «5555555555554444»; «card4111111111111111»",
         "write to <«ann.o'lee+x@mail.example.test»>, «josé@example.test».",
+        "100%«4111111111111111»",
+        "x-«eyJhbGciOiJIUzI1NiJ9.e30.c2ln» «AKIA0123456789ABCDEF»",
         "/next?to=«ann»%40«example».test&page=2",
         "key «sk_live_51Habcdefghijklmnop» and «GB82 WEST 1234 5698 7654 32» today",
         "Bearer «eyJhbGciOiJIUzI1NiJ9.eyJzdWIiOiJBbm4ifQ.c2ln» ok",
@@ -154,6 +156,15 @@ fn detectors_find_values_inside_kept_text() {
         let (text, expected) = expand_template(template);
         assert_ne!(text, expected);
         assert_eq!(masker.scrub_text(&text), expected);
+    }
+}
+
+/// With a quadratic detector, these inputs take hours.
+#[test]
+fn repeated_detector_prefixes_take_linear_time() {
+    for unit in ["eyJ-", "AKIA-", "GB82,", "1.", "0 ", "+1 ", "a.", "a@"] {
+        let text = unit.repeat(200_000);
+        assert!(split_words(&text).count() >= 10_000, "{unit}");
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod changes;
 mod fixture;
+mod policy;
 mod production;
 mod schemas;
