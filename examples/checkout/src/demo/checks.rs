@@ -8,7 +8,7 @@ use aho_corasick::AhoCorasick;
 use serde::Serialize;
 
 use super::environment::Environment;
-use super::process::read_json_lines;
+use super::process::{read_json_lines, read_output};
 use super::production::{PROVIDER_API_KEY, Production};
 use super::report::{Ledger, Verdict, Verdicts};
 use crate::dataset::Customer;
@@ -126,19 +126,27 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
     for customer in (1..=environment.size.customer_count).map(Customer::new) {
         let find_longest_word =
             |text: &str| text.split(' ').max_by_key(|word| word.len()).map(str::to_owned);
-        // The family name is also the email's local part. A form encodes the plus sign of a phone.
+        // The family name is also the email's local part.
         values.extend(find_longest_word(&customer.name));
         values.extend(find_longest_word(&customer.address));
-        values.extend([customer.phone.replace('+', ""), customer.card_number]);
+        values.extend([customer.phone, customer.card_number]);
     }
-    let searcher = AhoCorasick::builder().ascii_case_insensitive(true).build(&values)?;
+    // A token keeps its format, so one customer's token can be another's real phone by chance.
+    let planted_count = values.len();
+    for token in mask_values(environment, &values).await?.lines() {
+        values.remove(token);
+    }
+    let is_masked = values.len() * 100 >= planted_count * 99;
+    // A form encodes the plus sign of a phone.
+    let searched_values = values.iter().map(|value| value.trim_start_matches('+'));
+    let searcher = AhoCorasick::builder().ascii_case_insensitive(true).build(searched_values)?;
     let decoded_log = environment.shadow.read_output(&["capture", "export"]).await?;
     let log_count = searcher.find_iter(&decoded_log).count();
     let file_count = count_in_files(&searcher, &environment.shadow.directory.join("data"))?;
     let production_count = count_in_files(&searcher, &environment.production.directory)?;
     Ok(Check {
         name: "P3 masking",
-        passed: log_count + file_count == 0
+        passed: is_masked && log_count + file_count == 0
             && production_count > 0
             && decoded_log.contains("card_number"),
         detail: format!(
@@ -147,6 +155,13 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
             values.len()
         ),
     })
+}
+
+async fn mask_values(environment: &Environment, values: &BTreeSet<String>) -> anyhow::Result<String> {
+    let path = environment.production.directory.with_file_name("personal-values.txt");
+    std::fs::write(&path, values.iter().map(|value| format!("{value}\n")).collect::<String>())?;
+    let mut command = environment.shadow.build_command(&["mask", "--key-file", "masking.key", "--content-type", "text/plain"]);
+    read_output(command.stdin(std::fs::File::open(path)?)).await
 }
 
 fn count_in_files(searcher: &AhoCorasick, directory: &Path) -> anyhow::Result<usize> {
