@@ -3,10 +3,6 @@
 //! Run `cargo bench -p shadowtee --bench interceptor`. The client is curl, whose time is excluded.
 //! The last line of output is JSON.
 
-#[allow(dead_code)]
-#[path = "../tests/sandbox/processes.rs"]
-mod processes;
-
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::*;
@@ -113,7 +109,7 @@ async fn run_benchmark() {
     let (sandbox, mut events) = Sandbox::create(spec).await.unwrap();
     let mut results = serde_json::json!({"create_sandbox_ms": start_time.elapsed().as_millis()});
     let interceptor =
-        processes::find_process(std::process::id(), "shadowtee sandbox helper interceptor");
+        shadowtee_testing::processes::find_process(std::process::id(), "shadowtee sandbox helper interceptor");
     let pids = [interceptor.unwrap().pid, std::process::id()];
     println!(
         "{:26} {:>11} {:>7} {:>7} {:>7}  (µs of CPU per call)",

@@ -16,6 +16,7 @@ use prometheus::proto::{Counter, Gauge, LabelPair, Metric, MetricFamily, MetricT
 use shadowtee_capture::{DropCounts, DropReason, Timestamp};
 use shadowtee_cluster::{ClusterStatus, RunReport};
 use shadowtee_log::ClusterLedger;
+use shadowtee_verdict::Side;
 
 use crate::Backend;
 
@@ -268,8 +269,9 @@ impl Metrics {
                 );
             }
         }
-        for (side, destinations) in &summary.refusals {
-            let count: u64 = destinations.values().map(|refusal| refusal.occurrences.count).sum();
+        for side in Side::ALL {
+            let refusals = summary.refusals.get(side).into_iter().flat_map(BTreeMap::values);
+            let count: u64 = refusals.map(|refusal| refusal.occurrences.count).sum();
             self.add(
                 "run_refusals_total",
                 "Refused attempts to leave the sandbox.",

@@ -4,9 +4,6 @@
 #[allow(dead_code)]
 #[path = "../sandbox/canaries.rs"]
 mod canaries;
-#[allow(dead_code)]
-#[path = "../sandbox/processes.rs"]
-mod processes;
 mod scenario;
 #[allow(dead_code)]
 #[path = "../sandbox/support.rs"]

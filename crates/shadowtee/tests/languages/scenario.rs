@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 use shadowtee_config::ServiceConfig;
 
 use crate::canaries::enter_test_network;
-use crate::processes::ChildGuard;
 use crate::support::*;
+use shadowtee_testing::processes::ChildGuard;
 
 const ORDER_COUNT: usize = 8;
 const HOSTS: &str = "127.0.0.1 localhost api.stripe.test api.twilio.test db.test proxy.test\n";

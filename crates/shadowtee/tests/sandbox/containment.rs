@@ -7,8 +7,8 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 
 use crate::canaries::{Canaries, LITERAL_IPV4, LITERAL_IPV6, RESOLVER, enter_test_network};
-use crate::processes::{ChildGuard, ProcessHandle, find_process, list_process_tree};
 use crate::support::*;
+use shadowtee_testing::processes::{ChildGuard, ProcessHandle, find_process, list_process_tree};
 
 const WORKER: &str = "/tmp/";
 const HOLDER: &str = "shadowtee sandbox helper holder";

@@ -6,8 +6,8 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 
 use crate::canaries::enter_test_network;
-use crate::processes::{ChildGuard, list_process_tree};
 use crate::support::*;
+use shadowtee_testing::processes::{ChildGuard, list_process_tree};
 
 #[test]
 fn passes_input_output_and_exit_status_through() {

@@ -10,6 +10,5 @@ mod image;
 mod interception;
 mod limits;
 mod postgres;
-mod processes;
 mod service;
 mod support;

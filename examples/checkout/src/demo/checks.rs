@@ -146,7 +146,8 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
     let production_count = count_in_files(&searcher, &environment.production.directory)?;
     Ok(Check {
         name: "P3 masking",
-        passed: is_masked && log_count + file_count == 0
+        passed: is_masked
+            && log_count + file_count == 0
             && production_count > 0
             && decoded_log.contains("card_number"),
         detail: format!(
@@ -157,10 +158,19 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
     })
 }
 
-async fn mask_values(environment: &Environment, values: &BTreeSet<String>) -> anyhow::Result<String> {
+async fn mask_values(
+    environment: &Environment,
+    values: &BTreeSet<String>,
+) -> anyhow::Result<String> {
     let path = environment.production.directory.with_file_name("personal-values.txt");
     std::fs::write(&path, values.iter().map(|value| format!("{value}\n")).collect::<String>())?;
-    let mut command = environment.shadow.build_command(&["mask", "--key-file", "masking.key", "--content-type", "text/plain"]);
+    let mut command = environment.shadow.build_command(&[
+        "mask",
+        "--key-file",
+        "masking.key",
+        "--content-type",
+        "text/plain",
+    ]);
     read_output(command.stdin(std::fs::File::open(path)?)).await
 }
 

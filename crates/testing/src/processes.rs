@@ -19,7 +19,9 @@ impl Drop for ChildGuard {
 
 /// A process, held by a pidfd so that a reused PID is never signalled.
 pub struct ProcessHandle {
+    /// The process ID.
     pub pid: u32,
+    /// The arguments, each followed by a space.
     pub command_line: String,
     pidfd: OwnedFd,
 }
@@ -32,10 +34,17 @@ impl ProcessHandle {
         Some(Self { pid, command_line, pidfd })
     }
 
+    /// Sends `signal`. Panics if the process is gone.
     pub fn send_signal(&self, signal: Signal) {
-        pidfd_send_signal(&self.pidfd, signal).unwrap();
+        assert!(self.try_send_signal(signal), "{} is gone", self.command_line);
     }
 
+    /// Sends `signal`. Returns false if the process is gone.
+    pub fn try_send_signal(&self, signal: Signal) -> bool {
+        pidfd_send_signal(&self.pidfd, signal).is_ok()
+    }
+
+    /// Whether the process has exited.
     pub fn has_exited(&self) -> bool {
         poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&Timespec::default())).unwrap()
             > 0
@@ -59,6 +68,7 @@ pub fn list_process_tree(root_pid: u32) -> Vec<ProcessHandle> {
     tree
 }
 
+/// Returns the first process in the tree of `root_pid` whose command line has `command_prefix`.
 pub fn find_process(root_pid: u32, command_prefix: &str) -> Option<ProcessHandle> {
     list_process_tree(root_pid)
         .into_iter()

@@ -1,0 +1,122 @@
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use shadowtee_config::Config;
+use shadowtee_testing::processes::{ChildGuard, ProcessHandle, list_process_tree};
+use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
+
+use crate::build_command;
+
+/// Writes the starter configuration with free addresses and three controllers.
+fn initialize(directory: &Path) {
+    run_expecting(0, &mut build_command(directory, &["init"]));
+    let path = directory.join("shadowtee.toml");
+    let mut text = fs::read_to_string(&path).unwrap();
+    for port in [8080, 3000, 7400, 7401, 7402, 7403, 7480, 7490] {
+        text = text.replace(&format!("127.0.0.1:{port}"), &allocate_address().to_string());
+    }
+    for number in [2, 3] {
+        text +=
+            &format!("[controller.controller-{number}]\naddress = \"{}\"\n", allocate_address());
+    }
+    fs::write(path, text).unwrap();
+}
+
+fn start_cluster(directory: &Path) -> ChildGuard {
+    let mut supervisor = ChildGuard(
+        build_command(directory, &["up", "--json"]).stdout(Stdio::piped()).spawn().unwrap(),
+    );
+    let line = BufReader::new(supervisor.0.stdout.as_mut().unwrap()).lines().next();
+    let started: Value = serde_json::from_str(&line.expect("`up` failed").unwrap()).unwrap();
+    assert_eq!(started["nodes"].as_array().unwrap().len(), 9);
+    supervisor
+}
+
+fn stop_cluster(mut supervisor: ChildGuard) {
+    list_process_tree(supervisor.0.id())[0].send_signal(Signal::TERM);
+    assert!(supervisor.0.wait().unwrap().success());
+}
+
+fn find_node(supervisor: &ChildGuard, role: &str, name: &str) -> ProcessHandle {
+    let arguments = format!(" {role} --name {name} ");
+    list_process_tree(supervisor.0.id())
+        .into_iter()
+        .find(|process| process.command_line.contains(&arguments))
+        .unwrap()
+}
+
+fn wait_for_status(
+    directory: &Path,
+    description: &str,
+    predicate: impl Fn(&Value) -> bool,
+) -> Value {
+    wait_until(description, || {
+        let output = build_command(directory, &["status", "--json"]).output().unwrap();
+        serde_json::from_slice(&output.stdout).ok().filter(&predicate)
+    })
+}
+
+fn is_healthy(status: &Value) -> bool {
+    status["problems"].as_array().unwrap().is_empty()
+}
+
+#[test]
+fn starter_cluster_survives_failures_and_is_removed_by_teardown() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let run = |status, arguments: &[&str]| {
+        run_expecting(status, &mut build_command(directory, arguments))
+    };
+    initialize(directory);
+    let supervisor = start_cluster(directory);
+    assert_contains(&run(0, &["doctor"]), "this host and 1 agents have");
+    assert_contains(&run(2, &["run", "start"]), "set replay.candidate");
+    assert_contains(&run(2, &["report"]), "there is no run");
+    assert_contains(&run(2, &["teardown", "--yes"]), "stop them first");
+
+    // The kill switch reaches the agent through a new leader.
+    let old_leader =
+        wait_for_status(directory, "the cluster is healthy", is_healthy)["controller"].clone();
+    let paused_controller = find_node(&supervisor, "controller", old_leader.as_str().unwrap());
+    paused_controller.send_signal(Signal::STOP);
+    run(0, &["apply", "--disable"]);
+    let status = wait_for_status(directory, "every node reports to the new leader", is_healthy);
+    assert_ne!(status["controller"], old_leader);
+    assert_eq!(status["is_capture_enabled"], false);
+    assert_eq!(status["agents"][0]["settings_version"], 2);
+
+    // `up` restarts a node that dies.
+    paused_controller.send_signal(Signal::KILL);
+    let incarnation = &status["workers"][0]["worker"]["incarnation"];
+    find_node(&supervisor, "worker", "worker-1").send_signal(Signal::KILL);
+    wait_for_status(directory, "the worker has restarted", |status| {
+        is_healthy(status) && status["workers"][0]["worker"]["incarnation"] != *incarnation
+    });
+
+    stop_cluster(supervisor);
+    fs::write(directory.join("data/notes.txt"), "not shadowtee's").unwrap();
+    assert_contains(&run(0, &["teardown"]), "With --yes");
+    assert!(directory.join("data/log/log-1").exists());
+    assert_contains(&run(0, &["teardown", "--yes"]), "captures and verdicts");
+    let remaining: Vec<_> = fs::read_dir(directory.join("data"))
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name())
+        .collect();
+    assert_eq!(remaining, ["notes.txt"]);
+}
+
+#[test]
+fn up_fails_with_the_output_of_a_node_that_cannot_start() {
+    let directory = tempfile::tempdir().unwrap();
+    initialize(directory.path());
+    let config = Config::load(&directory.path().join("shadowtee.toml")).unwrap();
+    let _occupant = TcpListener::bind(&config.log_nodes["log-2"].address).unwrap();
+    let error = run_expecting(2, &mut build_command(directory.path(), &["up"]));
+    assert_contains(&error, "log log-2 ended");
+    assert_contains(&error, "Address already in use");
+}

@@ -1,0 +1,13 @@
+//! Setting up, running and removing a cluster from the command line.
+
+mod cluster;
+mod configuration;
+
+use std::path::Path;
+use std::process::Command;
+
+fn build_command(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shadowtee"));
+    command.args(arguments).current_dir(directory).env_remove("SHADOWTEE_CONFIG");
+    command
+}

@@ -1,0 +1,74 @@
+//! Headless Chromium, driven through ChromeDriver.
+
+use std::net::{Ipv4Addr, TcpStream};
+use std::process::{Command, Stdio};
+
+use fantoccini::{Client, ClientBuilder, Locator};
+use hyper_util::client::legacy::connect::HttpConnector;
+use rustix::process::Signal;
+use serde_json::json;
+use shadowtee_testing::processes::{ChildGuard, list_process_tree};
+use shadowtee_testing::{TIMEOUT, allocate_address, wait_until};
+
+pub struct Browser {
+    pub client: Client,
+    driver: ChildGuard,
+}
+
+impl Browser {
+    pub async fn start() -> Self {
+        let port = allocate_address().port();
+        let mut command = Command::new("chromedriver");
+        let driver = ChildGuard(
+            command.arg(format!("--port={port}")).stdout(Stdio::null()).spawn().unwrap(),
+        );
+        wait_until("ChromeDriver listens", || TcpStream::connect((Ipv4Addr::LOCALHOST, port)).ok());
+        let mut arguments = vec![
+            "--headless",
+            "--disable-gpu",
+            "--disable-quic",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+            "--no-first-run",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        ];
+        // Chromium refuses to start as root with its own sandbox.
+        arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        let capabilities =
+            [("goog:chromeOptions".into(), json!({ "args": arguments }))].into_iter().collect();
+        let mut builder = ClientBuilder::new(HttpConnector::new());
+        let client = builder
+            .capabilities(capabilities)
+            .connect(&format!("http://127.0.0.1:{port}"))
+            .await
+            .unwrap();
+        Self { client, driver }
+    }
+
+    /// Waits for the first element that matches `xpath`.
+    pub async fn find(&self, xpath: &str) -> fantoccini::elements::Element {
+        let result = self.client.wait().at_most(TIMEOUT).for_element(Locator::XPath(xpath)).await;
+        result.unwrap_or_else(|error| panic!("no element matches {xpath}: {error}"))
+    }
+
+    pub async fn click(&self, xpath: &str) {
+        self.find(xpath).await.click().await.unwrap();
+    }
+
+    pub async fn read_text(&self, xpath: &str) -> String {
+        self.find(xpath).await.text().await.unwrap()
+    }
+
+    pub async fn count_elements(&self, selector: &str) -> usize {
+        self.client.find_all(Locator::Css(selector)).await.unwrap().len()
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        for process in list_process_tree(self.driver.0.id()) {
+            process.try_send_signal(Signal::KILL);
+        }
+    }
+}
