@@ -108,8 +108,10 @@ async fn run_benchmark() {
     let start_time = Instant::now();
     let (sandbox, mut events) = Sandbox::create(spec).await.unwrap();
     let mut results = serde_json::json!({"create_sandbox_ms": start_time.elapsed().as_millis()});
-    let interceptor =
-        shadowtee_testing::processes::find_process(std::process::id(), "shadowtee sandbox helper interceptor");
+    let interceptor = shadowtee_testing::processes::find_process(
+        std::process::id(),
+        "shadowtee sandbox helper interceptor",
+    );
     let pids = [interceptor.unwrap().pid, std::process::id()];
     println!(
         "{:26} {:>11} {:>7} {:>7} {:>7}  (µs of CPU per call)",

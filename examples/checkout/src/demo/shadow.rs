@@ -90,7 +90,7 @@ impl Shadow {
     }
 }
 
-/// Fills in the template. Every version of the service gets production's environment unchanged.
+/// Fills in the template. Every version of the service gets production's addresses, and no real secret.
 fn render_config(production: &Production, ports: &mut Ports) -> anyhow::Result<String> {
     // A JSON string is also a TOML string.
     let quote = |path: &Path| serde_json::to_string(path);
@@ -100,9 +100,10 @@ fn render_config(production: &Production, ports: &mut Ports) -> anyhow::Result<S
         quote(&program)?,
         ports.get("checkout"),
     );
-    for (name, value) in
-        production.build_environment(ports, "checkout", "payment_recorder", "sms_recorder")
-    {
+    let mut environment =
+        production.build_environment(ports, "checkout", "payment_recorder", "sms_recorder");
+    environment.insert("PROVIDER_API_KEY", "unused".into());
+    for (name, value) in environment {
         service += &format!("\nenvironment.{name} = {}", json!(value));
     }
 
