@@ -53,6 +53,9 @@ a roofline of about 16 from a prototype that had no policy, headers or per-word 
 interleaving the Feistel rounds of several words, which would hide AES latency and matters most
 for snapshots of text columns.
 
+Forcing the walker's small functions inline, with shortcuts for `application/json` and a single
+matching rule, gained nothing measurable (best 20.9 µs before and after) and was reverted.
+
 ## Failures
 
 - At first `1-415-555-2671` had another token than `+14155552671`; a spelling test

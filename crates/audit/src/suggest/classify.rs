@@ -1,5 +1,7 @@
 //! Guesses a field's action from its name and its sampled values. In doubt, it is tokenized.
 
+use std::collections::BTreeSet;
+
 use heck::ToSnakeCase;
 use shadowtee_masking::{Action, has_sensitive_value, is_secret_name};
 
@@ -11,7 +13,7 @@ const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gen
 const PERSONAL_WORDS: &str = "account address card city comment email firstname ip lastname lat latitude lng login lon \
     longitude message mobile name note notes phone postal postcode street surname text username zip";
 const IDENTIFIER_WORDS: &str = "id ids sku uuid";
-const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes month offset page pence \
+const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes month offset page pence points \
     percent position price qty quantity rate rating seconds size stock subtotal tax tip total version year";
 const ENUM_WORDS: &str = "brand category channel currency direction error format kind lang language level locale method \
     mode platform role sort state status tier type unit version";
@@ -25,9 +27,18 @@ pub const PERSONAL: Suggestion = Suggestion(Action::Tokenize, "named like person
 pub const UNKNOWN: Suggestion =
     Suggestion(Action::Tokenize, "unknown: keep it if the service branches on it");
 
+pub const FEW_VALUES: Suggestion = Suggestion(Action::Keep, "few distinct values, like an enum");
+
+/// One repeated value may be the sampled user's own, so an enum needs two.
+const ENUM_VALUE_COUNTS: std::ops::RangeInclusive<usize> = 2..=12;
+const MIN_SAMPLES_PER_ENUM_VALUE: usize = 8;
+const MAX_ENUM_VALUE_LENGTH: usize = 24;
+
 /// What the sampled values of a field have in common.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct ValueSummary {
+    /// At most one more than an enum may have.
+    distinct_values: BTreeSet<String>,
     value_count: usize,
     number_count: usize,
     boolean_count: usize,
@@ -37,7 +48,18 @@ pub struct ValueSummary {
 }
 
 impl ValueSummary {
+    fn has_few_values(&self) -> bool {
+        let distinct_count = self.distinct_values.len();
+        ENUM_VALUE_COUNTS.contains(&distinct_count)
+            && self.value_count >= distinct_count * MIN_SAMPLES_PER_ENUM_VALUE
+            && self.distinct_values.iter().all(|value| value.len() <= MAX_ENUM_VALUE_LENGTH)
+            && !self.has_free_text
+    }
+
     pub fn add_value(&mut self, value: &str) {
+        if !value.is_empty() && self.distinct_values.len() <= *ENUM_VALUE_COUNTS.end() {
+            self.distinct_values.insert(value.into());
+        }
         self.value_count += usize::from(!value.is_empty());
         self.number_count += usize::from(value.parse::<f64>().is_ok());
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
@@ -79,6 +101,8 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
         keep("timestamp")
     } else if has_word(PERSONAL_WORDS, &snake_path) {
         PERSONAL
+    } else if values.has_few_values() && keys[0] != "cookie" {
+        FEW_VALUES
     } else {
         UNKNOWN
     }

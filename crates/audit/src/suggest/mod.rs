@@ -6,7 +6,8 @@ mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use classify::Suggestion;
+use classify::{FEW_VALUES, Suggestion, UNKNOWN};
+use heck::ToSnakeCase;
 use shadowtee_masking::format_selector;
 
 use crate::{DatabaseSample, Sample};
@@ -18,6 +19,8 @@ const INTRODUCTION: &str = "\
 
 #[derive(Default)]
 struct Draft {
+    /// The provider presets whose routes were seen.
+    presets: BTreeSet<&'static str>,
     notes: BTreeSet<String>,
     /// By TOML key.
     sections: BTreeMap<String, Section>,
@@ -28,6 +31,33 @@ struct Section {
     notes: BTreeSet<String>,
     /// The comment of each selector, by list name.
     lists: BTreeMap<String, BTreeMap<String, &'static str>>,
+}
+
+impl Draft {
+    /// Keeps each unknown field that has the name of an enum, so that a request, its response and
+    /// its column agree even where one of them has too few samples.
+    fn extend_enums_by_name(&mut self) {
+        let get_name =
+            |selector: &str| selector.rsplit('.').next().unwrap_or(selector).to_snake_case();
+        let rules = self.sections.values().flat_map(|section| section.lists.values().flatten());
+        let enum_names: BTreeSet<_> = rules
+            .filter(|(_, reason)| **reason == FEW_VALUES.1)
+            .map(|(selector, _)| get_name(selector))
+            .collect();
+        for section in self.sections.values_mut() {
+            let Some(tokenized) = section.lists.get_mut("tokenize") else { continue };
+            let is_enum = |selector: &String, reason: &mut &str| {
+                *reason == UNKNOWN.1 && enum_names.contains(&get_name(selector))
+            };
+            for (selector, _) in tokenized.extract_if(.., is_enum).collect::<Vec<_>>() {
+                section
+                    .lists
+                    .entry("keep".into())
+                    .or_default()
+                    .insert(selector, "named like an enum elsewhere");
+            }
+        }
+    }
 }
 
 impl Section {
@@ -57,13 +87,16 @@ pub fn suggest_policy(samples: &[Sample], database: Option<&DatabaseSample>) -> 
         tables::draft_tables(database, &mut draft);
     }
 
+    draft.extend_enums_by_name();
+
+    let presets = toml::Value::from(["http"].into_iter().chain(draft.presets).collect::<Vec<_>>());
     let format_notes = |notes: &BTreeSet<String>| {
         notes.iter().map(|note| format!("# {note}\n")).collect::<String>()
     };
-    let mut text = format!("{INTRODUCTION}{}\npresets = [\"http\"]\n", format_notes(&draft.notes));
+    let mut text = format!("{INTRODUCTION}{}\npresets = {presets}\n", format_notes(&draft.notes));
     for (name, section) in draft.sections.remove_entry("shared").into_iter().chain(draft.sections) {
         text += &format!("\n[{name}]\n{}", format_notes(&section.notes));
-        for (list_name, rules) in section.lists {
+        for (list_name, rules) in section.lists.into_iter().filter(|(_, rules)| !rules.is_empty()) {
             text += &format!("{list_name} = [\n");
             for (selector, reason) in rules {
                 text += &format!("    {:<44} # {reason}\n", quote_string(&selector) + ",");

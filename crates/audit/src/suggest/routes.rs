@@ -8,6 +8,7 @@ use super::classify::{PERSONAL, ValueSummary, classify_field};
 use super::{Draft, Section, quote_string};
 use crate::Sample;
 
+const PRESET_NAMES: [&str; 3] = ["http", "stripe", "twilio"];
 /// Literal segments that often follow a collection's name.
 const ACTION_WORDS: &[&str] = &["batch", "count", "current", "export", "me", "new", "search"];
 /// More distinct segments than this after one prefix are the values of a parameter.
@@ -18,8 +19,17 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
     let templates = infer_templates(samples, &personal_words);
     let mut fields_by_section = BTreeMap::<String, BTreeMap<Vec<String>, ValueSummary>>::new();
     let mut maskers = BTreeMap::new();
-    for (sample, template) in samples.iter().zip(templates) {
+    let providers = PRESET_NAMES.map(|name| {
+        (name, Policy::parse(&format!("presets = ['{name}']")).expect("the preset exists"))
+    });
+    for (sample, mut template) in samples.iter().zip(templates) {
         let request = &sample.exchange.request;
+        if let Some((name, policy)) =
+            providers.iter().find(|(_, policy)| policy.is_declared(sample.direction, request))
+        {
+            template = policy.get_route_template(sample.direction, request);
+            draft.presets.insert(name);
+        }
         let host = if sample.direction == Direction::Outbound { &request.authority } else { "" };
         let name = format!(
             "{}.{}",
@@ -27,7 +37,7 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
             quote_string(&format!("{} {host}{template}", request.method))
         );
         let masker = maskers.entry(name.clone()).or_insert_with(|| {
-            let policy = Policy::parse(&format!("[{name}]")).ok()?;
+            let policy = Policy::parse(&format!("presets = {PRESET_NAMES:?}\n[{name}]")).ok()?;
             Some(Masker::new(&Key::generate(), &policy))
         });
         let Some(masker) = masker else {
@@ -115,7 +125,12 @@ fn infer_templates(samples: &[Sample], personal_words: &HashSet<String>) -> Vec<
             let parent = prefix.rsplit('/').next().unwrap_or_default();
             let is_collection = parent.ends_with('s') && !parent.ends_with("ss")
                 || matches!(parent, "user" | "u" | "profile");
-            let is_version = segment.len() <= 3 && segment.starts_with('v');
+            // Some APIs are versioned by date.
+            let is_version = (segment.len() <= 3 && segment.starts_with('v'))
+                || (index == 0
+                    && segment.len() == 10
+                    && segment.starts_with("20")
+                    && segment.matches('-').count() == 2);
             let is_word =
                 segment.bytes().all(|byte| byte.is_ascii_lowercase() || b"_-.".contains(&byte));
             let is_data = !(is_word || is_version)

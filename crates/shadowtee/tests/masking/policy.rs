@@ -90,6 +90,30 @@ fn suggests_a_policy_without_values_that_passes_the_check() {
 }
 
 #[test]
+fn suggests_provider_presets_and_keeps_fields_with_few_values() {
+    let build_entry = |index: usize| {
+        let packing = ["paper", "crate"][index % 2];
+        let body = json!({"packing": packing, "alias": format!("m{index}"), "own": "margaret"});
+        let url = "https://sms.test/2010-04-01/Accounts/AC1/Messages.json";
+        json!({"request": {"method": "POST", "url": url, "postData": {"text": body.to_string()}}})
+    };
+    let workspace = Workspace::create();
+    workspace.write_file(
+        "a.har",
+        json!({"log": {"entries": (0..40).map(build_entry).collect::<Vec<_>>()}}).to_string(),
+    );
+    let policy = workspace.run_command("policy suggest --outbound-har a.har", 0);
+    assert!(
+        policy.contains(r#"["http", "twilio"]"#)
+            && policy.contains("/Accounts/{account_sid}/Messages.json"),
+        "{policy}"
+    );
+    let actions = ["request.packing", "request.alias", "request.own"]
+        .map(|selector| find_action(&policy, selector));
+    assert_eq!(actions, ["keep", "tokenize", "tokenize"].map(Some));
+}
+
+#[test]
 fn check_finds_broken_joins_undeclared_routes_and_unused_rules() {
     let workspace = Workspace::create();
     workspace.write_file("a.har", build_har());
