@@ -1,4 +1,4 @@
-.PHONY: bench bench-gateway build demo test lint test-dependencies
+.PHONY: accuracy bench bench-gateway build demo test lint test-dependencies
 
 build:
 	@scripts/install-dependencies runtime
@@ -23,6 +23,9 @@ bench-gateway: build
 	@scripts/install-test-packages python
 	cargo build --release --locked --package shadowtee-proxy --example http_load
 	PYTHONPATH=benches python3 -m gateway $(ARGUMENTS)
+
+accuracy: build test-dependencies
+	@.tools/python/bin/python tests/accuracy/run.py
 
 lint: test-dependencies
 	cargo fmt --all --check

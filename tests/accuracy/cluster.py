@@ -93,7 +93,13 @@ class Cluster:
         socket_path = self.host.directory / "sample.sock"
         agents = {name: {"socket": str(socket_path)} for name in self.config["agent"]}
         self.write_file("sample.toml", tomli_w.dumps(self.config | {"agent": agents}))
-        sources = ["--database", "--live-socket", socket_path, "--duration=20s", "--sample-size=5000"]
+        sources = [
+            "--database",
+            "--live-socket",
+            socket_path,
+            "--duration=20s",
+            "--sample-size=5000",
+        ]
         command = [self.program, "policy", "suggest", *sources]
         sampler = self.host.start("suggest", *command, stdout=subprocess.PIPE)
         proxies = [

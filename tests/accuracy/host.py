@@ -92,7 +92,9 @@ class Host(contextlib.ExitStack):
 
     def start_postgres(self, port: int) -> str:
         """Start an empty database on `port` and return its URL."""
-        programs = max(Path("/usr/lib/postgresql").iterdir(), key=lambda path: int(path.name)) / "bin"
+        programs = (
+            max(Path("/usr/lib/postgresql").iterdir(), key=lambda path: int(path.name)) / "bin"
+        )
         data_directory = self.directory / "production-database"
         data_directory.mkdir()
         account = {}

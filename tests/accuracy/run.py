@@ -37,7 +37,11 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    programs, seed, seconds = arguments.program_directory.resolve(), arguments.seed, arguments.seconds
+    programs, seed, seconds = (
+        arguments.program_directory.resolve(),
+        arguments.seed,
+        arguments.seconds,
+    )
     with_context, without_context = Score(), Score()
     for name in arguments.services:
         directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))

@@ -35,9 +35,11 @@ class Score:
                 self.found_counts[f"{name}/{planted[0]}"] += outcome == "correct"
 
     def summarize(self) -> dict[str, Any]:
-        """Return the three ratios and their counts. A regression that never occurred has recall 0."""
+        """Return the ratios and their counts. A regression that never occurred has recall 0."""
         request_count = self.outcomes.total()
-        counts = {name: (self.found_counts[name], total) for name, total in self.planted_counts.items()}
+        counts = {
+            name: (self.found_counts[name], total) for name, total in self.planted_counts.items()
+        }
         return {
             "correct_ratio": self.outcomes["correct"] / request_count,
             "false_mismatch_ratio": self.outcomes["false_mismatch"] / request_count,

@@ -75,7 +75,17 @@ def start_checkout(host: Host, program_directory: Path, seed: int, seconds: int)
 def build_pantry_review() -> dict[str, Any]:
     # A redacted password is a constant, so every stored hash must be that constant's.
     digest = hashlib.pbkdf2_hmac("sha256", b"Redacted-0000", b"salt", 100).hex()
-    return {"table": {"customers": {"redact_as": {"password_hash": f"pbkdf2$salt${digest}"}}}}
+    return {
+        "table": {"customers": {"redact_as": {"password_hash": f"pbkdf2$salt${digest}"}}},
+        # The service branches on these.
+        "inbound": {
+            "POST /signup": {"keep": ["request.source"]},
+            "POST /orders/{order_id}/cancel": {"keep": ["request.reason"]},
+            "POST /baskets/{basket_id}/checkout": {
+                "keep": ["request.coupon_code", "request.packing", "request.slot"]
+            },
+        },
+    }
 
 
 def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> Service:
@@ -101,7 +111,13 @@ def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> S
     host.run(*python, "pantry.database", "seed", environment=environment)
     server_options = ["--workers=3", "--threads=5", "--keep-alive=300", "--no-control-socket"]
     v1 = {
-        "command": [*python, "gunicorn", *server_options, f"--bind={format_address(port)}", "pantry.app:app"],
+        "command": [
+            *python,
+            "gunicorn",
+            *server_options,
+            f"--bind={format_address(port)}",
+            "pantry.app:app",
+        ],
         "environment": environment,
         "mounts": sorted({str(SOURCE_DIRECTORY), sys.prefix, sys.base_prefix} - {"/usr"}),
         "port": port,
@@ -115,10 +131,14 @@ def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> S
 
     def send_traffic(gateway_urls: list[str], is_sample: bool) -> Truth:
         provider_url = f"http://{format_address(provider_port)}"
-        traffic = pantry_traffic.Traffic(gateway_urls, provider_url, environment["JWT_SECRET"], seed)
+        traffic = pantry_traffic.Traffic(
+            gateway_urls, provider_url, environment["JWT_SECRET"], seed
+        )
         rate = 12
         sample_count = rate * SAMPLE_SECONDS
-        indexes = range(sample_count) if is_sample else range(sample_count, sample_count + rate * seconds)
+        indexes = (
+            range(sample_count) if is_sample else range(sample_count, sample_count + rate * seconds)
+        )
         asyncio.run(pantry_traffic.send_traffic(traffic, indexes, rate))
         return traffic.truth
 

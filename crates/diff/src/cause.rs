@@ -1,4 +1,4 @@
-//! Relates each regression to the first difference of its session that explains it.
+//! Relates each difference to the first difference of its session that explains it.
 
 use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition, Location};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -48,6 +48,7 @@ impl Signature {
 pub(crate) struct Cause {
     location: Location,
     signature: Signature,
+    is_regression: bool,
     /// Whether it left the candidate with more or fewer rows or resources than the control.
     has_changed_state: bool,
 }
@@ -87,7 +88,7 @@ fn depends_on_rows(difference: &Difference) -> bool {
     get_stage(difference) == Stage::Outcome || is_element
 }
 
-/// Sets the cause of each regression in `findings`, and remembers the first causes in `session`.
+/// Sets the cause of each difference in `findings`, and remembers the first causes in `session`.
 pub(crate) fn assign_causes(session: &mut SessionState, route: &str, findings: &mut [Finding]) {
     findings.sort_by_key(|Finding { difference, .. }| {
         (
@@ -96,13 +97,27 @@ pub(crate) fn assign_causes(session: &mut SessionState, route: &str, findings: &
             difference.channel,
         )
     });
+    let regression_count =
+        findings.partition_point(|found| found.difference.disposition == Disposition::Regression);
+    let (regressions, others) = findings.split_at_mut(regression_count);
+    link_differences(session, route, regressions.iter_mut(), true);
+    let unattributed = others
+        .iter_mut()
+        .filter(|found| matches!(found.difference.disposition, Disposition::Unattributed(_)));
+    link_differences(session, route, unattributed, false);
+}
+
+/// A regression is explained only by a regression, and any other difference only by its like.
+fn link_differences<'a>(
+    session: &mut SessionState,
+    route: &str,
+    findings: impl Iterator<Item = &'a mut Finding>,
+    is_regression: bool,
+) {
     // What everything else in this request follows from, once the request took another path.
     let mut failed_call: Option<Location> = None;
     let mut wrong_outcome: Option<Location> = None;
     for Finding { difference, signature } in findings {
-        if difference.disposition != Disposition::Regression {
-            break;
-        }
         let location = Location {
             route: route.into(),
             channel: difference.channel,
@@ -111,7 +126,11 @@ pub(crate) fn assign_causes(session: &mut SessionState, route: &str, findings: &
         let stage = get_stage(difference);
         let causes = &mut session.data_mut().causes;
         let find_cause = |test: &dyn Fn(&Cause) -> bool| {
-            causes.iter().rev().find(|cause| test(cause)).map(|cause| cause.location.clone())
+            causes
+                .iter()
+                .rev()
+                .find(|cause| cause.is_regression == is_regression && test(cause))
+                .map(|cause| cause.location.clone())
         };
         let cause = match stage {
             Stage::FailedCall => None,
@@ -133,6 +152,7 @@ pub(crate) fn assign_causes(session: &mut SessionState, route: &str, findings: &
         let is_write_failure = stage == Stage::Outcome && !route.starts_with("GET ");
         let cause = Cause {
             location: first_cause,
+            is_regression,
             signature: if stage == Stage::Other { *signature } else { Signature::default() },
             has_changed_state: is_write_failure || is_whole_row(difference),
         };
@@ -144,9 +164,9 @@ fn remember_cause(causes: &mut Vec<Cause>, cause: Cause) {
     if !cause.has_changed_state && cause.signature == Signature::default() {
         return;
     }
-    causes.retain(|known| {
-        (known.signature, known.has_changed_state) != (cause.signature, cause.has_changed_state)
-    });
+    let get_identity =
+        |cause: &Cause| (cause.signature, cause.is_regression, cause.has_changed_state);
+    causes.retain(|known| get_identity(known) != get_identity(&cause));
     if causes.len() == MAX_CAUSE_COUNT {
         causes.remove(0);
     }

@@ -1,9 +1,11 @@
 //! Pairs the elements of two unordered collections: arrays, calls or rows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-/// Above this many combinations, elements with different hashes are paired in order.
-const MAX_DISTANCE_COUNT: usize = 40_000;
+/// Up to this many combinations, elements are paired by distance alone.
+const MAX_SMALL_COMBINATION_COUNT: usize = 256;
+/// Above this many combinations, the elements that no feature pairs are paired in order.
+const MAX_COMBINATION_COUNT: usize = 250_000;
 
 /// Indexes into a reference collection and an actual one.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -16,34 +18,64 @@ pub(crate) struct Pairing {
     pub(crate) extra: Vec<usize>,
 }
 
-/// Pairs as many elements as possible: first those with equal hashes, then the nearest.
+impl Pairing {
+    fn count_combinations(&self) -> usize {
+        self.missing.len().saturating_mul(self.extra.len())
+    }
+
+    /// Pairs the unpaired elements whose features are equal among those that `is_relevant` selects.
+    fn pair_equal(&mut self, features: &[Vec<Vec<u64>>; 2], is_relevant: impl Fn(&u64) -> bool) {
+        let hash = |features: &[u64]| {
+            features
+                .iter()
+                .filter(|feature| is_relevant(feature))
+                .fold(0, |sum: u64, feature| sum.wrapping_add(*feature))
+        };
+        let mut indexes_by_hash = HashMap::<u64, Vec<usize>>::new();
+        for &index in self.extra.iter().rev() {
+            indexes_by_hash.entry(hash(&features[1][index])).or_default().push(index);
+        }
+        self.missing.retain(|&index| {
+            let counterpart =
+                indexes_by_hash.get_mut(&hash(&features[0][index])).and_then(Vec::pop);
+            self.pairs.extend(counterpart.map(|counterpart| (index, counterpart)));
+            counterpart.is_none()
+        });
+        self.extra = indexes_by_hash.into_values().flatten().collect();
+        self.extra.sort_unstable();
+    }
+}
+
+/// Pairs as many elements as possible, nearest first. `list_features` returns a hash of each of an
+/// element's parts, which pair most elements of a large collection in linear time.
 pub(crate) fn pair_elements<T>(
     reference: &[T],
     actual: &[T],
-    compute_hash: impl Fn(&T) -> u64,
+    list_features: impl Fn(&T) -> Vec<u64>,
     compute_distance: impl Fn(&T, &T) -> usize,
 ) -> Pairing {
-    let mut pairing = Pairing::default();
     if reference.len() == 1 && actual.len() == 1 {
-        pairing.pairs.push((0, 0));
-        return pairing;
+        return Pairing { pairs: vec![(0, 0)], ..Pairing::default() };
     }
-    let mut indexes_by_hash = HashMap::<u64, Vec<usize>>::new();
-    for (index, element) in actual.iter().enumerate().rev() {
-        indexes_by_hash.entry(compute_hash(element)).or_default().push(index);
-    }
-    for (index, element) in reference.iter().enumerate() {
-        match indexes_by_hash.get_mut(&compute_hash(element)).and_then(Vec::pop) {
-            Some(actual_index) => pairing.pairs.push((index, actual_index)),
-            None => pairing.missing.push(index),
+    let (missing, extra) = ((0..reference.len()).collect(), (0..actual.len()).collect());
+    let mut pairing = Pairing { pairs: Vec::new(), missing, extra };
+    if pairing.count_combinations() > MAX_SMALL_COMBINATION_COUNT {
+        let features = [reference, actual]
+            .map(|elements| elements.iter().map(&list_features).collect::<Vec<_>>());
+        pairing.pair_equal(&features, |_| true);
+        if pairing.count_combinations() > MAX_SMALL_COMBINATION_COUNT {
+            // A generated value occurs on one side only.
+            let [left, right] =
+                features.each_ref().map(|side| side.iter().flatten().collect::<HashSet<_>>());
+            pairing
+                .pair_equal(&features, |feature| left.contains(feature) && right.contains(feature));
         }
     }
-    pairing.extra = indexes_by_hash.into_values().flatten().collect();
-    pairing.extra.sort_unstable();
 
+    let combination_count = pairing.count_combinations();
     let Pairing { pairs, missing, extra } = &mut pairing;
     let mut choices = Vec::new();
-    if missing.len().saturating_mul(extra.len()) <= MAX_DISTANCE_COUNT {
+    if combination_count <= MAX_COMBINATION_COUNT {
         for &left in &*missing {
             let to_choice =
                 |&right| (compute_distance(&reference[left], &actual[right]), left, right);

@@ -18,10 +18,14 @@ pub fn matches_pattern(pattern: &str, text: &str) -> bool {
         .is_some()
 }
 
+fn matches_route(rule: &CompareRule, route: &str) -> bool {
+    rule.route.as_ref().is_none_or(|pattern| matches_pattern(pattern, route))
+}
+
 /// Whether `rule` covers `field` on `route`: its pattern matches the field or an ancestor. The
 /// action `unordered` covers only the array that it names.
 pub fn rule_applies(rule: &CompareRule, route: &str, field: &str) -> bool {
-    if !rule.route.as_ref().is_none_or(|pattern| matches_pattern(pattern, route)) {
+    if !matches_route(rule, route) {
         return false;
     }
     if rule.action == RuleAction::Unordered {
@@ -43,6 +47,13 @@ impl Rules {
         let to_rule =
             |rule: &CompareRule| Rule { name: rule.to_string().into(), config: rule.clone() };
         Self(rules.iter().map(to_rule).collect())
+    }
+
+    /// Whether an array on `route` may be unordered.
+    pub(crate) fn has_unordered_array(&self, route: &str) -> bool {
+        self.0.iter().any(|rule| {
+            rule.config.action == RuleAction::Unordered && matches_route(&rule.config, route)
+        })
     }
 
     /// Returns the first rule with `action` that covers `field` on `route`.

@@ -55,6 +55,17 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// Returns a hash of each member, or of the whole value if it is no object.
+    pub(crate) fn list_features(&self) -> Vec<u64> {
+        let Self::Object(members) = self else {
+            return vec![self.compute_hash()];
+        };
+        members
+            .iter()
+            .map(|(key, value)| xxh3_64_with_seed(key.as_bytes(), value.compute_hash()))
+            .collect()
+    }
+
     /// Estimates the number of leaves that differ, without aligning arrays.
     pub(crate) fn estimate_distance(&self, other: &Self) -> usize {
         match (self, other) {

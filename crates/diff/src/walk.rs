@@ -119,7 +119,7 @@ impl<'a, 'v> Walker<'a, 'v> {
         self.field.push_str("[]");
         if is_unordered || reference.len() != actual.len() {
             let pairing = if is_unordered {
-                pair_elements(reference, actual, Value::compute_hash, Value::estimate_distance)
+                pair_elements(reference, actual, Value::list_features, Value::estimate_distance)
             } else {
                 pair_in_order(reference, actual, Value::estimate_distance)
             };
@@ -134,8 +134,16 @@ impl<'a, 'v> Walker<'a, 'v> {
                 self.compare_element(left, &reference[left], &actual[right]);
             }
         } else {
-            for (index, (left, right)) in reference.iter().zip(actual).enumerate() {
-                self.compare_element(index, left, right);
+            let changed: Vec<_> =
+                (0..reference.len()).filter(|&index| reference[index] != actual[index]).collect();
+            if let Some(index) = find_first_moved(reference, actual, &changed) {
+                let [left, right] =
+                    [reference, actual].map(|elements| Some(Operand::Borrowed(&elements[index])));
+                self.add(DifferenceKind::Reordered, left, right);
+            } else {
+                changed.into_iter().for_each(|index| {
+                    self.compare_element(index, &reference[index], &actual[index])
+                });
             }
         }
         self.field.truncate(field_length);
@@ -228,4 +236,18 @@ impl<'a, 'v> Walker<'a, 'v> {
             });
         }
     }
+}
+
+/// If the elements at the `changed` indexes only changed places, returns the first that moved.
+fn find_first_moved(reference: &[Value], actual: &[Value], changed: &[usize]) -> Option<usize> {
+    changed.get(1)?;
+    let [left, right] = [reference, actual].map(|elements| {
+        changed.iter().map(|&index| elements[index].compute_hash()).collect::<Vec<_>>()
+    });
+    let moved_index = left.iter().zip(&right).position(|(left, right)| left != right)?;
+    let [left, right] = [left, right].map(|mut hashes| {
+        hashes.sort_unstable();
+        hashes
+    });
+    (left == right).then(|| changed[moved_index])
 }

@@ -36,6 +36,9 @@ const PERSONAL_WORDS: &[&str] = &[
     "message",
     "name",
     "note",
+    "otp",
+    "number",
+    "cvc",
     "password",
     "phone",
     "postcode",
@@ -97,6 +100,7 @@ pub(crate) fn propose_changes(
     let mut locations = BTreeSet::new();
     let groups = unattributed
         .iter()
+        .filter(|group| group.cause.is_none())
         .chain(false_regressions)
         .filter(|group| locations.insert(&group.location));
     let propose = |group: &Group| {
@@ -189,7 +193,12 @@ fn list_name_words(field: &str) -> Vec<String> {
 }
 
 fn get_last_key(field: &str) -> &str {
-    field.trim_end_matches("[]").rsplit(['.', ' ']).next().unwrap_or_default()
+    field
+        .trim_end_matches("[]")
+        .trim_end_matches(".#text")
+        .rsplit(['.', ' '])
+        .next()
+        .unwrap_or_default()
 }
 
 /// Lists the fields of the example's request that no rule selects.
@@ -214,13 +223,40 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
     fields.map(|field| MaskedField { section: section.clone(), selector: field.selector }).collect()
 }
 
+/// Whether `field` is an input of the service whose name does not suggest personal data.
+fn may_be_kept(field: &MaskedField) -> bool {
+    let output_root = if field.section.starts_with("outbound") { "request" } else { "response" };
+    let is_personal =
+        list_name_words(&field.selector).iter().any(|word| PERSONAL_WORDS.contains(&word.as_str()));
+    !is_personal && !field.selector.starts_with(output_root)
+}
+
+fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = MaskedField> {
+    policy.list_tokenized_fields().map(|(section, selector)| MaskedField {
+        section: section.into(),
+        selector: selector.into(),
+    })
+}
+
+/// Warns of the tokenized inputs on which the service may branch. Both sides then take the default
+/// branch, and the request can match although the branch that production took is wrong.
+pub(crate) fn describe_masked_branches(policy: &Policy) -> Option<String> {
+    let inputs = list_tokenized_fields(policy)
+        .filter(|field| field.section.starts_with("inbound") && may_be_kept(field));
+    let selectors: BTreeSet<_> = inputs
+        .map(|field| field.selector)
+        .filter(|selector| !selector.starts_with("path."))
+        .collect();
+    let list = Vec::from_iter(selectors).join(", ");
+    (!list.is_empty()).then(|| {
+        format!("Branches on the real values of these tokenized inputs did not run: {list}.")
+    })
+}
+
 fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedField> {
     let route = &group.location.route;
     let evidence = group.examples.iter().find_map(|example| example.evidence.as_deref());
-    let listed = policy.list_tokenized_fields().map(|(section, selector)| MaskedField {
-        section: section.into(),
-        selector: selector.into(),
-    });
+    let listed = list_tokenized_fields(policy);
     let unlisted =
         evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
     let is_status = group.location.field == "status";
@@ -229,11 +265,11 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
         .filter(|_| is_status)
         .map(|control| control.response.body.to_lowercase());
     let field_words = list_name_words(&group.location.field);
+    // A masked column spoils most requests that use it. A masked input may be rare.
+    let is_frequent = ratio > 0.25;
     let compute_score = |field: &MaskedField| {
         let words = list_name_words(&field.selector);
-        let is_output =
-            field.section.starts_with("inbound") && field.selector.starts_with("response");
-        if is_output || words.iter().any(|word| PERSONAL_WORDS.contains(&word.as_str())) {
+        if !may_be_kept(field) {
             return 0;
         }
         let key = get_last_key(&field.selector);
@@ -247,11 +283,15 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
                         .is_some_and(|message| message.contains(&key.to_lowercase())),
                 8,
             ),
-            (is_quantity_name(key) && is_quantity_name(get_last_key(&group.location.field)), 4),
-            (words.iter().any(|word| field_words.contains(word)) && !is_status, 2),
-            (is_own_input && (is_enum || is_quantity_name(key)), 2),
-            // Staleness affects some requests, and a masked enum or key nearly all.
-            (is_enum && ratio > 0.5, 1),
+            (
+                is_frequent
+                    && is_quantity_name(key)
+                    && is_quantity_name(get_last_key(&group.location.field)),
+                4,
+            ),
+            (is_frequent && words.iter().any(|word| field_words.contains(word)) && !is_status, 2),
+            (is_frequent && is_enum, 1),
+            (is_own_input, if is_enum || is_quantity_name(key) { 3 } else { 2 }),
         ];
         clues.into_iter().filter(|clue| clue.0).map(|clue| clue.1).sum()
     };

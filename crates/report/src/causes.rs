@@ -22,6 +22,9 @@ pub struct Group {
     /// The likely cause, if it is not the candidate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub suspect: Option<Suspect>,
+    /// The earlier difference that explains this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<Location>,
     /// The number of requests with the difference.
     pub count: u64,
     /// The time of the first request, in RFC 3339.
@@ -84,6 +87,7 @@ fn combine(parts: &[&DifferenceGroup]) -> Group {
         } else {
             None
         },
+        cause: key.cause.clone().filter(|_| parts.iter().all(|part| part.key.cause == key.cause)),
         count: occurrences.count,
         first_time: occurrences.first.to_string(),
         last_time: occurrences.last.to_string(),

@@ -13,7 +13,7 @@ use shadowtee_verdict::{
     InconclusiveReason, NoiseCounts, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
 };
 
-use crate::calibration::propose_changes;
+use crate::calibration::{describe_masked_branches, propose_changes};
 use crate::causes::{SortedGroups, find_acceptance, sort_groups};
 use crate::{AcceptedGroup, FirstCause, Gate, Group, Proposal};
 
@@ -191,7 +191,10 @@ impl Report {
             accepted_differences: accepted,
             unattributed_differences: unattributed,
             refusals: list_refusals(input),
-            untested: list_untested(input, &routes),
+            untested: list_untested(input, &routes)
+                .into_iter()
+                .chain(describe_masked_branches(&policy))
+                .collect(),
             routes,
             schema_changes: summary.schema_changes.iter().cloned().collect(),
             database_connections: summary.database_connections.clone(),

@@ -195,8 +195,14 @@ fn captured_text_stays_text_in_every_format() {
     shadowtee_diff::Document::decode(shadowtee_diff::Format::Xml, junit.as_bytes()).unwrap();
 }
 
+#[test]
+fn a_tokenized_input_that_may_select_a_branch_is_listed_as_untested() {
+    let untested = build_report(&build_results(10), "").untested;
+    assert!(untested[1].ends_with("did not run: request.delivery_mode."), "{untested:?}");
+}
+
 fn propose_change(field: &str, suspect: Suspect, evidence: Evidence) -> String {
-    let mut results = build_results(10);
+    let mut results = build_results(1);
     add_verdict(
         &mut results,
         CHECKOUT,
@@ -209,7 +215,7 @@ fn propose_change(field: &str, suspect: Suspect, evidence: Evidence) -> String {
 #[test]
 fn calibration_names_the_masked_input_but_never_a_personal_one() {
     let change = propose_change("body.total_cents", Suspect::State, Evidence::default());
-    assert_eq!(change, "[table.\"menu_items\"]\nkeep = [\"price_cents\"]\n");
+    assert!(change.starts_with("[table.\"menu_items\"]\nkeep = [\"price_cents\"]\n"), "{change}");
 
     let request = MessageView {
         start_line: CHECKOUT.into(),

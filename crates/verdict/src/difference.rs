@@ -34,6 +34,8 @@ define_reasons! {
         Refused = "refused",
         /// The candidate crashed, reset the connection or timed out.
         Failed = "failed",
+        /// The array has the same elements in another order.
+        Reordered = "reordered",
     }
 }
 

@@ -33,7 +33,9 @@ async def create_payment(request: web.Request) -> web.Response:
         return web.json_response({"error": {"type": "api_error"}}, status=503)
     metadata = {"order_id": form["metadata[order_id]"]}
     amount = int(form["amount"])
-    return create_object("payment_intent", "pi", amount=amount, status="succeeded", metadata=metadata)
+    return create_object(
+        "payment_intent", "pi", amount=amount, status="succeeded", metadata=metadata
+    )
 
 
 @routes.post("/v1/refunds")
@@ -45,7 +47,11 @@ async def create_refund(request: web.Request) -> web.Response:
 async def create_message(request: web.Request) -> web.Response:
     form = await request.post()
     last_messages[form["To"]] = form["Body"]
-    message = {"sid": f"SM{secrets.token_hex(16)}", "status": "queued", "date_created": formatdate()}
+    message = {
+        "sid": f"SM{secrets.token_hex(16)}",
+        "status": "queued",
+        "date_created": formatdate(),
+    }
     return web.json_response(message | {"to": form["To"], "body": form["Body"]}, status=201)
 
 

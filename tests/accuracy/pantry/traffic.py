@@ -99,7 +99,9 @@ class Visit:
     async def log_in(self) -> Any:
         person, remember = dataset.build_person(self.index), self.rng.random() < 0.05
         body = {"email": person["email"], "password": person["password"], "remember": remember}
-        return await self.send("POST /login", 200, {"readable_cookie"} if remember else set(), json=body)
+        return await self.send(
+            "POST /login", 200, {"readable_cookie"} if remember else set(), json=body
+        )
 
     async def browse(self) -> None:
         category = self.choose({"larder": 0.02, "frozen": 0.02, "bakery": 0.4}, "dairy")
@@ -114,7 +116,9 @@ class Visit:
         # Popular products are far more frequent, and one basket in a hundred is large.
         draw_count = 400 if self.rng.random() < 0.01 else self.rng.randint(2, 5)
         product_ids = {int(dataset.PRODUCT_COUNT ** self.rng.random()) for _ in range(draw_count)}
-        items = [{"product_id": id, "quantity": self.rng.randint(1, 4)} for id in sorted(product_ids)]
+        items = [
+            {"product_id": id, "quantity": self.rng.randint(1, 4)} for id in sorted(product_ids)
+        ]
         items[0]["quantity"] = {"wrong_counter": 7, "crash": 13}.get(variant, 2)
         line = f"PUT /baskets/{basket_id}/items"
         basket = await self.send(line, 200, {variant} & {"crash"}, json={"items": items})
@@ -162,7 +166,9 @@ class Visit:
             await self.send(f"GET {tracking_path}", 200, variants & {"wrong_time_zone"})
         if self.rng.random() < 0.2:
             reason = self.choose({"late": 0.1, "duplicate": 0.1}, "other")
-            regressions = {"late": {"wrong_refund"}, "duplicate": {"missing_row"}}.get(reason, set())
+            regressions = {"late": {"wrong_refund"}, "duplicate": {"missing_row"}}.get(
+                reason, set()
+            )
             regressions |= variants & {"wrong_total"}
             await self.send(f"POST {path}/cancel", 200, regressions, json={"reason": reason})
         if self.rng.random() < 0.4:

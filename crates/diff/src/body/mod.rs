@@ -1,5 +1,6 @@
 //! Decodes bodies, so that formatting is not a difference.
 
+mod elide;
 mod json;
 mod xml;
 
@@ -7,6 +8,7 @@ use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
 
+pub(crate) use self::elide::elide_shared_containers;
 pub(crate) use self::json::parse_json;
 use crate::value::{Member, Value};
 
@@ -88,13 +90,18 @@ pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeErr
     })
 }
 
-/// Decodes the body of an HTTP message. A body that is invalid in its format is text.
-pub(crate) fn decode_message_body<'a>(headers: &Headers, body: &'a [u8]) -> Value<'a> {
+/// Returns the format of the body of an HTTP message.
+pub(crate) fn get_message_format(headers: &Headers, body: &[u8]) -> Format {
     let content_type = headers.get("content-type").unwrap_or_default();
-    let format = match Format::from_content_type(&String::from_utf8_lossy(content_type)) {
+    match Format::from_content_type(&String::from_utf8_lossy(content_type)) {
         Format::Text if matches!(body.first(), Some(b'{' | b'[')) => Format::Json,
         format => format,
-    };
+    }
+}
+
+/// Decodes the body of an HTTP message. A body that is invalid in its format is text.
+pub(crate) fn decode_message_body<'a>(headers: &Headers, body: &'a [u8]) -> Value<'a> {
+    let format = get_message_format(headers, body);
     decode(format, body).or_else(|_| decode(Format::Text, body)).unwrap_or(Value::Binary(body))
 }
 

@@ -177,7 +177,7 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
         let pairing = pair_elements(
             &left,
             &right,
-            |call| call.tree.compute_hash(),
+            |call| call.tree.list_features(),
             |left, right| left.tree.estimate_distance(&right.tree),
         );
         walker.descend(xxh3_64(label.as_bytes()), &[label], |walker| {

@@ -1,13 +1,13 @@
 //! The response channel: `status`, `headers.NAME`, `cookies.NAME`, `body` and `trailers.NAME`.
 
-use std::borrow::Cow;
-
 use shadowtee_capture::{Failure, Outcome, Response};
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
 use super::message::{are_headers_identical, build_cookies, build_headers};
 use super::walk_side;
-use crate::body::decode_message_body;
+use crate::body::{
+    Format, decode, decode_message_body, elide_shared_containers, get_message_format,
+};
 use crate::findings::{Findings, Judgement};
 use crate::identifier::SessionState;
 use crate::input::Production;
@@ -35,30 +35,34 @@ pub(crate) fn compare_responses(
         control_response.is_none() && describe_status(control) != describe_status(candidate)
     });
 
-    let responses = || candidate_response.iter().chain(&control_response);
-    let parts = Parts {
-        has_head: responses().any(|response| {
-            !are_headers_identical(&response.headers, &expected.headers)
-                || response.trailers != expected.trailers
-        }),
-        has_body: responses().any(|response| response.body != expected.body),
-    };
-    if !parts.has_head && !parts.has_body {
+    let responses: Vec<_> =
+        [Some(expected), candidate_response, control_response].into_iter().flatten().collect();
+    let has_other_head = responses[1..].iter().any(|response| {
+        !are_headers_identical(&response.headers, &expected.headers)
+            || response.trailers != expected.trailers
+    });
+    let has_other_body = responses[1..].iter().any(|response| response.body != expected.body);
+    if !has_other_head && !has_other_body {
         return has_other_status;
     }
-    let reference = parts.build(expected);
-    let candidate_tree = candidate_response.map(|response| parts.build(response));
-    let is_same = |left: &Response, right: &Response| left.body == right.body && !parts.has_head;
-    let control_tree = match candidate_response.zip(control_response) {
-        Some((left, right)) if is_same(left, right) => candidate_tree.as_ref().map(Cow::Borrowed),
-        _ => control_response.map(|response| Cow::Owned(parts.build(response))),
+    // Only the parts that are not identical on all sides are decoded.
+    // Elision assumes that elements correspond by index.
+    let can_elide = has_other_body && !findings.rules.has_unordered_array(findings.route);
+    let elided_bodies = can_elide.then(|| elide_bodies(&responses)).flatten();
+    let mut bodies = match has_other_body {
+        true => decode_bodies(&responses, elided_bodies.as_deref()).into_iter(),
+        false => Default::default(),
     };
+    let trees: Vec<_> = responses
+        .iter()
+        .map(|response| build_tree(bodies.next(), has_other_head.then_some(response)))
+        .collect();
+    let mut side_trees = trees[1..].iter();
     let [candidate_deltas, control_deltas] =
-        [(Side::Candidate, candidate_tree.as_ref()), (Side::Control, control_tree.as_deref())].map(
-            |(side, tree)| {
-                tree.map(|tree| {
-                    walk_side(findings, session, side, |walker| walker.compare(&reference, tree))
-                })
+        [(Side::Candidate, candidate_response), (Side::Control, control_response)].map(
+            |(side, response)| {
+                let tree = response.and_then(|_| side_trees.next())?;
+                Some(walk_side(findings, session, side, |walker| walker.compare(&trees[0], tree)))
             },
         );
     let control = match (&control_deltas, control) {
@@ -71,26 +75,36 @@ pub(crate) fn compare_responses(
     judge.judge(session, candidate_deltas.as_deref().unwrap_or_default()) || has_other_status
 }
 
-/// The parts of the responses that are not identical on all sides. No other part is decoded.
-#[derive(Clone, Copy)]
-struct Parts {
-    has_head: bool,
-    has_body: bool,
+fn elide_bodies(responses: &[&Response]) -> Option<Vec<Vec<u8>>> {
+    let is_json = |response: &&Response| {
+        get_message_format(&response.headers, &response.body) == Format::Json
+    };
+    let bodies: Vec<_> = responses.iter().map(|response| &*response.body).collect();
+    responses.iter().all(is_json).then(|| elide_shared_containers(&bodies))?
 }
 
-impl Parts {
-    fn build(self, response: &Response) -> Value<'_> {
-        let mut members = Vec::with_capacity(4);
-        if self.has_body {
-            members.push(("body".into(), decode_message_body(&response.headers, &response.body)));
-        }
-        if self.has_head {
-            members.push(("headers".into(), build_headers(&response.headers)));
-            members.push(("cookies".into(), build_cookies(&response.headers)));
-            members.push(("trailers".into(), build_headers(&response.trailers)));
-        }
-        Value::Object(members)
+fn decode_bodies<'a>(
+    responses: &[&'a Response],
+    elided_bodies: Option<&'a [Vec<u8>]>,
+) -> Vec<Value<'a>> {
+    let decode_elided =
+        |bodies: &'a [Vec<u8>]| bodies.iter().map(|body| decode(Format::Json, body).ok()).collect();
+    elided_bodies.and_then(decode_elided).unwrap_or_else(|| {
+        responses
+            .iter()
+            .map(|response| decode_message_body(&response.headers, &response.body))
+            .collect()
+    })
+}
+
+fn build_tree<'a>(body: Option<Value<'a>>, head: Option<&'a Response>) -> Value<'a> {
+    let mut members = Vec::from_iter(body.map(|body| ("body".into(), body)));
+    if let Some(response) = head {
+        members.push(("headers".into(), build_headers(&response.headers)));
+        members.push(("cookies".into(), build_cookies(&response.headers)));
+        members.push(("trailers".into(), build_headers(&response.trailers)));
     }
+    Value::Object(members)
 }
 
 fn describe_status(outcome: &Outcome) -> Result<u16, &'static str> {

@@ -90,7 +90,9 @@ impl<'a> FieldName<'a> {
     }
 
     pub(crate) fn from_field(field: &'a str) -> Self {
-        let mut keys = field.rsplit(['.', ' ', '[', ']', '@']).filter(|key| !key.is_empty());
+        let mut keys = field
+            .rsplit(['.', ' ', '[', ']', '@'])
+            .filter(|key| !key.is_empty() && *key != "#text");
         let name = keys.next().unwrap_or_default();
         Self { name, parent: keys.next().unwrap_or_default() }
     }

@@ -226,6 +226,9 @@ impl<'a> Judge<'a> {
         };
         // Production's term may be masked, so the control's is the better record of what is right.
         let terms = wrong_term.map(|(term, _)| {
+            if is_shared {
+                return (term.reference, term.actual);
+            }
             let control_text = control.and_then(|value| value.as_text()).unwrap_or(term.reference);
             let differing = align_terms(
                 control_text,

@@ -69,6 +69,13 @@ fn an_array_of_another_length_is_reported_once() {
 }
 
 #[test]
+fn an_array_in_another_order_is_reported_once() {
+    let (sorted, swapped) =
+        (r#"[{"a":1,"b":1},{"a":2,"b":2}]"#, r#"[{"a":2,"b":2},{"a":1,"b":1}]"#);
+    assert_bodies([sorted, sorted, swapped], "mismatch; body[] reordered");
+}
+
+#[test]
 fn failures_are_blamed_only_on_a_candidate_that_fails_alone() {
     let describe = |sides| Session::new().describe("GET /a", sides);
     let (ok, timeout) = (|| respond_ok("{}"), || fail(Failure::Timeout));
@@ -147,6 +154,11 @@ fn rules_decide_the_verdict_and_what_is_listed() {
         ("total", ["1", "1", "2"], "mismatch; body.total changed"),
         ("tags", ["[1,2,2]", "[2,1,2]", "[2,2,1]"], "match"),
         ("tags", ["[1,2,2]", "[1,2,2]", "[2,1,1]"], "mismatch; body.tags[] changed"),
+        (
+            "tags",
+            ["[[1,[3]],[2,[4]]]", "[[1,[3]],[2,[4]]]", "[[2,[3]],[1,[4]]]"],
+            "mismatch; body.tags[][] changed",
+        ),
         ("km", ["1.0", "1.0", "1.1"], "match"),
         ("km", ["1.0", "1.0", "1.11"], "mismatch; body.km changed"),
         ("label", ["1", "1", "2"], "match; body.label changed (accepted)"),

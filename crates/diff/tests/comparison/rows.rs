@@ -118,3 +118,36 @@ fn password_hashes_with_different_salts_are_generated() {
         "mismatch; users.password changed"
     );
 }
+
+#[test]
+fn a_thousand_rows_inserted_in_another_order_under_a_generated_parent_match() {
+    let insert = |parent_id: u64, skus: Vec<u64>| {
+        let side = write(&[("orders", "", &format!("id={parent_id}"))]);
+        skus.iter().zip(parent_id..).fold(side, |side, (sku, id)| {
+            side.with_row("lines", "", &format!("id={id},order_id={parent_id},sku={sku}"))
+        })
+    };
+    let sides = [
+        write(&[]),
+        insert(1_000_000_001, (0..1000).collect()),
+        insert(1_000_000_005, (0..1000).rev().collect()),
+    ];
+    assert_eq!(Session::new().describe("POST /a", sides), "match");
+}
+
+#[test]
+fn equal_children_are_paired_through_their_generated_parents() {
+    let control = [
+        ("orders", "", "id=1000000001,n=a"),
+        ("orders", "", "id=1000000002,n=b"),
+        ("lines", "", "order_id=1000000001"),
+        ("lines", "", "order_id=1000000002"),
+    ];
+    let candidate = [
+        ("orders", "", "id=1000000002,n=b"),
+        ("orders", "", "id=1000000003,n=a"),
+        ("lines", "", "order_id=1000000002"),
+        ("lines", "", "order_id=1000000003"),
+    ];
+    assert_eq!(describe(&control, &candidate), "match");
+}

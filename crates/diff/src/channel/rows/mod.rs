@@ -8,10 +8,10 @@ mod fold;
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(crate) use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
@@ -76,6 +76,11 @@ impl RowComparison<'_> {
         let mut groups: Vec<_> = control.iter().chain(&candidate).map(Row::get_group).collect();
         groups.sort_unstable();
         groups.dedup();
+        // A parent usually has fewer foreign keys than its children, whose pairing needs its key.
+        groups.sort_by_cached_key(|&group| {
+            let row = control.iter().find(|row| row.get_group() == group);
+            row.map(|row| row.table.columns.iter().filter(|column| column.is_foreign_key).count())
+        });
         let mut pairs = Vec::new();
         for group in groups {
             let [left, right] = [&control, &candidate].map(|rows| {
@@ -85,15 +90,16 @@ impl RowComparison<'_> {
             if let Some((left, right)) = left.first().zip(right.first()) {
                 self.note_schema_changes(left.table, right.table);
             }
-            let pairing = pair_elements(left, right, hash_content, |left, right| {
+            let pairing = pair_elements(left, right, list_features, |left, right| {
                 self.compute_distance(left, right)
             });
-            pairs.extend(pairing.pairs.iter().map(|&(from, to)| (left[from], right[to])));
+            for (left, right) in pairing.pairs.iter().map(|&(from, to)| (left[from], right[to])) {
+                self.learn_keys(&left, &right);
+                pairs.push((left, right));
+            }
             pairing.missing.iter().for_each(|&index| self.report_row(Side::Control, &left[index]));
             pairing.extra.iter().for_each(|&index| self.report_row(Side::Candidate, &right[index]));
         }
-        // Keys come first, as other rows of the request refer to them.
-        pairs.iter().for_each(|(left, right)| self.learn_keys(left, right));
         pairs.iter().for_each(|(left, right)| self.compare_rows(left, right));
     }
 
@@ -123,7 +129,11 @@ impl RowComparison<'_> {
                         .is_some_and(|(left, right)| self.session.is_shadow_pair(left, right))
                 };
                 match () {
-                    () if left == right || is_mapped() => 0,
+                    () if is_mapped() => 0,
+                    () if left == right => usize::from(
+                        column.is_foreign_key
+                            && left.is_some_and(|left| self.has_counterpart(left)),
+                    ),
                     () if is_insert && is_generated_column(control.table, column) => 0,
                     () if column.type_name.starts_with("timestamp") => 0,
                     () if column.is_key && !is_insert => 1000,
@@ -132,6 +142,11 @@ impl RowComparison<'_> {
                 }
             });
         distances.sum()
+    }
+
+    /// Whether the candidate is known to have another value where the control has `control`.
+    fn has_counterpart(&self, control: &str) -> bool {
+        self.session.find_by_side(Side::Control, control).next().is_some()
     }
 
     /// Reports a row that only `side` wrote.
@@ -297,8 +312,6 @@ impl RowComparison<'_> {
         let (control, candidate) = (term.reference, term.actual);
         let is_input =
             || self.production.has_input(control) || self.production.has_input(candidate);
-        let has_other_counterpart =
-            || self.session.find_by_side(Side::Control, control).next().is_some();
         let accepts =
             |kind: Generated| kind.accepts(control, candidate, self.findings.tolerance_seconds);
         match Generated::classify(name, control, control) {
@@ -306,7 +319,7 @@ impl RowComparison<'_> {
             Some(kind) => {
                 accepts(kind)
                     && (kind == Generated::Uuid || !is_digits(control))
-                    && !has_other_counterpart()
+                    && !self.has_counterpart(control)
                     && !is_input()
             }
             None if name.is_secret() && are_independent(control, candidate) => !is_input(),
@@ -317,7 +330,7 @@ impl RowComparison<'_> {
                 (column.is_key || column.is_foreign_key || name.is_identifier())
                     && control.parse::<u64>().is_ok_and(|serial| serial >= lowest_serial)
                     && accepts(Generated::Serial)
-                    && !has_other_counterpart()
+                    && !self.has_counterpart(control)
             }
         }
     }
@@ -327,15 +340,19 @@ fn compute_increment(old_value: Option<&str>, new_value: Option<&str>) -> Option
     Decimal::parse(new_value?)?.subtract(&Decimal::parse(old_value?)?)
 }
 
-/// Hashes the columns that are usually equal on both sides when two rows correspond.
-fn hash_content(row: &Row) -> u64 {
+/// Hashes each column that is usually equal on both sides when two rows correspond.
+fn list_features(row: &Row) -> Vec<u64> {
     let columns = row.table.columns.iter().zip(row.values());
     let content = columns.filter(|(column, _)| {
         let is_generated =
             row.operation == RowOperation::Insert && is_generated_column(row.table, column);
         !is_generated && !column.type_name.starts_with("timestamp")
     });
-    content.fold(0, |hash, (_, value)| {
-        xxh3_64_with_seed(value.as_deref().unwrap_or("\0").as_bytes(), hash)
-    })
+    let hash = |(column, value): (&ColumnSchema, &ColumnValue)| {
+        xxh3_64_with_seed(
+            value.as_deref().unwrap_or("\0").as_bytes(),
+            xxh3_64(column.name.as_bytes()),
+        )
+    };
+    content.map(hash).collect()
 }

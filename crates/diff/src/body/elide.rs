@@ -1,0 +1,128 @@
+//! Shrinks JSON bodies that differ in only a few scalars, so that little is left to decode.
+//!
+//! Most responses differ between the sides only in identifiers and times. One scan of the bytes
+//! that all sides share replaces each array or object among them with `null`. Keys and indexes are
+//! unchanged, so the comparison finds the same differences. See `journal/comparison-speed.md`.
+
+use std::ops::Range;
+
+/// Returns `bodies` without the containers that all of them share, or `None` if they differ in a
+/// key, in their structure or in whitespace. It does not validate them.
+pub(crate) fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
+    let mut remainders = bodies.to_vec();
+    let mut outputs: Vec<_> = bodies.iter().map(|_| Vec::with_capacity(256)).collect();
+    let mut containers = Vec::new();
+    loop {
+        let first = *remainders.first()?;
+        let common_length =
+            remainders[1..].iter().map(|other| get_common_length(first, other)).min()?;
+        let shared_length = find_containers(&first[..common_length], &mut containers);
+        let is_finished = remainders.iter().all(|remainder| remainder.len() == shared_length);
+        for (remainder, output) in remainders.iter_mut().zip(&mut outputs) {
+            let scalar_length =
+                if is_finished { 0 } else { get_scalar_length(&remainder[shared_length..])? };
+            let (part, rest) = remainder.split_at(shared_length + scalar_length);
+            if rest.trim_ascii_start().starts_with(b":") {
+                return None;
+            }
+            let mut copied_length = 0;
+            for container in &containers {
+                output.extend_from_slice(&part[copied_length..container.start]);
+                output.extend_from_slice(b"null");
+                copied_length = container.end;
+            }
+            output.extend_from_slice(&part[copied_length..]);
+            *remainder = rest;
+        }
+        if is_finished {
+            return Some(outputs);
+        }
+    }
+}
+
+fn get_common_length(left: &[u8], right: &[u8]) -> usize {
+    let (left_blocks, right_blocks) = (left.as_chunks::<16>().0, right.as_chunks::<16>().0);
+    let start =
+        16 * left_blocks.iter().zip(right_blocks).take_while(|(left, right)| left == right).count();
+    start
+        + left[start..]
+            .iter()
+            .zip(&right[start..])
+            .take_while(|(left, right)| left == right)
+            .count()
+}
+
+fn is_delimiter(byte: u8) -> bool {
+    matches!(byte, b',' | b':' | b'[' | b']' | b'{' | b'}' | b'"' | b' ' | b'\t' | b'\r' | b'\n')
+}
+
+/// Returns the length of the scalar at the start of `text`, or `None` if none ends within `text`.
+fn get_scalar_length(text: &[u8]) -> Option<usize> {
+    if *text.first()? != b'"' {
+        return text.iter().position(|&byte| is_delimiter(byte)).filter(|&length| length > 0);
+    }
+    let mut index = 1;
+    loop {
+        match *text.get(index)? {
+            b'"' => return Some(index + 1),
+            b'\\' => index += 2,
+            _ => index += 1,
+        }
+    }
+}
+
+/// Replaces `containers` with the outermost ones that are complete in `text`. Returns the length of
+/// `text` without a scalar that may continue after its end.
+fn find_containers(text: &[u8], containers: &mut Vec<Range<usize>>) -> usize {
+    containers.clear();
+    let mut starts = Vec::new();
+    let mut index = 0;
+    while let Some(&byte) = text.get(index) {
+        match byte {
+            b'[' | b'{' => starts.push(index),
+            b']' | b'}' => {
+                if let Some(start) = starts.pop() {
+                    while containers.pop_if(|inner| inner.start > start).is_some() {}
+                    containers.push(start..index + 1);
+                }
+            }
+            _ if byte != b'"' && is_delimiter(byte) => {}
+            _ => match get_scalar_length(&text[index..]) {
+                Some(length) => index += length - 1,
+                None => break,
+            },
+        }
+        index += 1;
+    }
+    index
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn elide(bodies: [&str; 2]) -> Option<String> {
+        let outputs = elide_shared_containers(&bodies.map(str::as_bytes))?;
+        Some(String::from_utf8(outputs.join(&b' ')).unwrap())
+    }
+
+    #[test]
+    fn keeps_only_the_containers_around_a_difference() {
+        assert_eq!(
+            elide([
+                r#"[{"a":[1]},{"b":"]\"x","c":{}},12]"#,
+                r#"[{"a":[1]},{"b":"]\"yy","c":{}},123]"#
+            ])
+            .unwrap(),
+            r#"[null,{"b":"]\"x","c":null},12] [null,{"b":"]\"yy","c":null},123]"#
+        );
+    }
+
+    #[test]
+    fn declines_bodies_that_differ_in_a_key_or_in_structure() {
+        assert_eq!(elide([r#"{"a":[1],"b":[2]}"#, r#"{"b":[1],"a":[2]}"#]), None);
+        assert_eq!(elide(["[[1],2]", "[[1],2,3]"]), None);
+        assert_eq!(elide(["[[1],2]", "[[1],[2]]"]), None);
+        assert_eq!(elide(["[[1],2]", "[[1], 2]"]), None);
+    }
+}
