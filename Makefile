@@ -1,4 +1,4 @@
-.PHONY: accuracy bench bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb accuracy bench bench-gateway build demo test lint test-dependencies
 
 build:
 	@scripts/install-dependencies runtime
@@ -6,6 +6,12 @@ build:
 
 demo: build
 	target/release/shadowtee demo
+
+baseline: build
+	target/release/shadowtee-example baseline $(ARGUMENTS)
+
+deb: build
+	scripts/build-debian-package
 
 test-dependencies:
 	@scripts/install-dependencies test

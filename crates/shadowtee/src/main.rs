@@ -17,17 +17,26 @@ const ERROR_STATUS: u8 = 2;
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
+    /// The format of log lines on standard error. SHADOWTEE_LOG sets their level.
+    #[arg(long, value_enum, env = "SHADOWTEE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
     let filter = tracing_subscriber::EnvFilter::try_from_env("SHADOWTEE_LOG")
         .unwrap_or_else(|_| "warn,shadowtee=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match cli.log_format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
     cli.command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(ERROR_STATUS)
