@@ -10,25 +10,31 @@ use rustix::thread::{CapabilitySet, capabilities};
 const NICE_VALUE: i32 = 10;
 const OOM_SCORE_ADJUSTMENT: &str = "900";
 
-/// Lowers the process's priority, disables core dumps, locks its memory, and keeps panic messages,
-/// which can quote a capture, out of stderr. Call it before any other thread starts.
-///
-/// Returns a warning if unmasked data could still reach swap.
+/// Lowers the process's priority and calls [`protect_memory`]. Call it before any other thread starts.
 pub fn harden_process() -> io::Result<Option<String>> {
-    process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     if let Err(error) = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT) {
         tracing::warn!(%error, "cannot make the agent the first choice of the OOM killer");
     }
-    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setpriority_process(None, process::getpriority_process(None)?.max(NICE_VALUE))?;
+    protect_memory("the agent")
+}
+
+/// Disables core dumps, locks the process's memory, and keeps panic messages, which can quote
+/// unmasked data, out of stderr.
+///
+/// Returns a warning about `process_name` if unmasked data could still reach swap.
+pub fn protect_memory(process_name: &str) -> io::Result<Option<String>> {
+    process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     std::panic::set_hook(Box::new(|panic| {
         let location = panic.location().map(ToString::to_string);
-        tracing::error!(location, "panicked; the message is withheld, as it may quote a capture");
+        tracing::error!(location, "panicked; the message is withheld, as it may quote user data");
     }));
     Ok((!lock_memory() && has_swap()).then(|| {
-        "this host has swap and the agent cannot lock its memory, so unmasked data can reach the \
-         disk; give the agent CAP_IPC_LOCK or LimitMEMLOCK=infinity"
-            .into()
+        format!(
+            "this host has swap and {process_name} cannot lock its memory, so unmasked data can \
+             reach the disk; give it CAP_IPC_LOCK or LimitMEMLOCK=infinity"
+        )
     }))
 }
 

@@ -14,4 +14,4 @@ mod report;
 mod sender;
 
 pub use crate::agent::{Agent, AgentError};
-pub use crate::hardening::harden_process;
+pub use crate::hardening::{harden_process, protect_memory};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::InvalidValue;
 
 const DEFAULT_PORT: u16 = 5432;
+const MAX_NAME_LENGTH: usize = 63;
 const MAX_STREAM_COUNT: usize = 64;
 
 /// `[database]`
@@ -92,8 +93,13 @@ pub struct SnapshotConfig {
     /// How often `snapshot serve` cuts a generation.
     #[serde(with = "humantime_serde")]
     pub interval: Duration,
+    /// The overlay quota and a diverged follower cause a generation at most this often.
+    #[serde(with = "humantime_serde")]
+    pub min_interval: Duration,
     /// How `snapshot serve` gets the rows of a new generation.
     pub method: SnapshotMethod,
+    /// The follower's replication slot. Clusters that follow one server need different names.
+    pub slot_name: String,
 }
 
 impl Default for SnapshotConfig {
@@ -105,7 +111,9 @@ impl Default for SnapshotConfig {
             address: None,
             listen: None,
             interval: Duration::from_hours(24),
+            min_interval: Duration::from_mins(10),
             method: SnapshotMethod::Copy,
+            slot_name: "shadowtee".into(),
         }
     }
 }
@@ -151,7 +159,23 @@ impl DatabaseConfig {
 }
 
 impl SnapshotConfig {
+    /// Returns the shortest time between two generations.
+    pub fn get_min_interval(&self) -> Duration {
+        self.min_interval.min(self.interval)
+    }
+
     fn validate(&self) -> Result<(), InvalidValue> {
+        let is_allowed =
+            |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
+        InvalidValue::check(
+            (1..=MAX_NAME_LENGTH).contains(&self.slot_name.len())
+                && self.slot_name.bytes().all(is_allowed),
+            "database.snapshot.slot_name",
+            &self.slot_name,
+            format_args!(
+                "it must be 1 to {MAX_NAME_LENGTH} lower-case letters, digits and underscores"
+            ),
+        )?;
         InvalidValue::check(
             (1..=MAX_STREAM_COUNT).contains(&self.stream_count),
             "database.snapshot.stream_count",

@@ -20,7 +20,18 @@ const DATA_HEADER_BYTES: usize = 24;
 const KEEPALIVE_BYTES: usize = 17;
 
 /// A position in the write-ahead log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Lsn(pub u64);
 
 impl fmt::Display for Lsn {
@@ -44,6 +55,16 @@ impl FromStr for Lsn {
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// Where a new slot starts.
+#[derive(Clone, Debug)]
+pub struct SlotStart {
+    /// The slot reports the transactions that commit from here on.
+    pub position: Lsn,
+    /// A transaction snapshot that sees exactly the earlier ones. It can be imported until the
+    /// connection's next command.
+    pub snapshot_name: String,
+}
 
 /// What a server sends while it streams.
 #[derive(Clone, Debug)]
@@ -125,29 +146,32 @@ impl ReplicationConnection {
         }
     }
 
-    /// Creates the slot `name`, and returns the name of a transaction snapshot that sees exactly
-    /// the commits before the slot's start. The snapshot is valid until the next command. A
-    /// temporary slot is dropped with the connection.
-    pub async fn create_slot(&mut self, name: &str, is_temporary: bool) -> Result<String> {
+    /// Creates the slot `name`. A temporary slot is dropped with the connection.
+    pub async fn create_slot(&mut self, name: &str, is_temporary: bool) -> Result<SlotStart> {
         let lifetime = if is_temporary { "TEMPORARY" } else { "" };
         let command = format!(
-            "CREATE_REPLICATION_SLOT {name} {lifetime} LOGICAL test_decoding EXPORT_SNAPSHOT"
+            "CREATE_REPLICATION_SLOT \"{name}\" {lifetime} LOGICAL test_decoding EXPORT_SNAPSHOT"
         );
         frontend::query(&command, &mut self.output).map_err(to_error)?;
-        let mut snapshot_name = None;
+        let mut columns = Vec::new();
         loop {
             match self.read_message().await? {
-                (b'D', row) => snapshot_name = get_text_column(row, 2),
-                (b'Z', _) => return snapshot_name.ok_or_else(|| to_error("no exported snapshot")),
+                (b'D', row) => columns = split_text_columns(row),
+                (b'Z', _) => break,
                 _ => {}
             }
         }
+        let [_, position, snapshot_name, ..] = &columns[..] else {
+            return Err(to_error("the server did not describe the new slot"));
+        };
+        Ok(SlotStart { position: position.parse()?, snapshot_name: snapshot_name.clone() })
     }
 
-    /// Starts streaming the slot `name` from its confirmed position.
-    pub async fn start_streaming(&mut self, name: &str) -> Result<()> {
+    /// Starts streaming the transactions that committed at or after `position`, or after the
+    /// slot's confirmed position if that is later.
+    pub async fn start_streaming(&mut self, name: &str, position: Lsn) -> Result<()> {
         let command = format!(
-            "START_REPLICATION SLOT {name} LOGICAL 0/0 \
+            "START_REPLICATION SLOT \"{name}\" LOGICAL {position} \
              (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on')"
         );
         frontend::query(&command, &mut self.output).map_err(to_error)?;
@@ -211,13 +235,14 @@ impl ReplicationConnection {
     }
 }
 
-fn get_text_column(mut row: Bytes, column_index: usize) -> Option<String> {
-    row.try_get_u16().ok()?;
-    let mut columns = std::iter::from_fn(|| {
+/// NULL becomes an empty string.
+fn split_text_columns(mut row: Bytes) -> Vec<String> {
+    let column_count = row.try_get_u16().unwrap_or(0);
+    let columns = (0..column_count).map_while(|_| {
         let length = usize::try_from(row.try_get_i32().ok()?).unwrap_or(0);
-        (length <= row.len()).then(|| row.split_to(length))
+        (length <= row.len()).then(|| String::from_utf8_lossy(&row.split_to(length)).into())
     });
-    String::from_utf8(columns.nth(column_index)?.into()).ok()
+    columns.collect()
 }
 
 fn parse_error(body: &[u8]) -> DatabaseError {

@@ -58,6 +58,11 @@ impl OwnedDirectory {
         Self(path)
     }
 
+    /// Gives the directory up without deleting it.
+    pub fn keep(self) -> PathBuf {
+        std::mem::take(&mut std::mem::ManuallyDrop::new(self).0)
+    }
+
     /// The directory.
     pub fn path(&self) -> &Path {
         &self.0
@@ -118,15 +123,13 @@ pub fn copy_directory(
             if emptied_path == Some(relative_path) {
                 entries.skip_current_dir();
             }
-        } else if entry.file_type().is_file() {
+        } else {
+            check_file_type(&entry)?;
             let source_file = File::open(entry.path()).describe_path("open", entry.path())?;
             owner
                 .create_file(&target_path)
                 .and_then(|target_file| method.copy_content(&source_file, &target_file))
                 .describe_path("write", &target_path)?;
-        } else {
-            return Err(io::Error::other("it is not a regular file"))
-                .describe_path("copy", entry.path());
         }
     }
     Ok(())
@@ -165,4 +168,24 @@ pub fn check_free_space(directory: &Path, byte_count: u64) -> Result<(), Overlay
         return Err(OverlayError::InsufficientSpace { path, required_bytes, available_bytes });
     }
     Ok(())
+}
+
+/// Flushes the tree at `directory` to disk. Anything but a directory or a regular file is an error.
+pub fn flush_directory(directory: &Path) -> Result<(), OverlayError> {
+    for entry in WalkDir::new(directory) {
+        let entry = entry.describe_path("read", directory)?;
+        check_file_type(&entry)?;
+        File::open(entry.path())
+            .and_then(|file| file.sync_all())
+            .describe_path("flush", entry.path())?;
+    }
+    Ok(())
+}
+
+/// A link that a sandboxed process made must not be followed on the host.
+fn check_file_type(entry: &walkdir::DirEntry) -> Result<(), OverlayError> {
+    if entry.file_type().is_dir() || entry.file_type().is_file() {
+        return Ok(());
+    }
+    Err(io::Error::other("it is not a regular file")).describe_path("read", entry.path())
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use shadowtee_cluster::{
-    Assignment, ControllerClient, HEARTBEAT_INTERVAL, WorkerHeartbeat, WorkerId, WorkerPlan,
+    Assignment, ControllerClient, Generation, HEARTBEAT_INTERVAL, WorkerHeartbeat, WorkerId,
+    WorkerPlan,
 };
 use shadowtee_config::Config;
 use shadowtee_rpc::Transport;
@@ -68,6 +69,7 @@ struct Worker {
 
 impl Worker {
     async fn follow_controller(&mut self) {
+        let mut known_generations = Vec::new();
         let mut was_reachable = true;
         loop {
             let heartbeat = WorkerHeartbeat {
@@ -77,7 +79,13 @@ impl Worker {
             };
             let result = self.controller.send_worker_heartbeat(heartbeat).await;
             match &result {
-                Ok(plan) => self.apply_plan(plan),
+                Ok(plan) => {
+                    self.apply_plan(plan);
+                    if plan.generations != known_generations {
+                        known_generations = plan.generations.clone();
+                        self.remove_expired_snapshots(plan.generations.clone());
+                    }
+                }
                 Err(error) if was_reachable => {
                     tracing::warn!("heartbeat failed: {}", format_error_chain(error));
                 }
@@ -86,6 +94,16 @@ impl Worker {
             was_reachable = result.is_ok();
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
+    }
+
+    /// Deletes, in the background, the fetched snapshots that are not among `generations`.
+    fn remove_expired_snapshots(&self, generations: Vec<Generation>) {
+        let store = self.host.snapshots.clone();
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = store.remove_unlisted_copies(&generations) {
+                tracing::warn!("cannot remove an expired snapshot: {error}");
+            }
+        });
     }
 
     fn apply_plan(&mut self, plan: &WorkerPlan) {

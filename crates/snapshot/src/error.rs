@@ -26,6 +26,9 @@ pub enum SnapshotError {
         /// What failed.
         cause: String,
     },
+    /// The follower no longer has production's content, for this reason.
+    #[error("the follower has diverged: {0}")]
+    Diverged(String),
     /// The cluster's clock is unavailable.
     #[error("cannot read the cluster time: {0}")]
     Clock(String),

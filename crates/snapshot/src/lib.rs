@@ -2,17 +2,24 @@
 //!
 //! A [`SnapshotBuilder`] streams every table through the masker into a fresh cluster. Unmasked rows
 //! exist only in memory, and the cluster runs in a sandbox, so no schema code runs on the host.
+//! A [`Generator`] produces a series of snapshots, optionally from a masked follower.
 
 mod build;
 mod error;
+mod follower;
+mod generator;
 mod masking;
 mod progress;
+mod schedule;
 mod schema;
 mod source;
 
 pub use crate::build::{ClusterClock, SnapshotBuilder};
 pub use crate::error::SnapshotError;
+pub use crate::follower::slot::{drop_slot, has_slot};
+pub use crate::generator::Generator;
 pub use crate::progress::{Phase, Progress, ProgressReport};
+pub use crate::schedule::{CutReason, ScheduleInput, find_cut_reason, list_expired_generations};
 pub use crate::schema::{
     Column, Constraint, ConstraintKind, DatabaseSchema, QualifiedName, Table, ValueType,
     quote_identifier, read_schema,

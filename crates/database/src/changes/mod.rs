@@ -75,8 +75,8 @@ impl ChangeStream {
         let slot_name = format!("shadowtee_{stream_index}");
         let clock = ClockSamples::new();
         let mut connection = connector.connect_for_replication(database).await?;
-        connection.create_slot(&slot_name, true).await?;
-        connection.start_streaming(&slot_name).await?;
+        let slot = connection.create_slot(&slot_name, true).await?;
+        connection.start_streaming(&slot_name, slot.position).await?;
         let client = connector.connect(database).await?;
         // A transactional message is decoded in commit order, and its commit flushes the WAL even
         // if the service turned synchronous_commit off.

@@ -91,7 +91,7 @@ impl Manifest {
     }
 }
 
-fn is_below_root(path: &Path) -> bool {
+pub(super) fn is_below_root(path: &Path) -> bool {
     path.components().all(|component| matches!(component, Component::Normal(_)))
 }
 

@@ -4,6 +4,7 @@
 //! built under a name that starts with a dot and renamed when it is complete and on disk.
 
 mod manifest;
+mod transfer;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
 use shadowtee_config::Config;
-use shadowtee_overlay::{OwnedDirectory, PathContext};
+use shadowtee_overlay::{OwnedDirectory, PathContext, flush_directory};
 
 use self::manifest::{FORMAT_VERSION, compute_checksum};
 pub use self::manifest::{Manifest, ManifestFile, SnapshotDescription};
@@ -24,6 +25,11 @@ use crate::run_blocking;
 const MANIFEST_FILE: &str = "manifest.json";
 const DATA_DIRECTORY: &str = "data";
 const PARTIAL_PREFIX: &str = ".partial-";
+const FETCH_PREFIX: &str = ".fetch-";
+const FOLLOWER_DIRECTORY: &str = ".follower";
+const SERVER_LOCK_FILE: &str = ".server.lock";
+/// Marks a snapshot whose original is on another machine.
+const FETCHED_MARKER_FILE: &str = "fetched";
 const CHECKSUM_THREAD_COUNT: usize = 4;
 
 /// A complete snapshot on this machine. Cloning is cheap.
@@ -113,12 +119,16 @@ fn get_name(directory: &Path) -> &str {
 #[derive(Clone, Debug)]
 pub struct SnapshotStore {
     directory: PathBuf,
+    credentials_directory: Option<PathBuf>,
 }
 
 impl SnapshotStore {
     /// Describes the store. Its directory is created when it is first written.
     pub fn new(config: &Config) -> Self {
-        Self { directory: config.cluster.data_directory.join("snapshots") }
+        Self {
+            directory: config.cluster.data_directory.join("snapshots"),
+            credentials_directory: config.cluster.credentials_directory.clone(),
+        }
     }
 
     /// The store's directory.
@@ -129,15 +139,73 @@ impl SnapshotStore {
     /// Returns the snapshot of `generation`, after fetching it if it is on another machine. A
     /// cancelled fetch is resumed by the next call.
     pub async fn get_snapshot(&self, generation: &Generation) -> Result<Snapshot> {
-        let directory = generation.directory.clone();
-        run_blocking(move || Snapshot::open(&directory)).await
+        let name = get_name(&generation.directory);
+        match (self.find_directory(generation), &generation.server_address) {
+            (Some(directory), _) => run_blocking(move || Snapshot::open(&directory)).await,
+            (None, Some(address)) => self.fetch_snapshot(name, address).await,
+            (None, None) => Err(transfer::to_fetch_error(
+                name,
+                "it is not on this machine, and database.snapshot.address was not set when it was created",
+            )),
+        }
     }
 
-    /// Returns the directories of the complete snapshots, oldest first.
-    pub fn list_directories(&self) -> Result<Vec<PathBuf>> {
-        let mut directories = self.list_entries()?;
-        directories.retain(|directory| !get_name(directory).starts_with('.'));
-        Ok(directories)
+    /// Returns the directory of the snapshot of `generation`, if it is on this machine.
+    pub fn find_directory(&self, generation: &Generation) -> Option<PathBuf> {
+        let own_directory = self.directory.join(generation.directory.file_name()?);
+        // Without a server, another data directory on this machine is the only other source.
+        let original = generation.server_address.is_none().then(|| generation.directory.clone());
+        [own_directory].into_iter().chain(original).find(|directory| directory.exists())
+    }
+
+    /// Deletes the snapshot of `generation` from this store, if it is there.
+    pub fn remove_snapshot(&self, generation: &Generation) -> Result<()> {
+        let name = generation.directory.file_name();
+        name.map_or(Ok(()), |name| self.remove_entry(&self.directory.join(name)))
+    }
+
+    /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the
+    /// controller's catalog. It keeps any that is newer than that list.
+    pub fn remove_unlisted_copies(&self, generations: &[Generation]) -> Result<()> {
+        let listed_names: Vec<_> =
+            generations.iter().map(|generation| get_name(&generation.directory)).collect();
+        for path in self.list_entries()? {
+            let partial_name = get_name(&path).strip_prefix(FETCH_PREFIX);
+            let name = partial_name.unwrap_or(get_name(&path));
+            let is_copy = partial_name.is_some()
+                || !name.starts_with('.') && path.join(FETCHED_MARKER_FILE).exists();
+            if is_copy
+                && !listed_names.contains(&name)
+                && listed_names.iter().any(|listed| *listed > name)
+            {
+                self.remove_entry(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves `path` into a partial snapshot first, so that an interrupted removal is finished later.
+    fn remove_entry(&self, path: &Path) -> Result<()> {
+        let partial = self.create_partial()?;
+        match fs::rename(path, partial.get_data_directory()) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result.describe_path("remove", path)?),
+        }
+    }
+
+    /// Returns where the masked follower keeps its cluster.
+    pub fn get_follower_directory(&self) -> PathBuf {
+        self.directory.join(FOLLOWER_DIRECTORY)
+    }
+
+    /// Fails if another process holds the returned lock, and so cuts this store's generations.
+    pub fn lock_for_serving(&self) -> Result<File> {
+        let (_store_lock, path) = (self.lock()?, self.directory.join(SERVER_LOCK_FILE));
+        let file = File::create(&path).describe_path("create", &path)?;
+        let result =
+            file.try_lock().map_err(|_| std::io::Error::other("another `snapshot serve` holds it"));
+        result.describe_path("lock", &path)?;
+        Ok(file)
     }
 
     fn list_entries(&self) -> Result<Vec<PathBuf>> {
@@ -202,6 +270,8 @@ impl PartialSnapshot {
     pub fn publish(self, description: SnapshotDescription) -> Result<Snapshot> {
         drop(OwnedDirectory::adopt(self.get_scratch_directory()));
         let data_directory = self.get_data_directory();
+        // This also refuses links, before any file is read.
+        flush_directory(&data_directory)?;
         let (mut directories, mut file_paths) = (Vec::new(), Vec::new());
         for entry in walkdir::WalkDir::new(&data_directory).min_depth(1).sort_by_file_name() {
             let entry = entry.describe_path("read", &data_directory)?;
@@ -241,14 +311,10 @@ fn commit_directory(directory: &Path, encoded_manifest: &[u8], name: &str) -> Re
     File::create(&manifest_path)
         .and_then(|mut file| file.write_all(encoded_manifest))
         .describe_path("write", &manifest_path)?;
-    let flush = |path: &Path| File::open(path)?.sync_all();
-    for entry in walkdir::WalkDir::new(directory) {
-        let entry = entry.describe_path("read", directory)?;
-        flush(entry.path()).describe_path("flush", entry.path())?;
-    }
+    flush_directory(directory)?;
     let final_directory = directory.with_file_name(name);
     fs::rename(directory, &final_directory)
-        .and_then(|()| flush(&final_directory.with_file_name("")))
+        .and_then(|()| File::open(final_directory.with_file_name(""))?.sync_all())
         .describe_path("create", &final_directory)?;
     Snapshot::open(&final_directory)
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_config::Config;
+use shadowtee_database::SnapshotStore;
 
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
@@ -22,7 +23,7 @@ const SUBDIRECTORIES: [(&str, &str); 6] = [
     ("output", "nodes' output"),
 ];
 
-/// Removes this host's captures, verdicts, snapshots and overlays, and lists what it removed.
+/// Removes this host's captures, verdicts, snapshots, overlays and replication slot, and lists what it removed.
 ///
 /// Stop the nodes first, and run it on each host. The configuration, key and credentials stay.
 #[derive(clap::Args)]
@@ -51,7 +52,29 @@ fn open_directory(path: &Path) -> anyhow::Result<File> {
         .with_context(|| format!("cannot open cluster.data_directory, {}", path.display()))
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+/// Returns the name of the follower's replication slot, if production has it. With `removes`, it
+/// drops the slot.
+async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<String>> {
+    let has_follower = SnapshotStore::new(config).get_follower_directory().exists();
+    let Some(database) = config.database.as_ref().filter(|_| has_follower) else { return Ok(None) };
+    let name = &database.snapshot.slot_name;
+    let find = async {
+        let exists = shadowtee_snapshot::has_slot(database).await?;
+        if removes {
+            shadowtee_snapshot::drop_slot(database).await?;
+        }
+        anyhow::Ok(exists.then(|| name.clone()))
+    };
+    find.await.with_context(|| {
+        format!(
+            "nothing is removed, because production may still have the replication slot {name}. If \
+             production is gone, delete snapshots/.follower in cluster.data_directory first"
+        )
+    })
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     let data_directory = &config.cluster.data_directory;
     let lock = open_directory(data_directory)?;
@@ -68,6 +91,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         result => result?,
     }
     let mut items = Vec::new();
+    if let Some(name) = find_slot(&config, arguments.yes).await? {
+        items.push(("production's replication slot", name, ByteSize(0)));
+    }
     for (name, content) in SUBDIRECTORIES {
         let path = data_directory.join(name);
         if path.exists() {

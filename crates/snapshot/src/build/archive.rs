@@ -53,6 +53,19 @@ impl SchemaArchive {
         Ok(archive)
     }
 
+    /// Returns the archive's SQL, without the lines that differ between dumps of one schema.
+    pub(super) async fn list_definitions(&self, programs: &Programs) -> Result<Vec<String>> {
+        let mut command = Command::new(programs.get_path("pg_restore"));
+        command.args(["--file=-", ARCHIVE_PATH]).stdin(self.clone_file()?).stdout(Stdio::piped());
+        let script = run_program("pg_restore", &mut command).await?;
+        let is_stable = |line: &&str| {
+            !["-- Dumped ", "\\restrict ", "\\unrestrict "]
+                .iter()
+                .any(|prefix| line.starts_with(prefix))
+        };
+        Ok(script.lines().filter(is_stable).map(String::from).collect())
+    }
+
     /// Creates everything that must exist before the rows are loaded.
     pub(super) async fn restore_definitions(
         mut self,

@@ -61,9 +61,6 @@ impl Globals {
                 "production has a role named {ADMIN_ROLE}, which snapshots reserve. Rename it"
             )));
         }
-        if database.get("has_large_objects") {
-            tracing::warn!("production has large objects, which snapshots do not copy");
-        }
         // The usual connection options would hide the server's values.
         let query = "SELECT lower(name), setting FROM pg_settings WHERE lower(name) = ANY ($1) \
                      AND source IN ('environment variable', 'configuration file', 'command line')";
@@ -78,7 +75,19 @@ impl Globals {
         })
     }
 
+    /// Returns a text that changes when any of the globals does.
+    pub(super) fn describe(&self) -> String {
+        let statements = ["create_statement", "grant_statements"]
+            .map(|column| self.database.get::<_, &str>(column));
+        let role_settings: Vec<(bool, Option<&str>, Vec<&str>)> =
+            self.role_settings.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect();
+        format!("{:?}", (&self.server_settings, &self.role_statements, statements, role_settings))
+    }
+
     pub(super) async fn create_database(&self, target: &Target) -> Result<()> {
+        if self.database.get("has_large_objects") {
+            tracing::warn!("production has large objects, which snapshots do not copy");
+        }
         let client = target.connector().connect("template1").await?;
         client.batch_execute(&self.role_statements).await.describe_sql("create the roles")?;
         // `template1` is enough for maintenance, and production's database may have this name.

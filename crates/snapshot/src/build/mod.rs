@@ -7,6 +7,7 @@ mod sequences;
 mod target;
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,14 +15,16 @@ use futures::future::BoxFuture;
 use shadowtee_capture::Timestamp;
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
-    Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext, find_programs, run_blocking,
+    PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext,
+    find_programs, run_blocking,
 };
 use shadowtee_masking::Masker;
 use tokio_postgres::Client;
+use xxhash_rust::xxh3::Xxh3;
 
 use self::archive::SchemaArchive;
 use self::globals::Globals;
-pub(crate) use self::sequences::Sequences;
+use self::sequences::Sequences;
 pub(crate) use self::target::Target;
 use crate::error::{Result, SnapshotError};
 use crate::schema::{DatabaseSchema, Table, read_major_version};
@@ -74,6 +77,18 @@ impl SourceView {
     }
 }
 
+/// Returns a digest of everything in a snapshot except its rows and sequence values.
+pub(crate) async fn compute_definition_digest(
+    view: &SourceView,
+    programs: &Programs,
+) -> Result<u64> {
+    let (globals, archive) =
+        tokio::try_join!(Globals::read(view), SchemaArchive::dump(view, programs))?;
+    let mut hasher = Xxh3::new();
+    (globals.describe(), archive.list_definitions(programs).await?).hash(&mut hasher);
+    Ok(hasher.finish())
+}
+
 async fn begin_transaction(client: &Client, snapshot_name: Option<&str>) -> Result<()> {
     let import = snapshot_name.map(|name| format!("SET TRANSACTION SNAPSHOT '{name}'"));
     let query = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", import.unwrap_or_default());
@@ -91,9 +106,8 @@ impl SnapshotBuilder {
         let directories = (partial.get_data_directory(), partial.get_scratch_directory());
         let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
         let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
-        let description = self.finish_cluster(&source, cluster).await?;
-        self.progress.start_phase(Phase::Checksums);
-        Ok(run_blocking(move || partial.publish(description)).await?)
+        self.publish_cluster(&source, cluster.target, cluster.settings, cluster.timestamp, partial)
+            .await
     }
 
     pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
@@ -145,13 +159,15 @@ impl SnapshotBuilder {
         Ok(LoadedCluster { target, schema, settings: globals.server_settings, timestamp })
     }
 
-    /// Makes `cluster` ready for shadow databases, and stops it.
-    pub(crate) async fn finish_cluster(
+    /// Makes `target`, which runs in `partial`, ready for shadow databases, and adds it to the store.
+    pub(crate) async fn publish_cluster(
         &self,
         source: &Source,
-        cluster: LoadedCluster,
-    ) -> Result<SnapshotDescription> {
-        let LoadedCluster { target, settings, timestamp, .. } = cluster;
+        mut target: Target,
+        settings: BTreeMap<String, String>,
+        timestamp: Timestamp,
+        partial: PartialSnapshot,
+    ) -> Result<Snapshot> {
         let client = source.connect().await?;
         let sequences = Sequences::read(&client, &self.config.snapshot).await?;
         sequences.apply(&target).await?;
@@ -167,7 +183,9 @@ impl SnapshotBuilder {
             settings,
         };
         target.stop().await?;
-        Ok(description)
+        drop(target);
+        self.progress.start_phase(Phase::Checksums);
+        Ok(run_blocking(move || partial.publish(description)).await?)
     }
 
     pub(crate) async fn read_clock(&self) -> Result<Timestamp> {

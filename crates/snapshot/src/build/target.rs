@@ -1,5 +1,6 @@
 //! The sandboxed cluster that a snapshot is built in.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
@@ -34,7 +35,8 @@ pub(crate) struct Target {
     pub(crate) data_directory: PathBuf,
     server: Server,
     pub(crate) scratch_directory: OwnedDirectory,
-    _sandbox: Sandbox,
+    sandbox: Sandbox,
+    settings: BTreeMap<String, String>,
 }
 
 impl Target {
@@ -55,20 +57,14 @@ impl Target {
         if !data_directory.exists() {
             initialize_cluster(&sandbox, &programs, data_directory).await?;
         }
+        let mut settings: BTreeMap<_, _> =
+            SETTINGS.iter().map(|&(name, value)| (name.into(), value.into())).collect();
         // An extension can need its library before its tables are loaded.
         let preloaded_libraries = builder.config.settings.get_key_value("shared_preload_libraries");
-        let settings = SETTINGS.iter().map(|&(name, value)| (name.into(), value.into()));
-        let spec = ServerSpec {
-            programs: &programs,
-            data_directory,
-            relations: None,
-            socket_directory: &scratch_directory.path().join("socket"),
-            listen_address: None,
-            settings: settings
-                .chain(preloaded_libraries.map(|(name, value)| (name.clone(), value.clone())))
-                .collect(),
-        };
-        let server = Server::start(&sandbox, spec).await?;
+        settings.extend(preloaded_libraries.map(|(name, value)| (name.clone(), value.clone())));
+        let server =
+            start_server(&sandbox, &programs, data_directory, &scratch_directory, settings.clone())
+                .await?;
         let (database_name, data_directory) = (database_name.into(), data_directory.into());
         Ok(Self {
             programs,
@@ -76,8 +72,19 @@ impl Target {
             data_directory,
             server,
             scratch_directory,
-            _sandbox: sandbox,
+            sandbox,
+            settings,
         })
+    }
+
+    /// Starts the stopped server again, with autovacuum, for a long life as the follower.
+    pub(crate) async fn restart(&mut self) -> Result<()> {
+        self.settings.insert("autovacuum".into(), "on".into());
+        let Self { sandbox, programs, data_directory, scratch_directory, settings, .. } = &*self;
+        self.server =
+            start_server(sandbox, programs, data_directory, scratch_directory, settings.clone())
+                .await?;
+        Ok(())
     }
 
     pub(crate) fn connector(&self) -> &Connector {
@@ -118,7 +125,7 @@ impl Target {
     }
 
     /// Freezes every row, so that reading a page never writes it to an overlay.
-    pub(super) async fn vacuum(&self, stream_count: usize) -> Result<()> {
+    pub(crate) async fn vacuum(&self, stream_count: usize) -> Result<()> {
         let query = "SELECT format(CASE relkind WHEN 'p' THEN 'ANALYZE %s' \
                                    ELSE 'VACUUM (FREEZE, ANALYZE) %s' END, oid::regclass) \
                      FROM pg_class WHERE relkind IN ('r', 'm', 'p') \
@@ -139,7 +146,26 @@ impl Target {
         try_join_all(streams).await.map(drop)
     }
 
-    pub(crate) async fn stop(mut self) -> Result<()> {
+    pub(crate) async fn stop(&mut self) -> Result<()> {
         Ok(self.server.stop().await?)
     }
+}
+
+async fn start_server(
+    sandbox: &Sandbox,
+    programs: &Programs,
+    data_directory: &Path,
+    scratch_directory: &OwnedDirectory,
+    settings: BTreeMap<String, String>,
+) -> Result<Server> {
+    let socket_directory = &scratch_directory.path().join("socket");
+    let spec = ServerSpec {
+        programs,
+        data_directory,
+        relations: None,
+        socket_directory,
+        listen_address: None,
+        settings,
+    };
+    Ok(Server::start(sandbox, spec).await?)
 }

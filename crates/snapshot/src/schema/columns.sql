@@ -7,6 +7,7 @@ SELECT attrelid AS table_oid,
        attgenerated <> '' AS is_generated,
        attidentity <> '' OR coalesce(pg_get_expr(adbin, adrelid) LIKE 'nextval(%', false)
            AS is_serial,
+       attidentity = 'a' AS is_always_identity,
        coalesce(attnum = ANY (partattrs), false) AS is_partition_key,
        EXISTS (SELECT FROM pg_index
                WHERE indrelid = attrelid AND indimmediate

@@ -112,6 +112,7 @@ pub struct Column {
     pub is_serial: bool,
     /// Whether it is part of the table's partition key.
     pub is_partition_key: bool,
+    pub(crate) is_always_identity: bool,
     pub(crate) is_replica_identity: bool,
 }
 
@@ -217,6 +218,7 @@ fn convert_column(row: &Row, types: &TypeCatalog<'_>) -> Column {
         is_generated: row.get("is_generated"),
         is_serial: row.get("is_serial"),
         is_partition_key: row.get("is_partition_key"),
+        is_always_identity: row.get("is_always_identity"),
         is_replica_identity: row.get("is_replica_identity"),
     }
 }

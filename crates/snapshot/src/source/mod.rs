@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::replication::Socket;
+use shadowtee_database::replication::{ReplicationConnection, Socket};
 use shadowtee_database::{TEXT_FORMAT_OPTIONS, describe_sql_error};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
@@ -96,6 +96,17 @@ impl Source {
             .await?;
         tokio::spawn(connection);
         Ok(client)
+    }
+
+    pub(crate) async fn connect_for_replication(&self) -> Result<ReplicationConnection> {
+        self.limit_connect_time(async {
+            let (socket, password) = (self.connect_socket().await?, self.config.get_password());
+            let result =
+                ReplicationConnection::connect(socket, &self.role, password, &self.database_name)
+                    .await;
+            result.map_err(|error| error.to_string())
+        })
+        .await
     }
 
     async fn limit_connect_time<T>(

@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use shadowtee_cluster::Generation;
+use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{Snapshot, SnapshotStore};
+use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::SandboxSpec;
 use shadowtee_snapshot::{Progress, SnapshotBuilder};
@@ -18,18 +18,19 @@ use crate::commands::options::Admin;
 use crate::commands::output::print_json;
 use crate::commands::shutdown::listen_for_shutdown;
 
+const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
     let started_at = Instant::now();
     let builder = create_builder(admin).await?;
-    let snapshot = tokio::select! {
-        snapshot = builder.create_snapshot() => snapshot?,
+    let create = async { register_snapshot(admin, &builder.create_snapshot().await?).await };
+    let generation = tokio::select! {
+        generation = Box::pin(create) => generation?,
         () = show_progress(&builder.progress) => unreachable!("the progress bar never ends"),
-        () = shutdown => bail!("interrupted; the incomplete snapshot is deleted"),
+        () = shutdown => bail!("interrupted, so there is no new generation"),
     };
-    let generation = register_snapshot(admin, &snapshot).await?;
     let (report, seconds) = (builder.progress.get_report(), started_at.elapsed().as_secs_f64());
     if json {
         return print_json(&json!({
@@ -84,11 +85,21 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
     })
 }
 
+/// Waits for the controller, since the snapshot may have taken hours. A refused one is deleted.
 pub async fn register_snapshot(admin: &Admin, snapshot: &Snapshot) -> anyhow::Result<Generation> {
     let generation = snapshot.to_generation(get_database_config(admin)?.snapshot.address.clone());
-    let id = admin.controller.add_generation(generation.clone()).await;
-    let id = id.with_context(|| format!("cannot register {}", snapshot.directory().display()))?;
-    Ok(Generation { id, ..generation })
+    loop {
+        match admin.controller.add_generation(generation.clone()).await {
+            Ok(id) => return Ok(Generation { id, ..generation }),
+            Err(error @ ControllerError::Refused(_)) => {
+                let store = SnapshotStore::new(&admin.config);
+                run_blocking(move || store.remove_snapshot(&generation)).await?;
+                return Err(error.into());
+            }
+            Err(error) => tracing::warn!("waiting to register {}: {error}", snapshot.name()),
+        }
+        tokio::time::sleep(REGISTRATION_RETRY_INTERVAL).await;
+    }
 }
 
 /// Draws a bar on a terminal until the future is dropped.

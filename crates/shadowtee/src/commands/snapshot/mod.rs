@@ -1,13 +1,20 @@
 //! `shadowtee snapshot`
 
 mod create;
+mod serve;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use bytesize::ByteSize;
+use serde_json::json;
+use shadowtee_capture::GenerationId;
+use shadowtee_cluster::Generation;
+use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
+use super::teardown::lock_data_directory;
 
 /// Creates and manages masked snapshots of production's database.
 ///
@@ -16,7 +23,10 @@ use super::output::{print_json, print_table};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   shadowtee snapshot create
-  shadowtee snapshot list --json")]
+  shadowtee snapshot list --json
+  shadowtee snapshot serve
+  shadowtee snapshot verify
+  shadowtee snapshot remove 3")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -33,16 +43,84 @@ enum Command {
     Create,
     /// Lists the generations.
     List,
+    /// Runs the snapshot node, which cuts, expires and serves generations.
+    ///
+    /// It cuts one at each database.snapshot.interval and when an overlay exceeds its quota, removes
+    /// those whose captures have expired, and serves their files at database.snapshot.address.
+    Serve,
+    /// Compares every generation on this machine with its checksums.
+    Verify,
+    /// Removes a generation that no run needs. Its captures are then replayed on an older one.
+    Remove {
+        /// The generation.
+        id: GenerationId,
+    },
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if matches!(arguments.command, Command::Create | Command::Serve)
+        && let Some(warning) = shadowtee_agent::protect_memory("the snapshot tool")?
+    {
+        tracing::warn!("{warning}");
+    }
+    run_command(arguments)
 }
 
 #[tokio::main]
-pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&arguments.config)?;
+    let _lock = match arguments.command {
+        Command::List => None,
+        _ => Some(lock_data_directory(&admin.config)?),
+    };
     match arguments.command {
         Command::Create => create::create_generation(&admin, arguments.json).await?,
         Command::List => list_generations(&admin, arguments.json).await?,
+        Command::Serve => serve::serve_snapshots(&admin).await?,
+        Command::Verify => return verify_generations(&admin, arguments.json).await,
+        Command::Remove { id } => {
+            let generations = admin.controller.list_generations().await?;
+            let generation = generations.iter().find(|generation| generation.id == id);
+            remove_generation(
+                &admin,
+                generation.with_context(|| format!("there is no generation {id}"))?,
+            )
+            .await?;
+            if arguments.json {
+                print_json(&json!({ "removed": id }))?;
+            } else {
+                println!("Removed generation {id}.");
+            }
+        }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Result<()> {
+    admin.controller.remove_generation(generation.id).await?;
+    let (store, generation) = (SnapshotStore::new(&admin.config), generation.clone());
+    Ok(run_blocking(move || store.remove_snapshot(&generation)).await?)
+}
+
+async fn verify_generations(admin: &Admin, json: bool) -> anyhow::Result<ExitCode> {
+    let (store, mut results) = (SnapshotStore::new(&admin.config), Vec::new());
+    for generation in admin.controller.list_generations().await? {
+        if let Some(directory) = store.find_directory(&generation) {
+            let result = run_blocking(move || Snapshot::open(&directory)?.verify()).await;
+            results.push((generation.id, result.err().map(|error| error.to_string())));
+        }
+    }
+    anyhow::ensure!(!results.is_empty(), "no generation is in {}", store.directory().display());
+    if json {
+        let results = results.iter().map(|(id, problem)| json!({ "id": id, "problem": problem }));
+        print_json(&results.collect::<Vec<_>>())?;
+    } else {
+        let rows = results
+            .iter()
+            .map(|(id, problem)| [id.to_string(), problem.clone().unwrap_or("intact".into())]);
+        print_table(["Generation", "Result"], rows)?;
+    }
+    Ok(ExitCode::from(u8::from(results.iter().any(|(_, problem)| problem.is_some()))))
 }
 
 async fn list_generations(admin: &Admin, json: bool) -> anyhow::Result<()> {
@@ -62,5 +140,5 @@ async fn list_generations(admin: &Admin, json: bool) -> anyhow::Result<()> {
             generation.directory.display().to_string(),
         ]
     });
-    print_table(["GENERATION", "TIMESTAMP", "SIZE", "FINGERPRINT", "DIRECTORY"], rows)
+    print_table(["Generation", "Timestamp", "Size", "Fingerprint", "Directory"], rows)
 }

@@ -59,6 +59,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             result = prepare_cluster(&admin, settings, &config_path, arguments.no_run) => result?,
             result = nodes.watch_startup() => result?,
         };
+        if run.is_some() && admin.config.database.is_some() {
+            nodes.spawn_snapshot_node(&admin.config)?;
+        }
         if arguments.json {
             print_json(&json!({ "run": run, "nodes": nodes.describe() }))?;
         }

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+const SNAPSHOT_ROLE: &str = "snapshot";
 const LOG_TAIL_BYTES: u64 = 2000;
 
 struct Node {
@@ -43,6 +44,14 @@ impl Nodes {
             nodes.push(Node { role, name: name.into(), log_path, child });
         }
         Ok(Self { config_path: config_path.into(), nodes })
+    }
+
+    /// Adds `snapshot serve`, which would otherwise race with the first snapshot.
+    pub fn spawn_snapshot_node(&mut self, config: &Config) -> anyhow::Result<()> {
+        let log_path = config.cluster.data_directory.join("output/snapshot.log");
+        let child = spawn_node(SNAPSHOT_ROLE, "serve", &self.config_path, &log_path)?;
+        self.nodes.push(Node { role: SNAPSHOT_ROLE, name: "serve".into(), log_path, child });
+        Ok(())
     }
 
     pub fn describe(&self) -> Vec<Value> {
@@ -106,7 +115,8 @@ fn spawn_node(
 ) -> anyhow::Result<Child> {
     let output = File::options().create(true).append(true).open(log_path);
     let output = output.with_context(|| format!("cannot open {}", log_path.display()))?;
-    let mut command = build_own_command(&[role, "--name", name], config_path)?;
+    let arguments = if role == SNAPSHOT_ROLE { &[role, name][..] } else { &[role, "--name", name] };
+    let mut command = build_own_command(arguments, config_path)?;
     command.stdout(output.try_clone()?).stderr(output);
     command.spawn().with_context(|| format!("cannot start {role} {name}"))
 }

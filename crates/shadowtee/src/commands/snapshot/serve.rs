@@ -1,0 +1,161 @@
+//! `shadowtee snapshot serve`
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use shadowtee_cluster::{ClusterStatus, Generation};
+use shadowtee_database::SnapshotStore;
+use shadowtee_rpc::{Role, Server, Transport};
+use shadowtee_snapshot::{
+    Generator, ScheduleInput, SnapshotError, find_cut_reason, list_expired_generations,
+};
+
+use super::create::{create_builder, get_database_config, register_snapshot};
+use super::remove_generation;
+use crate::commands::options::Admin;
+use crate::commands::shutdown::listen_for_shutdown;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After a failed cut, production gets this much rest, or `min_interval` if that is shorter.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_mins(1);
+
+pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
+    let shutdown = listen_for_shutdown()?;
+    let store = SnapshotStore::new(&admin.config);
+    let _lock = store.lock_for_serving()?;
+    let _server = start_server(admin, &store).await?;
+    // A mistake in this host's files ends the command. An unreachable node does not.
+    shadowtee_snapshot::Source::new(get_database_config(admin)?)?;
+    shadowtee_masking::Key::load(&admin.config.masking.key_file)?;
+    let mut generator = None;
+    let run = async {
+        let mut scheduler = Scheduler {
+            admin,
+            generator: generator.insert(start_generator(admin).await?),
+            failed_at: None,
+        };
+        let mut last_problem = String::new();
+        loop {
+            let problem = scheduler
+                .run_step()
+                .await
+                .err()
+                .map(|error| format!("{error:#}"))
+                .unwrap_or_default();
+            if !problem.is_empty() && problem != last_problem {
+                tracing::warn!("{problem}");
+            }
+            last_problem = problem;
+        }
+    };
+    let result: anyhow::Result<()> = tokio::select! {
+        result = Box::pin(run) => result,
+        () = shutdown => Ok(()),
+    };
+    if let Some(generator) = generator {
+        generator.stop().await?;
+    }
+    result
+}
+
+async fn start_server(admin: &Admin, store: &SnapshotStore) -> anyhow::Result<Option<Server>> {
+    let config = &get_database_config(admin)?.snapshot;
+    let address = config.listen.map(|address| address.to_string()).or(config.address.clone());
+    let Some(address) = address else { return Ok(None) };
+    let transport =
+        Transport::new(Role::Admin, admin.config.cluster.credentials_directory.as_deref())?;
+    Ok(Some(transport.bind(&address).await?.serve(store.create_router())))
+}
+
+/// Waits for the controller and production. Only a refusal is an error.
+async fn start_generator(admin: &Admin) -> anyhow::Result<Generator> {
+    loop {
+        let error = match create_builder(admin).await {
+            Ok(builder) => match Generator::start(builder).await {
+                Ok(generator) => return Ok(generator),
+                Err(error @ SnapshotError::Refused(_)) => return Err(error.into()),
+                Err(error) => error.into(),
+            },
+            Err(error) => error,
+        };
+        tracing::warn!("waiting to start: {error:#}");
+        tokio::time::sleep(4 * POLL_INTERVAL).await;
+    }
+}
+
+struct Scheduler<'a> {
+    admin: &'a Admin,
+    generator: &'a mut Generator,
+    failed_at: Option<Instant>,
+}
+
+impl Scheduler<'_> {
+    async fn run_step(&mut self) -> anyhow::Result<()> {
+        let admin = self.admin;
+        let read_cluster = async {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let (status, generations) = tokio::try_join!(
+                admin.controller.get_status(),
+                admin.controller.list_generations()
+            )?;
+            remove_expired_generations(admin, &status, &generations).await;
+            anyhow::Ok((status, generations))
+        };
+        let (status, generations) = self.generator.follow_during(read_cluster).await?;
+        let config = &get_database_config(admin)?.snapshot;
+        let retry_interval = config.get_min_interval().min(MAX_RETRY_INTERVAL);
+        if !status.is_capture_enabled
+            || self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < retry_interval)
+        {
+            return Ok(());
+        }
+        let workers = status.workers.iter().filter(|worker| worker.is_alive);
+        let input = ScheduleInput {
+            now: status
+                .shards
+                .iter()
+                .flatten()
+                .map(|shard| shard.now)
+                .max()
+                .context("no shard has a leader")?,
+            fingerprint: status.fingerprint.context("no policy is active")?,
+            generations: &generations,
+            partitions: workers.flat_map(|worker| &worker.heartbeat.partitions).collect(),
+            has_diverged: self.generator.has_diverged(),
+        };
+        let Some(reason) = find_cut_reason(config, &input) else { return Ok(()) };
+        tracing::info!("cutting a generation, because {reason}");
+        let result = self.cut_generation().await;
+        self.failed_at = result.is_err().then(Instant::now);
+        result.context("cannot cut a generation")
+    }
+
+    async fn cut_generation(&mut self) -> anyhow::Result<()> {
+        self.generator.replace_builder(create_builder(self.admin).await?).await;
+        let snapshot = Box::pin(self.generator.create_snapshot()).await?;
+        let generation =
+            self.generator.follow_during(register_snapshot(self.admin, &snapshot)).await?;
+        tracing::info!("generation {} is {}", generation.id, snapshot.name());
+        Ok(())
+    }
+}
+
+async fn remove_expired_generations(
+    admin: &Admin,
+    status: &ClusterStatus,
+    generations: &[Generation],
+) {
+    let purge_times =
+        status.shards.iter().map(|shard| shard.as_ref().map(|shard| shard.purged_through));
+    let Some(purged_through) = purge_times.min().flatten() else { return };
+    for generation in
+        list_expired_generations(generations, purged_through, admin.config.replay.max_age)
+    {
+        match remove_generation(admin, generation).await {
+            Ok(()) => {
+                tracing::info!("removed generation {}, whose captures have expired", generation.id)
+            }
+            Err(error) => tracing::debug!("keeping generation {}: {error:#}", generation.id),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Produces one snapshot after another, by the configured method.
+
+use shadowtee_config::SnapshotMethod;
+use shadowtee_database::Snapshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{Result, SnapshotError};
+use crate::follower::{ClusterCopy, Follower, slot};
+use crate::{SnapshotBuilder, Source};
+
+/// Owns the follower, if `database.snapshot.method` is `follow`. Only one may use a store.
+pub struct Generator {
+    builder: SnapshotBuilder,
+    follower: Option<Follower>,
+    has_diverged: bool,
+}
+
+impl Generator {
+    /// With the method `follow`, refuses a production that cannot be followed safely, and resumes
+    /// the follower that an earlier [`stop`](Self::stop) left.
+    pub async fn start(builder: SnapshotBuilder) -> Result<Self> {
+        let mut generator = Self { builder, follower: None, has_diverged: false };
+        if generator.is_following() {
+            Follower::check_preconditions(&generator.builder).await?;
+            generator.follower = Follower::resume(&generator.builder).await?;
+        }
+        if generator.follower.is_none() && generator.builder.store.get_follower_directory().exists()
+        {
+            generator.discard_follower().await;
+        }
+        Ok(generator)
+    }
+
+    fn is_following(&self) -> bool {
+        self.builder.config.snapshot.method == SnapshotMethod::Follow
+    }
+
+    /// Whether production has changed, since the last snapshot, in a way that the follower could not
+    /// follow. The next snapshot reads every table again.
+    pub fn has_diverged(&self) -> bool {
+        self.has_diverged
+    }
+
+    /// Uses `builder` from now on. A new key or policy discards the follower.
+    pub async fn replace_builder(&mut self, builder: SnapshotBuilder) {
+        self.builder = builder;
+        let fingerprint = self.builder.masker.fingerprint();
+        if self.follower.as_ref().is_some_and(|follower| follower.fingerprint() != fingerprint) {
+            self.discard_follower().await;
+        }
+    }
+
+    /// Keeps the follower current while `future` runs. If this is cancelled, the follower reconnects.
+    pub async fn follow_during<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let Some(follower) = &mut self.follower else { return future.await };
+        let stop = CancellationToken::new();
+        let run_future = async {
+            let _stop_guard = stop.drop_guard_ref();
+            future.await
+        };
+        let (result, output) = tokio::join!(follower.follow(&stop), run_future);
+        if let Err(error) = result {
+            self.handle_divergence(&error).await;
+        }
+        output
+    }
+
+    /// Adds a snapshot of the current state to the store.
+    pub async fn create_snapshot(&mut self) -> Result<Snapshot> {
+        let copy = if self.is_following() { self.copy_follower().await? } else { None };
+        self.has_diverged = false;
+        let builder = self.builder.clone();
+        let Some(ClusterCopy { partial, programs, settings, timestamp }) = copy else {
+            return builder.create_snapshot().await;
+        };
+        let finish = async {
+            let source = Source::new(&builder.config)?;
+            let directories = (partial.get_data_directory(), partial.get_scratch_directory());
+            let target =
+                builder.create_target(&source, programs, &directories.0, &directories.1).await?;
+            builder.publish_cluster(&source, target, settings, timestamp, partial).await
+        };
+        self.follow_during(Box::pin(finish)).await
+    }
+
+    /// Returns `None` if production cannot be followed at present.
+    async fn copy_follower(&mut self) -> Result<Option<ClusterCopy>> {
+        // A follower that is cancelled during a copy is dropped, since its server may be stopped.
+        if let Some(mut follower) = self.follower.take() {
+            let result = follower.copy_cluster().await;
+            self.follower = Some(follower);
+            match result {
+                Err(error @ SnapshotError::Diverged(_)) => self.handle_divergence(&error).await,
+                result => return result.map(Some),
+            }
+        }
+        let load = async {
+            let mut follower = Follower::load(&self.builder).await?;
+            Result::<_>::Ok((follower.copy_cluster().await?, follower))
+        };
+        match Box::pin(load).await {
+            Ok((copy, follower)) => {
+                self.follower = Some(follower);
+                Ok(Some(copy))
+            }
+            Err(error) => {
+                tracing::warn!("this generation is copied without the follower: {error}");
+                self.discard_follower().await;
+                Ok(None)
+            }
+        }
+    }
+
+    async fn handle_divergence(&mut self, error: &SnapshotError) {
+        tracing::warn!("{error}");
+        self.has_diverged = true;
+        self.discard_follower().await;
+    }
+
+    /// Also drops the slot, which would otherwise make production keep WAL for nothing.
+    async fn discard_follower(&mut self) {
+        if let Some(follower) = self.follower.take() {
+            follower.discard().await;
+        }
+        let directory = self.builder.store.get_follower_directory();
+        let has_slot = slot::drop_slot(&self.builder.config)
+            .await
+            .inspect_err(|error| tracing::warn!("{error}"))
+            .is_err();
+        shadowtee_database::run_blocking(move || {
+            drop(shadowtee_overlay::OwnedDirectory::adopt(directory.clone()));
+            // An empty directory tells the next start and `teardown` that a slot may remain.
+            if has_slot {
+                let _ = std::fs::create_dir(directory);
+            }
+        })
+        .await;
+    }
+
+    /// Stops the follower and keeps it, with its slot, for the next start.
+    pub async fn stop(mut self) -> Result<()> {
+        let result = match self.follower.take() {
+            Some(follower) => match follower.stop().await {
+                Ok(()) => return Ok(()),
+                Err(error) => Err(error),
+            },
+            None => Ok(()),
+        };
+        if self.is_following() {
+            self.discard_follower().await;
+        }
+        result
+    }
+}
