@@ -7,6 +7,8 @@ import sys
 COMMANDS = [
     ["cargo", "bench", "--locked", "--package", "shadowtee-tee", "--bench", "copy"],
     ["make", "--silent", "bench-gateway"],
+    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "agent"],
+    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "log"],
 ]
 
 

@@ -21,15 +21,18 @@ use shadowtee_tee::{ShedController, TeeListener, TeeReader, read_monotonic_clock
 use crate::control::Control;
 use crate::encoder::Encoder;
 use crate::producer::{Append, AppendResult, Producer};
+use crate::report::Occasion;
 
 /// A wake-up with cold caches costs as much as several captures, and nothing waits for a capture
 /// before the closing lag has passed. See `journal/agent-cpu.md`.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The interval after a poll that found a ring fuller than `BUSY_FILL_RATIO`.
-const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const BUSY_FILL_RATIO: f64 = 0.02;
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The poll interval shrinks while a poll finds a ring fuller than this.
+const TARGET_FILL_RATIO: f64 = 1.0 / 16.0;
+/// The tees of one host share this much memory for unacknowledged records.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Small queues are sent this often, or ten times per closing lag.
-const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// After this long, an append is rebuilt with the newest report.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -83,6 +86,7 @@ pub struct Agent {
     dictionary_id: Option<DictionaryId>,
     shed_controller: ShedController,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
+    poll_interval: Duration,
     flushed_at: Instant,
     host_warning: Option<String>,
 }
@@ -126,6 +130,7 @@ impl Agent {
             dictionary_id: None,
             shed_controller: ShedController::default(),
             events: FuturesUnordered::new(),
+            poll_interval: MIN_POLL_INTERVAL,
             flushed_at: Instant::now(),
             host_warning,
         })
@@ -229,19 +234,16 @@ impl Agent {
     fn drain_tees(&mut self) -> Duration {
         let clock = *self.control.clock.borrow();
         let is_synchronized = self.is_clock_synchronized();
-        let mut interval = POLL_INTERVAL;
+        let (mut fill_ratio, mut has_more) = (0.0, false);
+        let queue_capacity = MAX_QUEUED_BYTES / self.producers.len().max(1);
         for producer in self.producers.values_mut() {
             producer.reader.poll_exit();
-            if producer.reader.get_fill_ratio() > BUSY_FILL_RATIO && is_synchronized {
-                interval = interval.min(BUSY_POLL_INTERVAL);
-            }
             // Captures wait for a better clock estimate for as long as they can afford to.
             let is_due =
                 is_synchronized || producer.reader.get_backlog_age() > self.storage.closing_lag / 4;
-            if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due)
-                && producer.drain(encoder, clock)
-            {
-                interval = Duration::ZERO;
+            if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due) {
+                fill_ratio = producer.reader.get_fill_ratio().max(fill_ratio);
+                has_more |= producer.drain(encoder, clock, queue_capacity);
             }
         }
         let now = Instant::now();
@@ -251,7 +253,12 @@ impl Agent {
             .map(|producer| producer.get_pressure(now, self.storage.closing_lag));
         let keep_ratio = self.shed_controller.update(now, pressures.fold(0.0, f64::max));
         self.producers.values().for_each(|producer| producer.reader.set_keep_ratio(keep_ratio));
-        interval
+
+        let factor = if fill_ratio > TARGET_FILL_RATIO { 0.5 } else { 1.25 };
+        let max_interval = MAX_POLL_INTERVAL.min(self.storage.closing_lag / 10);
+        self.poll_interval =
+            self.poll_interval.mul_f64(factor).clamp(MIN_POLL_INTERVAL, max_interval);
+        if has_more { Duration::ZERO } else { self.poll_interval }
     }
 
     fn is_clock_synchronized(&self) -> bool {
@@ -267,10 +274,15 @@ impl Agent {
         if is_flush {
             self.flushed_at = now;
         }
+        let occasion = match (is_stopping, is_flush) {
+            (true, _) => Occasion::Shutdown,
+            (false, true) => Occasion::Flush,
+            (false, false) => Occasion::Poll,
+        };
         let fingerprint = self.get_fingerprint();
         self.producers.retain(|_, producer| !producer.is_complete());
         for producer in self.producers.values_mut() {
-            producer.update_report(&self.name, fingerprint, now, is_stopping);
+            producer.update_report(&self.name, fingerprint, now, occasion);
             let shards = self.log.shard_map().shards();
             let appends = shards.filter_map(|shard| producer.start_append(shard, now, is_flush));
             self.events.extend(appends.map(|append| send_append(&self.log, append)));

@@ -12,7 +12,7 @@ use shadowtee_log::{ClockEstimate, LogClient};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A restarted agent waits this long for the controller before it uses its cached settings.

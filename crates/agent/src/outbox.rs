@@ -82,6 +82,9 @@ pub(crate) struct Outbox<Region, State> {
     region: Region,
     /// Committed together with the queues.
     pub state: State,
+    /// Limits the bytes in use below the size of the region.
+    pub capacity: usize,
+    page_count: usize,
     generation: u64,
     queues: Vec<Queue>,
     staged: Vec<Staged>,
@@ -126,6 +129,8 @@ where
         let mut outbox = Self {
             region,
             state,
+            capacity: usize::MAX,
+            page_count,
             generation,
             queues,
             staged: vec![Staged::default(); shard_count],
@@ -263,7 +268,9 @@ where
     }
 
     pub fn get_free_bytes(&self) -> usize {
-        self.free_pages.len() * PAGE_BYTES - self.reserved_bytes
+        let used_bytes =
+            (self.page_count - self.free_pages.len()) * PAGE_BYTES + self.reserved_bytes;
+        self.capacity.min(self.page_count * PAGE_BYTES).saturating_sub(used_bytes)
     }
 
     pub fn is_empty(&self) -> bool {

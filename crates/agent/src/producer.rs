@@ -9,7 +9,7 @@ use shadowtee_tee::{AgentRegion, TeeReader, read_monotonic_clock};
 
 use crate::encoder::{EncodeError, Encoder};
 use crate::outbox::Outbox;
-use crate::report::{Accounts, Reporter};
+use crate::report::{Accounts, Occasion, Reporter};
 use crate::sender::Sender;
 
 /// One drain ends after this many captures or record bytes, so that replies are not kept waiting.
@@ -75,7 +75,13 @@ impl Producer {
     }
 
     /// Masks and queues some captures in one commit. Returns whether more are waiting.
-    pub fn drain(&mut self, encoder: &mut Encoder, clock: &ClockEstimate) -> bool {
+    pub fn drain(
+        &mut self,
+        encoder: &mut Encoder,
+        clock: &ClockEstimate,
+        queue_capacity: usize,
+    ) -> bool {
+        self.outbox.capacity = queue_capacity;
         let (mut capture_count, mut byte_count) = (0, 0);
         let has_more = loop {
             if capture_count == MAX_DRAIN_COUNT || byte_count >= MAX_DRAIN_BYTES {
@@ -114,13 +120,13 @@ impl Producer {
         has_more
     }
 
-    /// Builds a new report if one is due. `is_urgent` makes any change due.
+    /// Builds a new report if one is due.
     pub fn update_report(
         &mut self,
         node_name: &str,
         fingerprint: Option<Fingerprint>,
         now: Instant,
-        is_urgent: bool,
+        occasion: Occasion,
     ) {
         let current = ProducerReport {
             node_name: node_name.into(),
@@ -130,7 +136,7 @@ impl Producer {
             is_final: self.reader.is_finished() && self.outbox.is_empty(),
             ..self.outbox.state.build_counters(self.reader.read_counters())
         };
-        if self.reporter.update(current, &mut self.outbox.state, now, is_urgent) {
+        if self.reporter.update(current, &mut self.outbox.state, now, occasion) {
             self.outbox.commit();
         }
     }

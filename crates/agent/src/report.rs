@@ -13,8 +13,8 @@ use crate::encoder::EncodeError;
 const MAX_ROUTE_COUNT: usize = 64;
 const MAX_ROUTE_BYTES: usize = 200;
 const OTHER_ROUTES: &str = "(other)";
-/// Changed counters are reported this often.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Changed counters are reported with the first flush after this long.
+const REPORT_INTERVAL: Duration = Duration::from_millis(900);
 /// A lease covers this long at the current rate. It bounds `gateway_lost`, and how long a tee keeps
 /// copying without its agent or the log.
 const LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -72,6 +72,14 @@ impl Accounts {
     }
 }
 
+/// What the agent is about to do. Periodic reports wait for a flush, and so cost no extra append.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    Poll,
+    Flush,
+    Shutdown,
+}
+
 /// Decides when a producer reports, and how large a lease it requests.
 pub(crate) struct Reporter {
     /// Version 0 until the first report of this process.
@@ -99,16 +107,19 @@ impl Reporter {
         mut current: ProducerReport,
         accounts: &mut Accounts,
         now: Instant,
-        is_urgent: bool,
+        occasion: Occasion,
     ) -> bool {
         let elapsed = now.duration_since(self.latest_at);
         let leased_count = current.copied - current.dropped.get(DropReason::NoLease);
         let is_lease_low = leased_count + self.lease_size / 2 > accounts.lease_limit;
-        let is_change_due = is_urgent || current.is_final || elapsed >= REPORT_INTERVAL;
+        let is_flush = occasion != Occasion::Poll;
+        let is_change_due = occasion == Occasion::Shutdown
+            || current.is_final
+            || (is_flush && elapsed >= REPORT_INTERVAL);
         let is_first = self.latest.version == 0;
         let is_due = is_first
             || is_lease_low
-            || elapsed >= self.heartbeat_interval
+            || (is_flush && elapsed >= self.heartbeat_interval)
             || (is_change_due && current != self.latest);
         if !is_due {
             return false;

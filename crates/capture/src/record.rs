@@ -22,6 +22,7 @@ use crate::{
 const PAYLOAD_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_PAYLOAD_BYTES: u64 = 256 << 20;
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// An unmasked exchange, as the tee copied it. It implements neither `Serialize` nor `Debug`.
 pub struct RawCapture {
@@ -201,6 +202,9 @@ impl PayloadEncoder {
         let mut cursor = std::io::Cursor::new(payload);
         cursor.set_position(1);
         self.compressor.compress_to_buffer(&self.buffer, &mut cursor)?;
+        if self.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
         Ok(Record { header: capture.header, payload: cursor.into_inner().into() })
     }
 }

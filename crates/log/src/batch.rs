@@ -1,8 +1,16 @@
 //! The encoding of consecutive records, on the wire and in a log entry.
+//!
+//! A record is a tag from 0 to 3 (its kind), then in little-endian order: timestamp (8 bytes), ID
+//! (16), slot (2), call slot (2), session or parent (16), payload length (4), and the payload. A
+//! refusal is a tag from 4 to 6 (its class) and the reason's index. Each record is decoded seven
+//! times across the replicas, which is why this is not postcard; see `journal/log-cpu.md`.
 
-use serde::{Deserialize, Serialize};
-use shadowtee_capture::{CaptureKind, DropReason, Record, RecordHeader};
+use shadowtee_capture::{
+    CaptureId, CaptureKind, DropReason, Record, RecordHeader, SessionId, Slot, Timestamp,
+};
 use shadowtee_masking::MaskedCapture;
+
+const FIRST_REFUSAL_TAG: u8 = 4;
 
 /// Appends `capture` to `batch`. This is the only public encoder of the log's records, so only
 /// what has passed the masker can be appended.
@@ -11,15 +19,15 @@ pub fn encode_record(capture: &MaskedCapture, batch: &mut Vec<u8>) {
 }
 
 /// One sequence number of a batch, borrowed from its encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum BatchItem<'a> {
-    Record(RecordHeader, #[serde(serialize_with = "serialize_payload")] &'a [u8]),
-    /// The leader's three-byte replacement of a record, so refused data never reaches a disk.
+    Record(RecordHeader, &'a [u8]),
+    /// The leader's two-byte replacement of a record, so refused data never reaches a disk.
     Refused(RecordClass, DropReason),
 }
 
 /// What the ledger counts a record as.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum RecordClass {
     Inbound,
     Call,
@@ -37,11 +45,12 @@ impl From<CaptureKind> for RecordClass {
     }
 }
 
-fn serialize_payload<S: serde::Serializer>(
-    payload: &&[u8],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(payload)
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+fn take_slot(bytes: &mut &[u8]) -> Option<Slot> {
+    u16::from_le_bytes(take(bytes)?).try_into().ok()
 }
 
 impl<'a> BatchItem<'a> {
@@ -50,26 +59,81 @@ impl<'a> BatchItem<'a> {
     }
 
     pub fn append_to(&self, batch: &mut Vec<u8>) {
-        postcard::to_io(self, batch).expect("writing to a Vec cannot fail");
+        let (header, payload) = match *self {
+            Self::Record(header, payload) => (header, payload),
+            Self::Refused(class, reason) => {
+                return batch.extend([FIRST_REFUSAL_TAG + class as u8, reason as u8]);
+            }
+        };
+        let (tag, call_slot, key) = match header.kind {
+            CaptureKind::Inbound { session, call_slot } => (0, call_slot, session.0),
+            CaptureKind::Call { parent } => (1, Slot::default(), parent.0),
+            CaptureKind::ContextFreeCall => (2, Slot::default(), [0; 16]),
+            CaptureKind::UncorrelatedCall => (3, Slot::default(), [0; 16]),
+        };
+        batch.push(tag);
+        batch.extend(header.timestamp.0.to_le_bytes());
+        batch.extend(header.id.0);
+        batch.extend(header.slot.index().to_le_bytes());
+        batch.extend(call_slot.index().to_le_bytes());
+        batch.extend(key);
+        batch.extend((payload.len() as u32).to_le_bytes());
+        batch.extend_from_slice(payload);
     }
 
-    /// Decodes the item at the start of `bytes`, and returns it with its encoded length.
-    pub fn decode(bytes: &'a [u8]) -> Result<(Self, usize), postcard::Error> {
-        let (item, rest) = postcard::take_from_bytes(bytes)?;
-        Ok((item, bytes.len() - rest.len()))
+    /// Removes the first item from `bytes`. Returns `None` if it is malformed.
+    pub fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let [tag] = take(bytes)?;
+        if let Some(class_index) = tag.checked_sub(FIRST_REFUSAL_TAG) {
+            let classes = [RecordClass::Inbound, RecordClass::Call, RecordClass::Broadcast];
+            let [reason_index] = take(bytes)?;
+            let reason = DropReason::ALL.get(usize::from(reason_index))?;
+            return Some(Self::Refused(*classes.get(usize::from(class_index))?, *reason));
+        }
+        let (timestamp, id) =
+            (Timestamp(u64::from_le_bytes(take(bytes)?)), CaptureId(take(bytes)?));
+        let (slot, call_slot, key) = (take_slot(bytes)?, take_slot(bytes)?, take(bytes)?);
+        let kind = match tag {
+            0 => CaptureKind::Inbound { session: SessionId(key), call_slot },
+            1 => CaptureKind::Call { parent: CaptureId(key) },
+            2 => CaptureKind::ContextFreeCall,
+            _ => CaptureKind::UncorrelatedCall,
+        };
+        let length = u32::from_le_bytes(take(bytes)?) as usize;
+        Some(Self::Record(RecordHeader { timestamp, id, slot, kind }, bytes.split_off(..length)?))
     }
 }
 
-/// Iterates over each item of `batch` and its encoded length. Ends after the first error.
-pub(crate) fn decode_batch(
-    mut batch: &[u8],
-) -> impl Iterator<Item = Result<(BatchItem<'_>, usize), postcard::Error>> {
+/// Iterates over each item of `batch` and its encoded length, up to the first malformed one.
+pub(crate) fn decode_batch(mut batch: &[u8]) -> impl Iterator<Item = (BatchItem<'_>, usize)> {
     std::iter::from_fn(move || {
-        if batch.is_empty() {
-            return None;
-        }
-        let result = BatchItem::decode(batch);
-        batch = result.as_ref().map_or(&[], |(_, length)| &batch[*length..]);
-        Some(result)
+        let length_before = batch.len();
+        Some((BatchItem::take(&mut batch)?, length_before - batch.len()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_and_refusal_survives_a_round_trip() {
+        let kinds = [
+            CaptureKind::Inbound { session: SessionId([3; 16]), call_slot: Slot::from_hash(4095) },
+            CaptureKind::Call { parent: CaptureId([4; 16]) },
+            CaptureKind::ContextFreeCall,
+            CaptureKind::UncorrelatedCall,
+        ];
+        let (timestamp, id, slot) = (Timestamp(1 << 60), CaptureId([2; 16]), Slot::from_hash(300));
+        let mut items = Vec::new();
+        for kind in kinds {
+            items.push(BatchItem::Record(RecordHeader { timestamp, id, slot, kind }, b"payload"));
+            items.extend(
+                DropReason::ALL.iter().map(|&reason| BatchItem::Refused(kind.into(), reason)),
+            );
+        }
+        let mut batch = Vec::new();
+        items.iter().for_each(|item| item.append_to(&mut batch));
+        assert!(decode_batch(&batch).map(|(item, _)| item).eq(items));
+    }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
 use crate::protocol::{AppendHeader, EncodedCommit, Management};
-use crate::{PartitionId, TimeRange};
+use crate::{PartitionId, RetiredProducers, TimeRange};
 
 /// The first byte of an entry. Version 1 is a postcard-encoded [`Command`], then a batch.
 const ENTRY_VERSION: u8 = 1;
@@ -23,6 +23,7 @@ pub(crate) enum Command {
     Manage(Management),
     Purge(Purge),
     AddDictionary(Bytes),
+    Retire(Box<RetiredProducers>),
 }
 
 /// Advances a shard's time.

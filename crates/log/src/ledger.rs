@@ -5,10 +5,12 @@
 //! saved  = compared + dropped after saving + pending     (each run)
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, Fingerprint, IneligibleReason, ProducerId, RunId};
+use shadowtee_capture::{
+    DropCounts, DropReason, Fingerprint, IneligibleReason, ProducerId, RunId, Timestamp,
+};
 
 use crate::{ProducerReport, ProducerStatus, RunStatus, ShardStatus};
 
@@ -17,7 +19,7 @@ use crate::{ProducerReport, ProducerStatus, RunStatus, ShardStatus};
 pub struct Ledger {
     /// The sum over all producers.
     pub cluster: ClusterLedger,
-    /// Each producer's part of `cluster`.
+    /// Each producer's part of `cluster`, until about an hour after its exit.
     pub producers: BTreeMap<ProducerId, ProducerLedger>,
     /// Each run.
     pub runs: BTreeMap<RunId, RunLedger>,
@@ -65,6 +67,17 @@ pub struct ProducerLedger {
     /// Whether its counters can still change.
     pub state: ProducerState,
     /// Its terms.
+    pub ledger: ClusterLedger,
+}
+
+/// The sum of the finished producers that the shards no longer list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredProducers {
+    /// Increases by 1 whenever producers are added.
+    pub step: u64,
+    /// The producers that this step added. A shard at the previous step still lists them.
+    pub latest: BTreeSet<ProducerId>,
+    /// The terms of all retired producers, over all shards.
     pub ledger: ClusterLedger,
 }
 
@@ -116,6 +129,28 @@ impl ClusterLedger {
     }
 }
 
+impl RetiredProducers {
+    /// Adds the producers that finished before `cutoff`. Returns `None` if there are none, or if
+    /// `shards`, which must be all of them, are at different steps.
+    pub(crate) fn build_next_step(shards: &[ShardStatus], cutoff: Timestamp) -> Option<Self> {
+        let current = &shards.first()?.retired;
+        if shards.iter().any(|status| status.retired.step != current.step) {
+            return None;
+        }
+        let mut next = Self { step: current.step + 1, latest: BTreeSet::new(), ..current.clone() };
+        for (id, producer) in sum_ledgers(shards).producers {
+            let mut views = shards.iter().filter_map(|status| status.producers.get(&id));
+            if producer.state == ProducerState::Finished
+                && views.all(|view| view.last_seen < cutoff)
+            {
+                next.latest.insert(id);
+                next.ledger.merge(&producer.ledger);
+            }
+        }
+        (!next.latest.is_empty()).then_some(next)
+    }
+}
+
 impl RunLedger {
     /// Whether `saved = compared + dropped + pending`.
     pub fn is_balanced(&self) -> bool {
@@ -136,9 +171,10 @@ impl RunLedger {
 pub fn sum_ledgers<'a>(shards: impl IntoIterator<Item = &'a ShardStatus>) -> Ledger {
     let mut ledger = Ledger::default();
     let mut views: BTreeMap<ProducerId, BTreeMap<usize, &ProducerStatus>> = BTreeMap::new();
-    let mut shard_count = 0;
+    let (mut shard_count, mut retired) = (0, &RetiredProducers::default());
     for status in shards {
         shard_count += 1;
+        retired = std::cmp::max_by_key(retired, &status.retired, |retired| retired.step);
         for (&producer, view) in &status.producers {
             views.entry(producer).or_default().insert(status.shard.0.into(), view);
         }
@@ -146,6 +182,8 @@ pub fn sum_ledgers<'a>(shards: impl IntoIterator<Item = &'a ShardStatus>) -> Led
             ledger.runs.entry(run).or_default().add(run_status);
         }
     }
+    ledger.cluster = retired.ledger.clone();
+    views.retain(|producer, _| !retired.latest.contains(producer));
     for (producer, views) in views {
         let producer_ledger = sum_producer(&views, shard_count);
         ledger.cluster.merge(&producer_ledger.ledger);

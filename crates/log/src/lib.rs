@@ -22,7 +22,8 @@ pub use crate::batch::encode_record;
 pub use crate::client::{Chunk, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage};
 pub use crate::clock::ClockEstimate;
 pub use crate::ledger::{
-    CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RunLedger, sum_ledgers,
+    CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RetiredProducers, RunLedger,
+    sum_ledgers,
 };
 pub use crate::producer::{ProducerReport, ProducerStatus, ReceivedCounts};
 pub use crate::protocol::{AppendHeader, AppendReply, Stamp, VerdictPageToken};

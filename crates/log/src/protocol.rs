@@ -10,8 +10,8 @@ use shadowtee_rpc::{Method, Role, WithPayloads};
 use shadowtee_verdict::RunSummary;
 
 use crate::{
-    ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport, ShardStatus,
-    TimeRange,
+    ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport,
+    RetiredProducers, ShardStatus, TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
@@ -27,6 +27,9 @@ pub(crate) const GET_TIME: Method<(), TimeSample> =
 /// Answered by the leader of shard 0, whose clock defines cluster time.
 pub(crate) const GET_REFERENCE_TIME: Method<(), TimeSample> =
     Method::new("log.get_reference_time", &Role::ALL).idempotent();
+/// Returns the node's wall clock, which matters only for the start of a timeline.
+pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
+    Method::new("log.get_wall_time", &[Role::Log]).idempotent();
 /// The only payload is the batch.
 pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
     Method::new("log.append", &[Role::Agent]).idempotent();
@@ -42,8 +45,11 @@ pub(crate) const COMMIT: ShardMethod<EncodedCommit, CommitOutcome> =
     Method::new("log.commit", &[Role::Worker]).idempotent();
 pub(crate) const MANAGE: ShardMethod<Management, ()> =
     Method::new("log.manage", MANAGERS).idempotent();
+pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
+    Method::new("log.retire", &[Role::Log]).idempotent();
 pub(crate) const GET_STATUS: ShardMethod<(), ShardStatus> =
-    Method::new("log.get_status", OBSERVERS).idempotent();
+    Method::new("log.get_status", &[Role::Worker, Role::Controller, Role::Admin, Role::Log])
+        .idempotent();
 pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
     Method::new("log.get_summary", OBSERVERS).idempotent();
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.

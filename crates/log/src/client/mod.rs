@@ -22,6 +22,9 @@ use crate::protocol::{self, ShardMethod};
 use crate::{Ledger, ShardStatus, sum_ledgers};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An attempt must outlast a long poll, and is what a paused leader costs.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A request to the log failed.
 #[derive(Debug, thiserror::Error)]
@@ -106,13 +109,17 @@ impl LogClient {
         self.call(shard, protocol::GET_STATUS, ()).await
     }
 
-    /// Reads every shard and sums the ledgers.
-    pub async fn get_ledger(&self) -> Result<Ledger, LogError> {
-        let calls = self.shard_map().shards().map(|shard| self.get_shard_status(shard));
-        Ok(sum_ledgers(&try_join_all(calls).await?))
+    /// Returns the status of every shard, in order.
+    pub async fn get_shard_statuses(&self) -> Result<Vec<ShardStatus>, LogError> {
+        try_join_all(self.shard_map().shards().map(|shard| self.get_shard_status(shard))).await
     }
 
-    async fn call<Request, Response>(
+    /// Reads every shard and sums the ledgers.
+    pub async fn get_ledger(&self) -> Result<Ledger, LogError> {
+        Ok(sum_ledgers(&self.get_shard_statuses().await?))
+    }
+
+    pub(crate) async fn call<Request, Response>(
         &self,
         shard: ShardId,
         method: ShardMethod<Request, Response>,
@@ -122,7 +129,9 @@ impl LogClient {
         Request: Serialize + DeserializeOwned + Send + 'static,
         Response: Message,
     {
-        let leader = &self.shared.leaders[usize::from(shard.0)];
+        let attempt_timeout = (self.timeout / 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT);
+        let leader =
+            self.shared.leaders[usize::from(shard.0)].with_attempt_timeout(attempt_timeout);
         let result = leader.call(method, &(shard, request), self.timeout).await;
         result.map_err(|error| LogError::Call { shard, error })
     }

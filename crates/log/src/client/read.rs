@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use shadowtee_capture::{
     CaptureId, FormatError, PayloadDecoder, Record, SessionId, ShardId, Slot, SlotRange, Timestamp,
 };
@@ -13,6 +13,7 @@ use crate::protocol::{self, LookupKey, LookupRequest, PageHeader, ReadRequest, R
 
 /// Bounds the work of one lookup request on the server.
 const MAX_KEYS_PER_REQUEST: usize = 256;
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
 /// Reads a slot range in `(timestamp, id)` order.
 pub struct Reader {
@@ -106,7 +107,7 @@ impl LogClient {
     }
 
     /// Returns the newest `max_count` context-free calls at or before `through`, oldest first.
-    /// Waits until `shard` has closed `through`.
+    /// They total about 4 MiB at most. Waits until `shard` has closed `through`.
     pub async fn get_context_free_calls(
         &self,
         shard: ShardId,
@@ -138,7 +139,8 @@ impl LogClient {
             }
         }
         let mut result = Lookup::default();
-        for lookup in try_join_all(lookups).await? {
+        let mut lookups = stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
+        while let Some(lookup) = lookups.next().await.transpose()? {
             result.records.extend(lookup.records);
             result.purged_through = result.purged_through.max(lookup.purged_through);
         }

@@ -150,7 +150,7 @@ impl Index {
             Command::Append(_) => {
                 let exclusion = exclusion.unwrap_or_default();
                 let mut offset = entry.len() - batch.len();
-                for (ordinal, (item, length)) in (0..).zip(decode_batch(batch).flatten()) {
+                for (ordinal, (item, length)) in (0..).zip(decode_batch(batch)) {
                     if let BatchItem::Record(header @ RecordHeader { timestamp, .. }, _) = item
                         && timestamp > self.tail.closed
                         && !exclusion.excludes(ordinal, timestamp)

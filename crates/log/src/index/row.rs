@@ -42,9 +42,9 @@ impl Row {
 
     /// Returns the header and the payload of the row's record, or `None` if `entry` lacks it.
     pub fn decode_record(self, entry: &[u8]) -> Option<(RecordHeader, &[u8])> {
-        let bytes = entry.get(self.offset as usize..)?.get(..self.length as usize)?;
-        match BatchItem::decode(bytes) {
-            Ok((BatchItem::Record(header, payload), _)) if header.timestamp == self.timestamp => {
+        let mut bytes = entry.get(self.offset as usize..)?.get(..self.length as usize)?;
+        match BatchItem::take(&mut bytes)? {
+            BatchItem::Record(header, payload) if header.timestamp == self.timestamp => {
                 Some((header, payload))
             }
             _ => None,

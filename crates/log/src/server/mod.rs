@@ -5,12 +5,14 @@ mod indexer;
 mod leader;
 mod node_clock;
 mod read;
+mod retirement;
 mod shard;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -117,6 +119,7 @@ impl LogServer {
         let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
         let peers = peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
         let client = LogClient::new(&transport, config);
+        tasks.spawn(shards[0].clone().run_retirement(client.clone()));
         tasks.spawn(clock.clone().synchronize(shards.clone(), client, peers));
 
         let mut router = build_router(&shards, &clock);
@@ -195,10 +198,12 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::GET_DICTIONARY, Shard::get_dictionary);
     routes.add(protocol::COMMIT, Shard::commit);
     routes.add(protocol::MANAGE, Shard::manage);
+    routes.add(protocol::RETIRE, Shard::retire_producers);
     let ShardRoutes { mut router, shards } = routes;
 
     let (reference, clock) = (shards[0].clone(), clock.clone());
     router.add(protocol::GET_TIME, move |(), _| std::future::ready(clock.take_sample()));
+    router.add(protocol::GET_WALL_TIME, |(), _| std::future::ready(Ok(SystemTime::now().into())));
     router.add(protocol::GET_REFERENCE_TIME, move |(), _| {
         std::future::ready(reference.check_leader().and_then(|()| reference.clock.take_sample()))
     });

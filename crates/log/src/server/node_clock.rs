@@ -24,6 +24,7 @@ const SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A new timeline starts at least this long after the last tick that this node knows of.
 const TIMELINE_MARGIN: Duration = Duration::from_secs(1);
+const STALE_ERROR_NANOSECONDS: u64 = 10_000_000;
 
 pub(super) struct NodeClock {
     /// Holds the estimate across restarts of the process within one boot.
@@ -115,7 +116,13 @@ async fn define_time(
         Some((sample, sent_at, read_monotonic_clock()))
     }));
     let mut samples: Vec<_> = samples.await.into_iter().flatten().collect();
-    samples.retain(|(sample, ..)| previous.is_none_or(|own| own.timeline() < sample.timeline));
+    // An estimate from before a long downtime must not displace a fresh one.
+    let own = previous.map(|estimate| estimate.take_sample(read_monotonic_clock()));
+    samples.retain(|(sample, ..)| {
+        own.is_none_or(|own| {
+            own.timeline < sample.timeline || own.error > sample.error + STALE_ERROR_NANOSECONDS
+        })
+    });
     let estimate = ClockEstimate::refine(previous, &samples);
 
     let ticks = shards.iter().map(|shard| shard.group.read_state(|s| (s.timeline, s.now)));
@@ -124,7 +131,16 @@ async fn define_time(
     if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
         return ClockEstimate::define(estimate.timeline(), estimate.convert(now), now);
     }
-    let time = Timestamp::from(SystemTime::now()).max(last_time + TIMELINE_MARGIN);
+    let time = read_median_wall_time(peers).await.max(last_time + TIMELINE_MARGIN);
     tracing::info!(%time, "no log node has cluster time; starting a timeline");
     ClockEstimate::define(time.0.max(last_timeline + 1), time, now)
+}
+
+/// One wall clock that is far ahead must not make retention purge the log.
+async fn read_median_wall_time(peers: &[Client]) -> Timestamp {
+    let calls = peers.iter().map(|peer| peer.call(protocol::GET_WALL_TIME, &(), SYNC_TIMEOUT));
+    let mut times: Vec<_> = join_all(calls).await.into_iter().flatten().collect();
+    times.push(SystemTime::now().into());
+    times.sort();
+    times[(times.len() - 1) / 2]
 }

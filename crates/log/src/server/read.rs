@@ -54,7 +54,13 @@ impl Shard {
             None => index.select(&Selection::Keys(key_set), range, PAGE_BYTES),
             Some(_) if index.closed() < range.through => Ok((Vec::new(), range.after)),
             Some(count) => {
-                Ok((index.select_newest(Some(&key_set), range, count as usize)?, range.through))
+                let rows = index.select_newest(Some(&key_set), range, count as usize)?;
+                let mut byte_count = 0;
+                let fits = |row: &Row| {
+                    byte_count += row.length as usize;
+                    byte_count - (row.length as usize) < PAGE_BYTES
+                };
+                Ok((rows.into_iter().take_while(fits).collect(), range.through))
             }
         })
         .await

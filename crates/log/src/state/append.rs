@@ -49,10 +49,8 @@ impl Screening {
     /// Returns `batch` with each refused record replaced by the reason.
     pub fn screen<'a>(&self, batch: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
         let (mut screened, mut offset) = (None::<Vec<u8>>, 0);
-        for result in decode_batch(batch) {
-            let Ok((item @ BatchItem::Record(header, _), length)) = result else {
-                return Err(format!("the batch has no valid record at byte {offset}"));
-            };
+        for (item, length) in decode_batch(batch) {
+            let BatchItem::Record(header, _) = item else { break };
             let class = RecordClass::from(header.kind);
             if class != RecordClass::Broadcast && !self.slots.contains(header.slot) {
                 return Err(format!(
@@ -69,6 +67,9 @@ impl Screening {
                 (None, None) => {}
             }
             offset += length;
+        }
+        if offset < batch.len() {
+            return Err(format!("the batch has no valid record at byte {offset}"));
         }
         Ok(screened.map_or(Cow::Borrowed(batch), Cow::Owned))
     }
@@ -137,7 +138,7 @@ impl ShardState {
         producer.last_seen = self.now;
 
         let mut exclusion = Exclusion::default();
-        for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch).flatten()) {
+        for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch)) {
             if sequence < producer.next_sequence {
                 exclusion.duplicate_count += 1;
                 continue;

@@ -15,7 +15,9 @@ use self::closing::ClosingWindow;
 use self::runs::Run;
 use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versioned};
 use crate::protocol::AppendReply;
-use crate::{ActiveFingerprint, CommitOutcome, ProducerStatus, ShardHealth, ShardStatus};
+use crate::{
+    ActiveFingerprint, CommitOutcome, ProducerStatus, RetiredProducers, ShardHealth, ShardStatus,
+};
 
 const SNAPSHOT_VERSION: u8 = 1;
 
@@ -46,6 +48,7 @@ pub(crate) struct ShardState {
     pub first_retained_index: u64,
     pub active_fingerprint: Option<ActiveFingerprint>,
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
+    retired: RetiredProducers,
     /// The retained entries that the index must filter: appends with records that
     /// were not saved, and commits that were not applied.
     pub exclusions: BTreeMap<u64, Exclusion>,
@@ -70,6 +73,7 @@ impl ShardState {
             first_retained_index: 0,
             active_fingerprint: None,
             producers: BTreeMap::new(),
+            retired: RetiredProducers::default(),
             exclusions: BTreeMap::new(),
             runs: BTreeMap::new(),
             deleted_runs: BTreeSet::new(),
@@ -89,6 +93,13 @@ impl ShardState {
             Command::Commit(commit) => self.apply_commit(&commit).map(Applied::Commit),
             Command::Manage(change) => self.apply_management(change).map(|()| Applied::Done),
             Command::Purge(purge) => self.apply_purge(purge).map(|()| Applied::Done),
+            Command::Retire(retired) => {
+                if retired.step == self.retired.step + 1 {
+                    self.producers.retain(|id, _| !retired.latest.contains(id));
+                    self.retired = *retired;
+                }
+                Ok(Applied::Done)
+            }
             Command::AddDictionary(dictionary) => {
                 if !self.dictionaries.contains(&dictionary) {
                     self.dictionaries.push(dictionary);
@@ -125,6 +136,7 @@ impl ShardState {
             health: ShardHealth { now, closed, purged_through, ..health },
             active_fingerprint: self.active_fingerprint,
             producers: self.producers.clone(),
+            retired: self.retired.clone(),
             runs: self.runs.iter().map(|(&id, run)| (id, run.get_partial_status())).collect(),
         }
     }

@@ -1,7 +1,10 @@
 use shadowtee_capture::{DropReason, ShardId};
 
 use super::replica::*;
-use crate::{AppendHeader, ClusterLedger, ProducerReport, ProducerState, sum_ledgers};
+use crate::command::Command;
+use crate::{
+    AppendHeader, ClusterLedger, ProducerReport, ProducerState, RetiredProducers, sum_ledgers,
+};
 
 fn build_report(version: u64, copied: u64, in_tee: u64, enqueued: [u64; 2]) -> ProducerReport {
     let enqueued = enqueued.into();
@@ -63,4 +66,24 @@ fn writes_off_a_lease_only_when_every_shard_has_fenced_and_a_late_report_correct
     let (state, ledger) = sum(&shards);
     assert_eq!((state, ledger.copied, ledger.saved), (ProducerState::Active, 20, 7));
     assert_eq!((ledger.dropped.total(), ledger.in_flight), (0, 13));
+}
+
+#[test]
+fn retirement_never_changes_the_sums() {
+    let mut shards = create_shards();
+    let report = ProducerReport { is_final: true, ..build_report(1, 6, 0, [3, 3]) };
+    // The agent died before its final report reached shard 0.
+    send(&mut shards[0], 0..3, None);
+    send(&mut shards[1], 0..3, Some(report));
+    let get_statuses = |shards: &[Replica; 2]| shards.each_ref().map(Replica::get_status);
+    let expected = sum(&shards).1;
+    assert_eq!(RetiredProducers::build_next_step(&get_statuses(&shards), START), None);
+    let next = RetiredProducers::build_next_step(&get_statuses(&shards), START + TICK).unwrap();
+    for index in [0, 0, 1] {
+        shards[index].apply(Command::Retire(Box::new(next.clone())));
+        let ledger = sum_ledgers(&get_statuses(&shards));
+        assert_eq!((&ledger.cluster, ledger.producers.len()), (&expected, 0));
+        assert_eq!(RetiredProducers::build_next_step(&get_statuses(&shards), START + TICK), None);
+    }
+    assert!(shards.iter().all(|shard| shard.state.producers.is_empty()));
 }

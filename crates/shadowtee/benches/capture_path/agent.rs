@@ -7,15 +7,19 @@ use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
-use shadowtee_capture::{Exchange, Headers, Record};
+use shadowtee_capture::{Exchange, Headers, Record, Timestamp};
 use shadowtee_log::TimeRange;
 use shadowtee_tee::{Direction, RequestHead, Tee};
 
-use crate::Options;
 use crate::cluster::Cluster;
 use crate::corpus::generate_capture;
 use crate::process::{read_cpu_us, read_memory_mib, round};
+use crate::{Options, create_trained_masker};
+
+/// The record's header, its index row and its key.
+const RECORD_OVERHEAD_BYTES: usize = 49 + 24 + 8;
 
 fn list_headers(headers: &Headers) -> std::vec::IntoIter<(&[u8], &[u8])> {
     headers.iter().map(|(name, value)| (name.as_bytes(), value)).collect::<Vec<_>>().into_iter()
@@ -53,6 +57,18 @@ fn generate_load(tee: &Tee, rate: u64, is_stopped: &AtomicBool) -> u64 {
     request_count
 }
 
+/// Returns the CPU time of masking and compression alone, in a hot loop: the agent's lower bound.
+fn measure_masker_us(cluster: &Cluster) -> f64 {
+    let (mut masker, mut random) = (create_trained_masker(cluster), StdRng::seed_from_u64(4));
+    let captures: Vec<_> = (0..20_000).map(|_| generate_capture(&mut random)).collect();
+    let read_thread_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start = read_thread_time();
+    for capture in &captures {
+        std::hint::black_box(masker.mask_capture(capture, Timestamp(0)).unwrap());
+    }
+    (read_thread_time() - start).as_secs_f64() * 1e6 / captures.len() as f64
+}
+
 pub async fn measure_agent(cluster: &mut Cluster, options: &Options) -> Value {
     let rate = options.rate.unwrap_or(1333);
     let tee = cluster.start_host("agent-1").await;
@@ -66,7 +82,7 @@ pub async fn measure_agent(cluster: &mut Cluster, options: &Options) -> Value {
         let mut records = reader.read_records().await.unwrap().unwrap();
         records.retain(|record| record.get_dictionary_id().is_some());
         if records.len() >= 20 {
-            let get_size = |record: &Record| postcard::to_stdvec(record).unwrap().len();
+            let get_size = |record: &Record| RECORD_OVERHEAD_BYTES + record.payload.len();
             break records.iter().map(get_size).collect::<Vec<_>>();
         }
     };
@@ -79,12 +95,13 @@ pub async fn measure_agent(cluster: &mut Cluster, options: &Options) -> Value {
     is_stopped.store(true, Relaxed);
     let ledger = cluster.wait_for_requests(load.join().unwrap()).await.cluster;
     json!({
-        "captures_per_second": (end_count - start_count) / options.seconds,
+        "masker_cpu_us_per_capture": round(measure_masker_us(cluster)),
+        "agent_captures_per_second": (end_count - start_count) / options.seconds,
         "agent_cpu_us_per_capture": round((end_cpu_us - start_cpu_us) / (end_count - start_count) as f64),
         "stored_bytes_per_capture": stored_sizes.iter().sum::<usize>() / stored_sizes.len(),
         "agent_peak_resident_mib": read_memory_mib(process_id, "VmHWM"),
         "agent_heap_mib": read_memory_mib(process_id, "RssAnon"),
-        "copied": ledger.copied,
-        "dropped": ledger.dropped,
+        "agent_copied": ledger.copied,
+        "agent_dropped": ledger.dropped,
     })
 }

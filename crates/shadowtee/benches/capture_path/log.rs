@@ -1,5 +1,5 @@
 //! Three log nodes under simulated agents that batch as real ones do: one append in flight per
-//! shard, every 250 ms, with a report every second. Every capture starts a new session.
+//! shard, every 500 ms, with a report every second. Every capture starts a new session.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +9,21 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use shadowtee_capture::{
-    CaptureId, CaptureKind, PayloadDecoder, ProducerId, RecordHeader, SessionId, ShardId, Slot,
-    Timestamp,
+    CaptureId, CaptureKind, ProducerId, RecordHeader, SessionId, ShardId, Slot, Timestamp,
 };
 use shadowtee_log::{
     AppendHeader, ClockEstimate, LogClient, ProducerReport, Stamp, TimeRange, encode_record,
 };
-use shadowtee_masking::{Key, MaskedCapture, Masker, Policy};
+use shadowtee_masking::MaskedCapture;
 use shadowtee_rpc::Role;
 use shadowtee_tee::read_monotonic_clock;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Options;
 use crate::cluster::{Cluster, LOG_NODES, create_client};
 use crate::corpus::generate_capture;
 use crate::process::{read_cpu_us, read_memory_mib, round};
+use crate::{Options, create_trained_masker};
 
-const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_RECORD_COUNT: u64 = 1500;
 const PAYLOAD_COUNT: usize = 4096;
@@ -37,24 +35,15 @@ struct Load {
     clock: ClockEstimate,
     start: Instant,
     duration: Duration,
+    flush_interval: Duration,
     /// The records of one producer for one shard.
     record_count: u64,
 }
 
-/// Masks and compresses captures as an agent with a trained dictionary would.
 fn build_payloads(cluster: &Cluster) -> Vec<MaskedCapture> {
-    let key = Key::load(&cluster.config.masking.key_file).unwrap();
-    let mut masker = Masker::new(&key, &Policy::load(&cluster.config.masking.policy_file).unwrap());
-    let mut random = StdRng::seed_from_u64(3);
-    let mut mask_next = |masker: &mut Masker| {
-        masker.mask_capture(&generate_capture(&mut random), Timestamp(0)).unwrap()
-    };
-    let mut decoder = PayloadDecoder::new().unwrap();
-    let mut build_sample =
-        |_| decoder.decompress(mask_next(&mut masker).record()).unwrap().to_vec();
-    let samples: Vec<_> = (0..1000).map(&mut build_sample).collect();
-    masker.set_dictionary(&zstd::dict::from_samples(&samples, 32 << 10).unwrap()).unwrap();
-    (0..PAYLOAD_COUNT).map(|_| mask_next(&mut masker)).collect()
+    let (mut masker, mut random) = (create_trained_masker(cluster), StdRng::seed_from_u64(4));
+    let build_payload = |_| masker.mask_capture(&generate_capture(&mut random), Timestamp(0));
+    (0..PAYLOAD_COUNT).map(build_payload).map(Result::unwrap).collect()
 }
 
 /// Sends one producer's records for one shard. Returns each append's latency from its due time.
@@ -66,14 +55,15 @@ async fn send_records(
 ) -> Vec<Duration> {
     let producer = ProducerId(producer_index.to_be_bytes());
     let (slots, shard_count) = (log.shard_map().get_slots(shard), log.shard_map().shard_count);
-    let start = load.start + FLUSH_INTERVAL.mul_f64(StdRng::seed_from_u64(producer_index).random());
+    let start =
+        load.start + load.flush_interval.mul_f64(StdRng::seed_from_u64(producer_index).random());
     let mut random = StdRng::seed_from_u64(producer_index << 16 | u64::from(shard.0));
     let stamp =
         Stamp { fingerprint: load.payloads[0].fingerprint(), timeline: load.clock.timeline() };
     let (mut sent_count, mut due_at, mut latencies) = (0, start, Vec::new());
     let mut reported_at = None::<Instant>;
     while sent_count < load.record_count {
-        due_at += FLUSH_INTERVAL;
+        due_at += load.flush_interval;
         sleep_until(due_at).await;
         let progress = start.elapsed().div_duration_f64(load.duration).min(1.0);
         let copied_count = (progress * load.record_count as f64) as u64;
@@ -130,6 +120,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
         clock: clock.unwrap(),
         start: Instant::now(),
         duration: Duration::from_secs(options.seconds),
+        flush_interval: Duration::from_millis(options.flush_ms),
         record_count,
     });
 
@@ -144,7 +135,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     }
     let (results, ()) = join(join_all(tasks), options.wait_and_inject_fault(cluster)).await;
     // The last producer starts up to one flush interval late.
-    let elapsed = (load.start.elapsed() - FLUSH_INTERVAL).max(load.duration);
+    let elapsed = (load.start.elapsed() - load.flush_interval).max(load.duration);
     let mut latencies: Vec<_> = results.into_iter().flat_map(Result::unwrap).collect();
     latencies.sort();
     let get_latency_ms = |quantile: f64| {
@@ -169,15 +160,15 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let found = cluster.log.get_session_captures(&sessions, range).await.unwrap();
     assert_eq!(found.records.len(), sessions.len());
     json!({
-        "saved_per_second": (ledger.saved as f64 / elapsed.as_secs_f64()) as u64,
+        "log_saved_per_second": (ledger.saved as f64 / elapsed.as_secs_f64()) as u64,
         "log_cpu_us_per_capture": round(append_cpu_us / capture_count as f64),
-        "read_cpu_us_per_capture": round(read_cpu_us / read_count as f64),
+        "log_read_cpu_us_per_capture": round(read_cpu_us / read_count as f64),
         "session_lookups_per_second": (sessions.len() as f64 / lookup_start.elapsed().as_secs_f64()) as u64,
         "append_latency_ms": {"p50": get_latency_ms(0.5), "p99": get_latency_ms(0.99), "max": get_latency_ms(1.0)},
         "captures_per_append": capture_count / latencies.len() as u64,
         "log_peak_resident_mib": peak_resident_mib,
-        "saved": ledger.saved,
-        "dropped": ledger.dropped,
+        "log_saved": ledger.saved,
+        "log_dropped": ledger.dropped,
     })
 }
 

@@ -19,8 +19,11 @@ mod process;
 use std::time::Duration;
 
 use clap::Parser;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rustix::process::Signal;
-use shadowtee_capture::ShardId;
+use shadowtee_capture::{PayloadDecoder, ShardId, Timestamp};
+use shadowtee_masking::{Key, Masker, Policy};
 
 use crate::cluster::{Cluster, LOG_NODES};
 
@@ -50,6 +53,9 @@ struct Options {
     /// The number of simulated agents that load the log.
     #[arg(long, default_value_t = 300)]
     producer_count: u64,
+    /// How often each of them appends to each shard, in milliseconds.
+    #[arg(long, default_value_t = 500)]
+    flush_ms: u64,
     /// The CPU lists of the three log nodes, separated by slashes.
     #[arg(long, value_delimiter = '/')]
     cpus: Vec<String>,
@@ -78,6 +84,20 @@ impl Options {
         }
         tokio::time::sleep_until(end).await;
     }
+}
+
+/// Returns the cluster's masker, with a dictionary like the one that the log would train.
+fn create_trained_masker(cluster: &Cluster) -> Masker {
+    let key = Key::load(&cluster.config.masking.key_file).unwrap();
+    let mut masker = Masker::new(&key, &Policy::load(&cluster.config.masking.policy_file).unwrap());
+    let (mut decoder, mut random) = (PayloadDecoder::new().unwrap(), StdRng::seed_from_u64(3));
+    let build_sample = |_| {
+        let masked = masker.mask_capture(&corpus::generate_capture(&mut random), Timestamp(0));
+        decoder.decompress(masked.unwrap().record()).unwrap().to_vec()
+    };
+    let samples: Vec<_> = (0..1000).map(build_sample).collect();
+    masker.set_dictionary(&zstd::dict::from_samples(&samples, 32 << 10).unwrap()).unwrap();
+    masker
 }
 
 fn main() {

@@ -1,7 +1,8 @@
 use shadowtee_capture::DropReason;
 use shadowtee_masking::Key;
+use shadowtee_testing::{allocate_address, wait_until_ok};
 
-use crate::cluster::{Cluster, allocate_address, wait_until};
+use crate::cluster::Cluster;
 use crate::traffic::*;
 
 /// Gives `agent` its own copy of the configuration, as `edit` changes it.
@@ -52,7 +53,7 @@ async fn captures_under_another_key_or_an_old_policy_are_refused_and_their_nodes
     }
     let numbers = get_request_numbers(&read_captures(&cluster).await);
     assert!(numbers.into_iter().eq((0..300).step_by(3)));
-    wait_until(async || {
+    wait_until_ok(async || {
         let problems = cluster.get_status().await.problems;
         let is_named = |agent| {
             problems.iter().any(|problem| problem.contains(agent) && problem.contains("masking"))

@@ -68,10 +68,11 @@ async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboot
     let elapsed = cluster.log.get_cluster_time().await.unwrap().duration_since(started_at);
     assert!((1..3600).contains(&elapsed.as_secs()), "{elapsed:?}");
 
-    // Every log host reboots with its wall clock set back, so cluster time starts a new timeline.
+    // Every log host reboots, so a new timeline starts. One wall clock is far past the retention
+    // age, and the others are set back.
     LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     for (index, name) in (1..).zip(LOG_NODES) {
-        skew_clocks(&mut cluster, name, 111 * index, "-30d");
+        skew_clocks(&mut cluster, name, 111 * index, if index == 1 { "+400d" } else { "-30d" });
         cluster.spawn(name);
     }
     let saved_before_reboot = ledger.saved;

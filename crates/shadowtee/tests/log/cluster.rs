@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use shadowtee_capture::ShardId;
@@ -15,23 +13,11 @@ use shadowtee_log::{Ledger, LogClient};
 use shadowtee_masking::Key;
 use shadowtee_rpc::{Role, Transport, write_credentials_directory};
 use shadowtee_tee::{Tee, TeeOptions};
+use shadowtee_testing::{allocate_address, wait_until_ok};
 use tempfile::TempDir;
 
 pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 const AGENTS: [&str; 3] = ["agent-1", "agent-2", "agent-3"];
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Polls `get_result` until it succeeds. After two minutes it panics with the last error.
-pub async fn wait_until<T>(mut get_result: impl AsyncFnMut() -> Result<T, String>) -> T {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    loop {
-        match get_result().await {
-            Ok(value) => return value,
-            Err(error) => assert!(Instant::now() < deadline, "timed out: {error}"),
-        }
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 pub struct Cluster {
     pub config: Config,
@@ -45,14 +31,6 @@ pub struct Cluster {
     pub config_overrides: BTreeMap<String, PathBuf>,
     processes: BTreeMap<String, Child>,
     directory: TempDir,
-}
-
-/// Returns a free port on a random loopback address, which no outgoing connection takes while the
-/// node is down.
-pub fn allocate_address() -> SocketAddr {
-    let host =
-        Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
 
 impl Cluster {
@@ -93,7 +71,7 @@ impl Cluster {
     }
 
     pub async fn apply_settings(&self) {
-        wait_until(async || {
+        wait_until_ok(async || {
             let output = self.run(&["apply"]).await;
             output.status.success().then_some(()).ok_or(format!("{output:?}"))
         })
@@ -153,7 +131,7 @@ impl Cluster {
     pub async fn start_host(&mut self, name: &str) -> Tee {
         self.spawn(name);
         let tee = Tee::start(TeeOptions::new("tee", self.config.get_agent_socket(name))).unwrap();
-        wait_until(async || tee.is_ready().then_some(()).ok_or("the tee is not ready".into()))
+        wait_until_ok(async || tee.is_ready().then_some(()).ok_or("the tee is not ready".into()))
             .await;
         tee
     }
@@ -163,11 +141,11 @@ impl Cluster {
         let credentials = self.config.cluster.credentials_directory.as_deref();
         let client =
             ControllerClient::new(&self.config, &Transport::new(Role::Admin, credentials).unwrap());
-        wait_until(async || client.get_status().await.map_err(|error| error.to_string())).await
+        wait_until_ok(async || client.get_status().await.map_err(|error| error.to_string())).await
     }
 
     pub async fn get_leader(&self, shard: ShardId) -> String {
-        wait_until(async || {
+        wait_until_ok(async || {
             self.log.get_shard_status(shard).await.map_err(|error| error.to_string())
         })
         .await
@@ -177,7 +155,7 @@ impl Cluster {
 
     /// Returns the first ledger that meets `condition`. Every ledger must balance.
     pub async fn wait_for_ledger(&self, condition: impl Fn(&Ledger) -> bool) -> Ledger {
-        wait_until(async || {
+        wait_until_ok(async || {
             let ledger = self.log.get_ledger().await.map_err(|error| error.to_string())?;
             assert!(ledger.cluster.is_balanced(), "{ledger:#?}");
             assert!(ledger.runs.values().all(|run| run.is_balanced()), "{ledger:#?}");

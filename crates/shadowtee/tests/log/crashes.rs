@@ -1,8 +1,9 @@
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, ShardId};
 use shadowtee_log::{Ledger, ProducerState};
+use shadowtee_testing::wait_until_ok;
 
-use crate::cluster::{Cluster, LOG_NODES, wait_until};
+use crate::cluster::{Cluster, LOG_NODES};
 use crate::gateway::{Connection, configure_gateways, start_gateway};
 use crate::traffic::*;
 
@@ -13,7 +14,7 @@ fn has_only_producers_in(state: ProducerState) -> impl Fn(&Ledger) -> bool {
 /// Waits until every replica of every shard has nearly caught up.
 async fn wait_for_replicas(cluster: &Cluster) {
     for shard in cluster.log.shard_map().shards() {
-        wait_until(async || {
+        wait_until_ok(async || {
             let status =
                 cluster.log.get_shard_status(shard).await.map_err(|error| error.to_string())?;
             let mut lags = status.health.replicas.iter().map(|replica| replica.lag_entry_count);

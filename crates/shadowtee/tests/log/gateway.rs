@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
+use shadowtee_testing::{allocate_address, wait_until_ok};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::{Cluster, allocate_address, wait_until};
+use crate::cluster::Cluster;
 use crate::traffic::build_cookie;
 
 /// Reads a message that has no body.
@@ -47,7 +48,7 @@ pub struct Connection(TcpStream);
 impl Connection {
     pub async fn open(address: SocketAddr) -> Self {
         Self(
-            wait_until(async || {
+            wait_until_ok(async || {
                 TcpStream::connect(address).await.map_err(|error| error.to_string())
             })
             .await,
@@ -71,7 +72,7 @@ pub async fn start_gateway(cluster: &mut Cluster, number: u32) -> SocketAddr {
     let (gateway, agent) = (format!("gateway-{number}"), format!("agent-{number}"));
     cluster.spawn(&agent);
     cluster.spawn(&gateway);
-    wait_until(async || {
+    wait_until_ok(async || {
         let status = cluster.get_status().await;
         let mut agents = status.agents.iter().map(|agent| &agent.heartbeat);
         let is_copying = agents.any(|found| found.name == agent && found.tee_count == 1);

@@ -4,9 +4,10 @@ use bytes::Bytes;
 use shadowtee_capture::{CaptureKind, DropReason, Epoch, RunId, ShardId, SlotRange, Timestamp};
 use shadowtee_log::{AppendHeader, Commit, CommitOutcome, LogError, PartitionId, TimeRange};
 use shadowtee_rpc::{CallError, Role, Status};
+use shadowtee_testing::wait_until_ok;
 use shadowtee_verdict::{Verdict, VerdictKind};
 
-use crate::cluster::{Cluster, create_client, wait_until};
+use crate::cluster::{Cluster, create_client};
 use crate::traffic::*;
 
 #[tokio::test]
@@ -58,7 +59,7 @@ async fn agents_adopt_the_dictionary_and_a_new_client_decodes_with_it() {
     let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 10);
     let mut reader = cluster.log.create_merged_reader(TimeRange::ALL);
     let mut sizes = [None, None];
-    wait_until(async || {
+    wait_until_ok(async || {
         for record in reader.read_records().await.unwrap().unwrap() {
             sizes[usize::from(record.get_dictionary_id().is_some())] = Some(record.payload.len());
         }
@@ -68,6 +69,23 @@ async fn agents_adopt_the_dictionary_and_a_new_client_decodes_with_it() {
     assert!(sizes[1] < sizes[0], "{sizes:?}");
     cluster.log = create_client(&cluster.config, Role::Admin);
     assert_all_saved(&cluster, traffic.stop()).await;
+}
+
+#[tokio::test]
+async fn saves_an_exchange_with_the_largest_bodies() {
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '12s'").await;
+    let tee = cluster.start_host("agent-1").await;
+    let mut body = String::from("[0");
+    while body.len() + 40 < cluster.config.capture.max_body_bytes.as_u64() as usize {
+        body += &format!(r#","{:032x}""#, rand::random::<u128>());
+    }
+    body.push(']');
+    copy_exchange(&tee, &body, &body);
+    let captures = assert_all_saved(&cluster, 1).await;
+    assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", cluster.get_process_id("agent-1")));
+    eprintln!("{}", status.unwrap());
 }
 
 /// Commits a match for each inbound capture of the partition in `range`.

@@ -1,8 +1,9 @@
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, RunId, ShardId, SlotRange, Timestamp};
-use shadowtee_log::{Ledger, PartitionId, TimeRange};
+use shadowtee_log::{Ledger, PartitionId, TimeRange, sum_ledgers};
+use shadowtee_testing::wait_until_ok;
 
-use crate::cluster::{Cluster, LOG_NODES, wait_until};
+use crate::cluster::{Cluster, LOG_NODES};
 use crate::traffic::*;
 
 #[tokio::test]
@@ -16,7 +17,7 @@ async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
     cluster.wait_for_ledger(|ledger| ledger.cluster.saved > 25_000).await;
     let saved_count = cluster.wait_for_requests(traffic.stop()).await.cluster.saved;
     for name in LOG_NODES {
-        wait_until(async || {
+        wait_until_ok(async || {
             let files = read_files(&cluster.config.get_node_directory("log", name));
             let byte_count: usize = files.iter().map(Vec::len).sum();
             (byte_count < 3 << 20).then_some(()).ok_or(format!("{name} has {byte_count} bytes"))
@@ -26,7 +27,7 @@ async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
 
     let leader = cluster.get_leader(ShardId(0)).await;
     cluster.stop(&leader, Signal::KILL);
-    wait_until(async || {
+    wait_until_ok(async || {
         let retained_count = get_request_numbers(&read_captures(&cluster).await).len() as u64;
         let run = cluster.wait_for_ledger(|_| true).await.runs[&partition.run].clone();
         assert_eq!(run.saved, saved_count);
@@ -43,15 +44,17 @@ async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
 }
 
 #[tokio::test]
-async fn retention_by_age_empties_an_idle_log() {
+async fn retention_by_age_empties_an_idle_log_and_keeps_the_totals() {
     let mut cluster = start_cluster("[storage]\nclosing_lag = '3s'\nretention_age = '4s'").await;
     let tee = cluster.start_host("agent-1").await;
     let sent_at = cluster.log.get_cluster_time().await.unwrap();
     (0..100).for_each(|number| copy_request(&tee, number, 0));
-    assert!(cluster.wait_for_requests(100).await.cluster.saved > 0);
+    let totals = cluster.wait_for_requests(100).await.cluster;
+    assert!(totals.saved > 0);
+    drop(tee);
     let saved_at = cluster.log.get_cluster_time().await.unwrap();
     for shard in cluster.log.shard_map().shards() {
-        let health = wait_until(async || {
+        let health = wait_until_ok(async || {
             let health = cluster.log.get_shard_status(shard).await.unwrap().health;
             assert!(health.purged_through <= health.now - cluster.config.storage.retention_age);
             if health.purged_through > saved_at { Ok(health) } else { Err(format!("{health:?}")) }
@@ -60,6 +63,13 @@ async fn retention_by_age_empties_an_idle_log() {
         assert!(health.oldest.is_none() && health.purged_through > sent_at);
     }
     assert_eq!(read_captures(&cluster).await, []);
+    wait_until_ok(async || {
+        let shards = cluster.log.get_shard_statuses().await.unwrap();
+        assert_eq!(sum_ledgers(&shards).cluster, totals);
+        let is_retired = shards.iter().all(|status| status.producers.is_empty());
+        is_retired.then_some(()).ok_or(format!("{shards:?}"))
+    })
+    .await;
 }
 
 #[tokio::test]

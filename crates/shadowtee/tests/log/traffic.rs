@@ -10,8 +10,9 @@ use std::time::Duration;
 use shadowtee_capture::{Capture, CaptureKind, Scheme};
 use shadowtee_log::TimeRange;
 use shadowtee_tee::{Direction, ExchangeCopy, RequestHead, Tee};
+use shadowtee_testing::wait_until_ok;
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::Cluster;
 
 pub const POLICY: &str = "[inbound.'POST /orders/{number}']\nkeep = ['path.number']\n";
 pub const SESSION_COUNT: u64 = 49;
@@ -75,6 +76,16 @@ pub fn copy_request(tee: &Tee, number: u64, call_count: usize) {
     finish_copy(copy, &build_body(number));
 }
 
+/// Copies request 0 with the given JSON bodies.
+pub fn copy_exchange(tee: &Tee, request_body: &str, response_body: &str) {
+    let mut copy = start_copy(tee, Direction::Inbound, "/orders/0", ("accept", b"*/*"));
+    copy.push_request_body(request_body.as_bytes());
+    copy.end_request();
+    copy.set_response_head(200, [(&b"content-type"[..], &b"application/json"[..])].into_iter());
+    copy.push_response_body(response_body.as_bytes());
+    copy.end_response();
+}
+
 pub fn copy_call(tee: &Tee, target: &str, baggage: &[u8]) {
     finish_copy(start_copy(tee, Direction::Outbound, target, ("baggage", baggage)), "{}");
 }
@@ -112,7 +123,8 @@ impl Traffic {
     pub async fn send_more(&self, count: u64) -> u64 {
         let target = self.request_count.load(SeqCst) + count;
         let has_sent = || self.request_count.load(SeqCst) >= target;
-        wait_until(async || has_sent().then_some(target).ok_or("the traffic stopped".into())).await
+        wait_until_ok(async || has_sent().then_some(target).ok_or("the traffic stopped".into()))
+            .await
     }
 
     /// Waits until `count` more requests were sent, and as many as the total have an outcome.
