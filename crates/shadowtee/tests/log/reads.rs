@@ -83,9 +83,6 @@ async fn saves_an_exchange_with_the_largest_bodies() {
     copy_exchange(&tee, &body, &body);
     let captures = assert_all_saved(&cluster, 1).await;
     assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
-    let status =
-        std::fs::read_to_string(format!("/proc/{}/status", cluster.get_process_id("agent-1")));
-    eprintln!("{}", status.unwrap());
 }
 
 /// Commits a match for each inbound capture of the partition in `range`.
