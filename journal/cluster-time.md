@@ -1,0 +1,49 @@
+# Cluster time and closing
+
+## Problem
+
+A session hops between gateways, and each agent batches on its own, so arrival order is not session
+order. The log sorts by timestamp. Two consecutive requests can be a few hundred microseconds apart,
+which is far less than wall clocks disagree, and a wall clock can step.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Wall clocks under NTP | One step reorders sessions, silently. |
+| One clock per shard | Sufficient for a session. But a run's range, a snapshot's timestamp and a call that is stored in another shard all compare timestamps across shards. |
+| The controller as the reference | It puts the controller on the capture path: its outage would stop saving. |
+| **Shard 0's leader as the reference** | Chosen. The price is that a long outage of shard 0 alone stops the others: 50 ms at 100 ppm is 500 s. |
+
+Only the chosen one was built.
+
+Each node keeps an interval that must contain its offset, widens it by the drift allowance, and
+intersects it with each sample. So a slow sample on a loaded host never makes the estimate worse. A
+seeded test checks the bound with drifts of up to 95 ppm and one-way delays of up to 20 ms.
+
+On one machine the midpoint is needlessly inexact, and a single-machine cluster has the closest
+requests. The first idea was to compare boot IDs, but cloned VMs and time namespaces share them. No
+identity is needed: if the reference's own offset lies inside the measured interval, use it. On the
+same host it is exact, and elsewhere it is as valid as any other point of the interval.
+
+The agent samples on a second thread. On the masking thread, a reply would wait behind up to 256
+captures, in one direction only, and so bias the midpoint exactly when the host is busy.
+
+## Timelines
+
+When every log host reboots, nobody knows the offset, while agents still stamp with the old one. The
+new reference starts a timeline. Shards refuse batches of the old one and anything at or before their
+newest saved timestamp, so the order holds even if the new time is behind.
+
+The first version started from the leader's wall clock. A review found that one clock that is a year
+ahead would then make retention purge the whole log. It now takes the median of the nodes. The
+timeline's number is its start time and not a counter, so that an agent which outlives a `teardown`
+sees the new cluster's timeline as newer.
+
+## Closing
+
+The plan was that a new leader waits one lag before it closes anything. That misses a leader that is
+paused or loses its quorum without being replaced, and frequent elections would stop closing
+altogether. Instead each tick credits at most 250 ms of *available time*, and a timestamp closes after
+one lag of that. This is one rule for every kind of outage, and it always makes progress. Fencing is
+measured against the closed timestamp, so an outage of the log writes off no gateway either.

@@ -1,0 +1,54 @@
+# An exact ledger that can fail
+
+## Problem
+
+An equation whose last term is the remainder always balances and proves nothing. The terms have to be
+counted separately, on different machines, at different instants, and survive `kill -9`.
+
+## The agent's commit
+
+| Option | Assessment |
+|---|---|
+| Leave captures in the ring until acknowledged, and mask again after a restart | One stalled shard blocks the ring for all. The ring holds a fifth as many captures as the same memory does compressed. The second masking could use another policy or clock. |
+| One byte ring per shard | 40 MiB over 8 shards cannot hold one 16 MiB exchange. |
+| A state file in tmpfs | It outlives the ring that it describes, and needs its own cleanup. |
+| **Page chains and two checksummed state slots, in the tee's memfd** | Chosen. One slot write commits the ring cursor, the counters and every queue. |
+
+Only the chosen one was built. A freed page is reused only after the commit that frees it, since the
+previous state still refers to it.
+
+## Summing without a consistent cut
+
+A report and the shards' counters are from different instants, so the naive sum is negative whenever
+a shard is ahead. A marker in every stream, as in Chandy-Lamport, would need each shard to keep a
+history, and one dead shard would freeze the ledger. Instead each batch carries the agent's own count
+of requests for that shard. The distance between that and the report is what is in flight or newly
+copied. What the shard saved or dropped is counted separately, from the records. So the equation holds
+at every poll under load, which the process tests assert, and it fails if either side loses one
+record, which unit tests show.
+
+A gap in a producer's sequence can only mean that the log lost acknowledged data. Refusing it would
+stall that gateway forever, so the shard accepts it and the ledger shows the loss.
+
+## Leases
+
+A lease on one home shard would stop a whole gateway when that shard is down. So the request for a
+lease is part of the report, which goes to every shard, and any commit grants it.
+
+The size is a trade-off. A small lease makes `gateway_lost` tight, and turns a burst or an agent restart
+into `no_lease`. 16,384 is about what a 64 MiB ring holds, so an absent agent loses little more to the
+lease than it would to the ring. At 100 requests/s it overstates a lost host's loss a hundredfold.
+
+## Growth
+
+The first version kept every producer forever. At one deployment a day on 300 gateways, that is 110,000
+entries a year in every status reply. Shards cannot fold producers independently: the final report may
+have reached only some, and the others would later count the producer as lost. Shard 0 now commits the
+sum first, and the others copy it.
+
+## Overload or outage
+
+Shedding on queue fill alone is wrong twice. One dead shard fills four fifths of the queue, and would shed
+most sessions of the healthy shards. And the backlog of an election looks like overload for a moment, while the
+threshold takes up to 20 s to recover. Pressure therefore counts only shards that answer, and uses the minimum
+queueing delay over one second.
