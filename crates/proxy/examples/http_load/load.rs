@@ -30,6 +30,9 @@ pub struct Options {
     connections: usize,
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// The Zipf rank of the busiest customer, who sends 5% of the requests at 1 and 0.014% at 1000.
+    #[arg(long, default_value_t = 1.0)]
+    first_rank: f64,
 }
 
 struct Connection<'a> {
@@ -144,7 +147,7 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
 }
 
 pub fn run(options: &Options) -> anyhow::Result<()> {
-    let samples = build_samples(options.body_bytes);
+    let samples = build_samples(options.body_bytes, options.first_rank);
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> =
             (0..options.threads).map(|_| scope.spawn(|| run_thread(options, &samples))).collect();

@@ -12,14 +12,17 @@ pub struct Sample {
     pub body_start: usize,
 }
 
-/// Builds distinct requests, each with a JSON body of about `body_bytes`.
-pub fn build_samples(body_bytes: usize) -> Vec<Sample> {
+/// Builds distinct requests, each with a JSON body of about `body_bytes`. The busiest customer has
+/// the rank `first_rank`.
+pub fn build_samples(body_bytes: usize, first_rank: f64) -> Vec<Sample> {
     let mut rng = rand::rng();
-    (0..(MAX_POOL_BYTES / body_bytes).max(1)).map(|_| build_sample(&mut rng, body_bytes)).collect()
+    (0..(MAX_POOL_BYTES / body_bytes).max(1))
+        .map(|_| build_sample(&mut rng, body_bytes, first_rank))
+        .collect()
 }
 
-fn build_sample(rng: &mut impl Rng, body_bytes: usize) -> Sample {
-    let customer = CUSTOMER_COUNT.powf(rng.random()) as u32;
+fn build_sample(rng: &mut impl Rng, body_bytes: usize, first_rank: f64) -> Sample {
+    let customer = (first_rank * (CUSTOMER_COUNT / first_rank).powf(rng.random())) as u32;
     let build_item = |_| {
         json!({
             "menu_item_id": rng.random_range(1..100_000),
