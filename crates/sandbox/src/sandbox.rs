@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use shadowtee_interceptor::server::Settings;
@@ -20,6 +21,10 @@ use crate::namespace::Namespace;
 use crate::self_check::run_self_check;
 use crate::spawner::ControlSocket;
 use crate::{KernelRefusal, Process, ProcessSpec, SandboxSpec, Service};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A stalled interceptor must fail the sandbox before it makes the candidate's requests time out.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A network namespace with only `lo`, its interceptor and its sandbox services.
 ///
@@ -39,7 +44,7 @@ impl Sandbox {
     pub async fn create(spec: SandboxSpec) -> Result<(Self, InterceptorEvents)> {
         let (namespace, holder, listeners) = Namespace::create(spec).await?;
         let namespace = Arc::new(namespace);
-        let ((), (interceptor, events)) =
+        let ((), (interceptor, control, events)) =
             tokio::try_join!(run_self_check(&namespace), start_interceptor(&namespace, listeners))?;
         let mut services = Vec::new();
         for (name, config) in &namespace.spec.egress.services {
@@ -52,7 +57,11 @@ impl Sandbox {
         let (failure_sender, failure) = watch::channel(None);
         let monitor = tokio::spawn(async move {
             let (mut holder, mut interceptor) = (holder, interceptor);
-            let cause = wait_for_first_exit(&mut holder, &mut interceptor, &services).await;
+            let cause = tokio::select! {
+                biased;
+                cause = wait_for_first_exit(&mut holder, &mut interceptor, &services) => cause,
+                cause = wait_for_missed_heartbeat(&control) => cause,
+            };
             failure_sender.send_replace(Some(cause));
         });
         let sandbox =
@@ -93,8 +102,9 @@ impl Sandbox {
         self.namespace.take_kernel_refusals().await
     }
 
-    /// Waits until the holder, the interceptor or a sandbox service has ended. Processes stay
-    /// confined after that, but their results no longer say anything about the candidate.
+    /// Waits until the holder, the interceptor or a sandbox service has ended, or the interceptor has
+    /// stalled for 10 s. Processes stay confined after that, but their results no longer say anything
+    /// about the candidate.
     pub async fn wait_for_failure(&self) -> SandboxError {
         let mut failure = self.failure.clone();
         let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
@@ -105,7 +115,7 @@ impl Sandbox {
 async fn start_interceptor(
     namespace: &Arc<Namespace>,
     listeners: Vec<OwnedFd>,
-) -> Result<(Process, InterceptorEvents)> {
+) -> Result<(Process, ControlSocket, InterceptorEvents)> {
     let create_sockets = || {
         let (control, server_control) = UnixStream::pair()?;
         let (events, server_events) = UnixStream::pair()?;
@@ -124,9 +134,17 @@ async fn start_interceptor(
     };
     let descriptors = [server_events.into()].into_iter().chain(listeners).map(Arc::new).collect();
     match control.call::<()>(settings, descriptors).await {
-        Ok(_) => Ok((process, events)),
+        Ok(_) => Ok((process, control, events)),
         Err(error) => Err(process.explain_helper_failure(error).await),
     }
+}
+
+async fn wait_for_missed_heartbeat(control: &ControlSocket) -> String {
+    let _ = control.set_timeout(HEARTBEAT_TIMEOUT);
+    while control.call::<()>((), Vec::new()).await.is_ok() {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+    format!("its interceptor ended or did not respond for {HEARTBEAT_TIMEOUT:?}")
 }
 
 async fn wait_for_first_exit(

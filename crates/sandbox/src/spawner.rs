@@ -65,6 +65,12 @@ impl ControlSocket {
         Ok(Self(Arc::new(Mutex::new(socket))))
     }
 
+    /// Sets how long a helper may take to answer. The time that this process spends stopped does not
+    /// count.
+    pub(crate) fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
+        self.0.lock().set_read_timeout(Some(timeout))
+    }
+
     /// Sends `request` and waits for the reply. Cancel safe: the exchange completes regardless.
     pub(crate) async fn call<T: DeserializeOwned + Send + 'static>(
         &self,

@@ -40,11 +40,19 @@ impl Default for SandboxSpec {
 }
 
 impl SandboxSpec {
-    /// Takes the destinations from `config`, and hides its key, credentials and data, and the file
+    /// Takes the destinations from `config`, and hides its keys, credentials and data, and the file
     /// at `config_path`, which may hold production's database password.
     pub fn from_config(config: &Config, config_path: &Path) -> Self {
         let cluster = &config.cluster;
         let secret_paths = [config_path, &config.masking.key_file, &cluster.data_directory];
+        let proxies = (config.gateways.values().map(|gateway| &gateway.proxy))
+            .chain(config.recorders.values().map(|recorder| &recorder.proxy));
+        let proxy_keys = (proxies
+            .flat_map(|proxy| proxy.tls.iter().chain(&proxy.upstream_identity)))
+        .chain(
+            config.recorders.values().flat_map(|recorder| &recorder.forward.certificate_authority),
+        )
+        .map(|files| files.key_file.clone());
         Self {
             egress: config.egress.clone(),
             database_addresses: config
@@ -56,6 +64,7 @@ impl SandboxSpec {
                 .into_iter()
                 .map(PathBuf::from)
                 .chain(cluster.credentials_directory.clone())
+                .chain(proxy_keys)
                 .collect(),
             ..Self::default()
         }

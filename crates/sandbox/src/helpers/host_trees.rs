@@ -88,7 +88,8 @@ fn open_mount(mount: &Mount, is_privileged: bool) -> Result<OwnedFd> {
         let namespace = create_owner_mapping(&status)?.describe(action)?;
         syscalls::configure_tree(tree.as_fd(), Some(namespace.as_fd())).describe_with_fix(
             action,
-            "Its filesystem has no ID-mapped mounts, so make it readable by all users (chmod -R o+rX)",
+            "Its filesystem has no ID-mapped mounts, so make it readable by all users \
+             (chmod -R o+rX), or run the worker as an ordinary user",
         )?;
     }
     Ok(tree)

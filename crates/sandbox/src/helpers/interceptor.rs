@@ -1,11 +1,13 @@
 //! Runs the interceptor's server on the sockets that the worker passes in.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_interceptor::server::{Sockets, serve};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, UdpSocket};
 
 use super::{WorkerSocket, build_runtime};
@@ -24,8 +26,22 @@ pub(super) fn run_interceptor(worker: &WorkerSocket) -> Result<ExitCode> {
         let sockets =
             register_sockets(descriptors).describe("register the interceptor's sockets")?;
         worker.send_reply((), &[])?;
-        match serve(settings, sockets).await.describe("serve the sandbox's calls")? {}
+        tokio::select! {
+            result = serve(settings, sockets) => match result.describe("serve the sandbox's calls")? {},
+            result = answer_heartbeats(worker) => result,
+        }
     })
+}
+
+/// The worker sends one heartbeat at a time, so the socket is empty after each.
+async fn answer_heartbeats(worker: &WorkerSocket) -> Result<ExitCode> {
+    let socket = AsyncFd::with_interest(worker.0.as_fd(), Interest::READABLE)
+        .describe("poll the control socket")?;
+    loop {
+        socket.readable().await.describe("poll the control socket")?.clear_ready();
+        worker.receive_request::<()>()?;
+        worker.send_reply((), &[])?;
+    }
 }
 
 fn register_sockets(descriptors: Vec<OwnedFd>) -> io::Result<Sockets> {

@@ -98,7 +98,7 @@ fn stage_mount(mount: &Mount, tree: &OwnedFd, path: PathBuf) -> Result<Binding> 
         .describe(action)?;
     fs::read_dir(&lower).describe_with_fix(
         format_args!("read {} as uid {}", mount.source.display(), crate::get_sandbox_user().uid),
-        "Make it readable by that user",
+        "Make it readable by that user, or run the worker as its owner",
     )?;
     let [lower, upper, work] = [&lower, &upper, &work].map(|path| path.display());
     mount_filesystem(

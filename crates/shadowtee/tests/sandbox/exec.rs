@@ -138,6 +138,15 @@ fn does_not_start_without_user_namespaces() {
     assert_contains(&get_stderr(&output), "user.max_user_namespaces");
 }
 
+#[test]
+fn works_as_root_without_cap_sys_admin_and_with_a_private_binary() {
+    let workspace = Workspace::create(User::Root);
+    let script = "install -m 700 shadowtee private && umask 077 && ./private sandbox exec -- id -u && \
+                  setpriv --bounding-set -sys_admin ./private sandbox exec -- id -u";
+    let output = workspace.create_command("sh").args(["-c", script]).output().unwrap();
+    assert_eq!(get_successful_stdout(&output), "1000\n1000\n");
+}
+
 /// Runs `exec` where `bwrap` is a script that starts with `prologue` and then runs the real one.
 fn run_with_changed_bubblewrap(prologue: &str) -> String {
     let workspace = Workspace::create(User::Root);
@@ -175,7 +184,7 @@ fn the_self_check_detects_a_mount_without_an_overlay() {
             eval "exec $descriptor<&-"
         fi"#,
     );
-    for finding in ["unix socket in a mount", "FIFO in a mount", "writable directory"] {
+    for finding in ["unix socket in a mount", "FIFO in a mount", "file in a mount"] {
         assert_contains(&stderr, &format!("it reached a {finding} on the host"));
     }
 }

@@ -2,6 +2,7 @@
 
 use shadowtee_config::ServiceConfig;
 use shadowtee_sandbox::*;
+use shadowtee_testing::processes::{ProcessHandle, list_process_tree};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -151,4 +152,32 @@ async fn only_its_own_process_sees_a_data_directory() {
         run_process(&sandbox, build_shell_spec("! ls /data && cat /proc/[0-9]*/comm")).await;
     assert_eq!(get_successful_stdout(&output), "bwrap\nsh\n");
     server.kill().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_dead_or_stalled_interceptor_fails_the_sandbox() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let (sandbox, _events) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+        let output = run_process(&sandbox, build_shell_spec("readlink /proc/self/ns/net")).await;
+        let namespace = get_successful_stdout(&output);
+        let is_own_interceptor = |process: &ProcessHandle| {
+            process.command_line.starts_with("shadowtee sandbox helper interceptor")
+                && std::fs::read_link(format!("/proc/{}/ns/net", process.pid))
+                    .is_ok_and(|link| link.as_os_str() == namespace.trim())
+        };
+        let find_interceptor =
+            || list_process_tree(std::process::id()).into_iter().find(is_own_interceptor);
+        wait_until("the interceptor is listed", find_interceptor).send_signal(signal);
+        let error = timeout(TIMEOUT, sandbox.wait_for_failure()).await.unwrap();
+        assert_contains(&error.to_string(), "the sandbox is unusable: its interceptor ended");
+    }
+}
+
+#[tokio::test]
+async fn the_candidate_cannot_reach_the_interceptor_directly_or_change_the_network() {
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let script = "! curl -s http://127.0.0.1:1 && ! ip link set lo down && ! nft flush ruleset && ! unshare --user true";
+    get_successful_stdout(&run_process(&sandbox, build_shell_spec(script)).await);
+    let expected = KernelRefusal { destination: "127.0.0.1:1".into(), count: 1 };
+    assert_eq!(sandbox.take_kernel_refusals().await.unwrap(), [expected]);
 }
