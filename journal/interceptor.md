@@ -1,0 +1,65 @@
+# Where calls are matched
+
+## Problem
+
+The interceptor runs inside the sandbox, where it cannot dial out. The recordings, the ID mappings and
+the key are in the worker. An answer may cost 50 µs of CPU.
+
+## Push or pull
+
+Only pull was built. The choice was made by counting messages.
+
+| | Push recordings before each request | **Forward each call to the worker** |
+|---|---|---|
+| Messages for a request without calls | 2 | 0 |
+| Messages per call | 0 | 2 |
+| A call that overtakes its recordings | Needs a barrier | Cannot happen |
+| Echoing an ID that the call itself introduces | Needs the key in the sandbox | Done in the worker |
+| Recordings inside the sandbox | All open requests' | One answer at a time |
+
+Most requests make no call, so pull sends fewer messages too. A stalled interceptor would make the
+candidate time out, so a heartbeat fails the sandbox after 10 s instead.
+
+## Cost
+
+The roofline is a C program that makes the same system calls with the same sizes and parses nothing.
+One call at a time, it costs 26 to 30 µs: 17 to 20 in the relay and 8 to 10 in the worker. The largest
+single item in our profile is the kernel's wake-up path. All figures come from a 32-core virtual machine
+with a load average between 55 and 130, which inflates them.
+
+`strace` showed a third `epoll_wait` for some calls. tokio polls a unix stream for writability, and each
+read by the peer raises an edge. Polling only for readability removes that wake-up. Alternating old and
+new, in µs per call for interceptor and worker together:
+
+| | Old | New |
+|---|---|---|
+| HTTP/1.1, one at a time | 66, 62, 62 | 54, 61, 49 |
+| HTTP/1.1 over TLS, one at a time | 60, 58, 93 | 60, 58, 46 |
+| HTTP/2 over TLS, one at a time | 97, 77, 98 | 94, 83, 82 |
+| HTTP/1.1, 16 connections | 34, 31, 42 | 31, 32, 47 |
+| HTTP/1.1 over TLS, 16 connections | 51, 36, 43 | 51, 52, 48 |
+| HTTP/2 over TLS, 16 streams | 51, 44, 42 | 54, 51, 50 |
+
+The gain is smaller than the noise. We had guessed that allocation or header conversion would stand
+out. They do not: the kernel has 52% of the interceptor's samples, and no function in user space has
+more than 2.1%. Under concurrency, frames share a write, and the worker's part falls from 14 to 7 µs.
+One HTTP/2 call at a time misses the target.
+
+## Undeclared hosts
+
+Answering NXDOMAIN is the honest refusal, but a DNS query names no request. So in a run each unknown
+name gets an address that leads to the interceptor, which reads the call's baggage and then refuses it.
+A literal address is still refused by the kernel: accepting those too would make `connect` succeed
+everywhere, and a user who tests the sandbox could not tell that from an escape.
+
+## Similarity
+
+Recordings are ranked by the number of words, and of pairs of adjacent words, that they share with the
+call. Words alone cannot tell `{"a":1,"b":2}` from `{"a":2,"b":1}`. A ratio such as Jaccard's was
+rejected, because a nonce that splits into more words lowers it and reorders retries; a count ignores
+what is not shared.
+
+The first matcher for calls without baggage compared each call with the whole pool, which was quadratic,
+and required an identifier that exactly one recording had. The busiest customers, who always have
+several recordings in the pool, got no answers. The pool now has an inverted index, and ties go to the
+oldest recording that names the same phone numbers and email addresses.
