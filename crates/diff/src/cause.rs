@@ -5,6 +5,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::findings::Finding;
 use crate::identifier::SessionState;
+use crate::timestamp::Time;
 use crate::value::Decimal;
 
 const MAX_CAUSE_COUNT: usize = 8;
@@ -14,7 +15,7 @@ const MAX_CAUSE_COUNT: usize = 8;
 pub(crate) struct Signature {
     /// A hash of the expected and the actual value. Numbers count without their decimal point.
     pair: Option<u32>,
-    /// A hash of the error of a number, which reappears in every sum that includes the number.
+    /// A hash of the error of a number or time, which reappears in whatever is derived from it.
     error: Option<u32>,
 }
 
@@ -24,6 +25,9 @@ impl Signature {
             return Self::default();
         };
         let hash_pair = |left, right| Some(xxh3_64_with_seed(left, xxh3_64(right)) as u32);
+        if let Some((left, right)) = Time::parse(expected).zip(Time::parse(actual)) {
+            return Self { pair: None, error: Some(left.get_minutes_until(right) as u32) };
+        }
         let Some((left, right)) = Decimal::parse(expected).zip(Decimal::parse(actual)) else {
             return Self { pair: hash_pair(expected.as_bytes(), actual.as_bytes()), error: None };
         };
@@ -85,7 +89,14 @@ fn is_whole_row(difference: &Difference) -> bool {
 fn depends_on_rows(difference: &Difference) -> bool {
     let is_element = difference.field.ends_with("[]")
         && matches!(difference.kind, DifferenceKind::Missing | DifferenceKind::Extra);
-    get_stage(difference) == Stage::Outcome || is_element
+    let is_lookup_failure =
+        |status: &Option<String>| matches!(status.as_deref(), Some("404" | "410" | "401"));
+    let is_conflict = matches!(difference.candidate.as_deref(), Some("409"));
+    is_element
+        || (get_stage(difference) == Stage::Outcome
+            && (is_conflict
+                || is_lookup_failure(&difference.candidate)
+                || is_lookup_failure(&difference.production)))
 }
 
 /// Sets the cause of each difference in `findings`, and remembers the first causes in `session`.

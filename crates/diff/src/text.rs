@@ -120,7 +120,7 @@ fn align_words<'t>(
     {
         return None;
     }
-    let mut words = Vec::new();
+    let (mut words, mut has_shared_word) = (Vec::new(), false);
     let (mut start, mut actual_start, mut previous_word) =
         (term.range.start, term.actual_start, term.previous_word);
     for (reference, actual) in term.reference.split(JOINERS).zip(term.actual.split(JOINERS)) {
@@ -132,7 +132,10 @@ fn align_words<'t>(
         }
         if reference != actual && !is_equivalent(&word) {
             words.push(word);
+        } else {
+            has_shared_word |= actual.len() > 1;
         }
     }
-    Some(words)
+    // Two random tokens can have the same joiners by chance.
+    (has_shared_word || words.is_empty()).then_some(words)
 }

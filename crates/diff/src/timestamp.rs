@@ -55,6 +55,11 @@ impl Time {
         self.notation == other.notation && distance <= tolerance_seconds
     }
 
+    /// Returns the time from `self` to `other`, rounded to minutes.
+    pub(crate) fn get_minutes_until(self, other: Self) -> i64 {
+        (other.seconds - self.seconds + 30).div_euclid(60)
+    }
+
     /// Whether the time is after the day before `timestamp`, as a session's generated times are.
     pub(crate) fn is_recent_at(self, timestamp: Timestamp) -> bool {
         let seconds = timestamp.duration_since(Timestamp(0)).as_secs() as i64;

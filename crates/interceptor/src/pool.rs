@@ -98,7 +98,8 @@ impl Pool {
         });
         let request = &recording.exchange.request;
         let key = (recording.header.timestamp, self.added_count);
-        let (content_hash, identifiers) = (hash_content(request), extract_identifiers(request));
+        let (content_hash, identifiers) =
+            (hash_content(request), extract_identifiers(request, Identifier::from_word));
         let entry = Entry { recording, content_hash, identifiers, is_used: false };
         self.added_count += 1;
         self.byte_count += entry.byte_count();

@@ -72,13 +72,19 @@ impl SharedRecordings {
 
     /// Consumes the uncorrelated recording that unambiguously corresponds to `call`: one with the
     /// same target and body, or else the oldest that is about the same entities.
-    pub fn take_uncorrelated(&mut self, call: &Request) -> Option<Arc<Capture>> {
+    ///
+    /// `mask_word` tokenizes a word, since a literal of the service is masked in the recording.
+    pub fn take_uncorrelated(
+        &mut self,
+        call: &Request,
+        mask_word: impl Fn(&str) -> String,
+    ) -> Option<Arc<Capture>> {
         let route_index = self.uncorrelated.find_route(call)?;
         let route = &mut self.uncorrelated.routes[route_index];
         let key = match route.index.get(&hash_content(call)) {
             Some(keys) if keys.len() > MAX_EQUAL_CALL_COUNT => None,
             Some(keys) => find_by_content(route, call, keys.iter().copied().collect()),
-            None => find_by_identifiers(route, call),
+            None => find_by_identifiers(route, call, mask_word),
         };
         let entry = route.entries.get_mut(&key?)?;
         entry.is_used = true;
@@ -121,9 +127,16 @@ fn find_by_content(route: &RoutePool, call: &Request, mut keys: Vec<EntryKey>) -
 /// The recording must have every identifier of the call that production used at all, and the call
 /// every phone number and email address of the recording, and at least half of its distinctive
 /// identifiers. The rest are taken for generated values.
-fn find_by_identifiers(route: &RoutePool, call: &Request) -> Option<EntryKey> {
-    let mut known_identifiers = extract_identifiers(call);
-    known_identifiers.retain(|identifier| route.count_owners(identifier.hash) > 0);
+fn find_by_identifiers(
+    route: &RoutePool,
+    call: &Request,
+    mask_word: impl Fn(&str) -> String,
+) -> Option<EntryKey> {
+    let is_known = |identifier: &Identifier| route.count_owners(identifier.hash) > 0;
+    let known_identifiers = extract_identifiers(call, |word| {
+        let identifier = Some(Identifier::from_word(word)?).filter(is_known);
+        identifier.or_else(|| Identifier::from_word(&mask_word(word)).filter(is_known))
+    });
     let rarest_hash = (known_identifiers.iter())
         .filter(|identifier| is_distinctive(route, identifier.hash) || identifier.is_contact)
         .map(|identifier| identifier.hash)
@@ -167,7 +180,13 @@ mod tests {
     }
 
     fn take_index(pool: &mut SharedRecordings, body: &str) -> Option<u64> {
-        Some(pool.take_uncorrelated(&build_call("/send", body))?.header.timestamp.0 / 10)
+        Some(
+            pool.take_uncorrelated(&build_call("/send", body), |word| word.replace("777", "999"))?
+                .header
+                .timestamp
+                .0
+                / 10,
+        )
     }
 
     #[test]
@@ -197,6 +216,17 @@ mod tests {
         assert_eq!(take_index(&mut pool, "account=AC00001&to=15550002&order=500001"), Some(1));
         assert_eq!(take_index(&mut pool, "account=AC00001&to=15550002&order=500001"), None);
         assert_eq!(take_index(&mut pool, bodies[0]), Some(0));
+    }
+
+    #[test]
+    fn a_literal_of_the_call_matches_its_token_in_the_recording() {
+        let bodies = [
+            "from=%2B15559990&to=%2B15550001&id=100001",
+            "from=%2B15559990&to=%2B15550002&id=100002",
+        ];
+        let mut pool = build_pool(CaptureKind::UncorrelatedCall, &bodies);
+        assert_eq!(take_index(&mut pool, "from=%2B15558880&to=%2B15550002&id=500001"), None);
+        assert_eq!(take_index(&mut pool, "from=%2B15557770&to=%2B15550002&id=500001"), Some(1));
     }
 
     #[test]

@@ -61,20 +61,38 @@ pub(crate) struct Identifier {
     pub(crate) is_contact: bool,
 }
 
-/// Returns the distinct identifiers among the first [`MAX_IDENTIFIER_COUNT`].
-pub(crate) fn extract_identifiers(request: &Request) -> Vec<Identifier> {
-    let to_identifier = |word: &[u8]| {
-        let digits =
-            [&b"+"[..], b"%2B", b"%2b"].iter().find_map(|prefix| word.strip_prefix(*prefix));
-        let is_contact = word.contains(&b'@')
-            || word.windows(3).any(|escape| escape == b"%40")
-            || digits.is_some_and(|digits| digits.iter().all(u8::is_ascii_digit));
+impl Identifier {
+    /// Returns `None` if `word` cannot name an entity.
+    pub(crate) fn from_word(word: &str) -> Option<Self> {
+        let is_phone = word
+            .strip_prefix('+')
+            .is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_digit()));
+        let is_contact = is_phone || word.contains('@');
         let is_identifier = word.len() >= MIN_IDENTIFIER_LENGTH
-            && (is_contact || word.iter().any(u8::is_ascii_digit));
-        is_identifier.then(|| Identifier { hash: xxh3_64(word), is_contact })
-    };
-    let mut identifiers: Vec<_> =
-        split_words(request).filter_map(to_identifier).take(MAX_IDENTIFIER_COUNT).collect();
+            && (is_contact || word.contains(|character: char| character.is_ascii_digit()));
+        is_identifier.then(|| Self { hash: xxh3_64(word.as_bytes()), is_contact })
+    }
+}
+
+/// Returns the distinct identifiers among the first [`MAX_IDENTIFIER_COUNT`] that `convert` makes
+/// of the call's decoded words.
+pub(crate) fn extract_identifiers(
+    request: &Request,
+    convert: impl Fn(&str) -> Option<Identifier>,
+) -> Vec<Identifier> {
+    let is_form = request
+        .headers
+        .get("content-type")
+        .is_some_and(|value| value.starts_with(b"application/x-www-form"));
+    let body = &request.body[..request.body.len().min(MAX_COMPARED_BYTES)];
+    let mut text = Vec::with_capacity(request.target.len() + 1 + body.len());
+    for (part, is_plus_a_space) in [(request.target.as_bytes(), true), (body, is_form)] {
+        for piece in part.split(|&byte| is_plus_a_space && byte == b'+') {
+            text.extend(percent_encoding::percent_decode(piece).chain(*b" "));
+        }
+    }
+    let words = text.split(is_separator).filter_map(|word| std::str::from_utf8(word).ok());
+    let mut identifiers: Vec<_> = words.filter_map(convert).take(MAX_IDENTIFIER_COUNT).collect();
     identifiers.sort_unstable();
     identifiers.dedup();
     identifiers
@@ -85,8 +103,11 @@ pub(crate) fn hash_content(request: &Request) -> u64 {
     xxh3_64_with_seed(&request.body, xxh3_64(request.target.as_bytes()))
 }
 
+fn is_separator(byte: &u8) -> bool {
+    *byte <= b' ' || b"\"&,/:;<=>?[]{}".contains(byte)
+}
+
 fn split_words(request: &Request) -> impl Iterator<Item = &[u8]> {
-    let is_separator = |byte: &u8| *byte <= b' ' || b"\"&,/:;<=>?[]{}".contains(byte);
     let body = &request.body[..request.body.len().min(MAX_COMPARED_BYTES)];
     [request.target.as_bytes(), body]
         .into_iter()

@@ -42,7 +42,7 @@ pub(crate) struct RunContext {
     pub run: Run,
     /// The start of the names of the service logs.
     pub name: String,
-    masker: Masker,
+    pub masker: Masker,
     pub comparator: Comparator,
     pub signer: Option<TokenSigner>,
     /// Indexed by side, because each side uses an uncorrelated recording once.

@@ -29,7 +29,7 @@ ORDER_VARIANTS: dict[str, tuple[float, dict[str, Any]]] = {
     "wrong_json_column": (0.02, {"packing": "paper"}),
     "duplicate_row": (0.002, {"packing": "crate"}),
     "wrong_counter": (0.02, {}),
-    "crash": (0.002, {}),
+    "crash": (0.003, {}),
     "declined": (0.04, {"payment_method": "pm_card_declined"}),
     "retried": (0.02, {"payment_method": "pm_card_flaky"}),
 }

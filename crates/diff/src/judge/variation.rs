@@ -122,6 +122,7 @@ impl<'a> Judge<'a> {
                 return Some(Generated::Serial);
             }
             let is_random = has_control
+                && term.reference.len() == term.actual.len()
                 && candidate.is_some_and(|candidate| are_independent(term.actual, candidate))
                 && (name.is_secret() || term.actual.contains(char::is_alphabetic));
             // Production's value is unknown, so the candidate must have the control's.
@@ -246,7 +247,9 @@ impl<'a> Judge<'a> {
 fn keeps_prefix(term: &Term, candidate: &str) -> bool {
     let get_length = |text: &str| {
         let length = text.bytes().take_while(u8::is_ascii_lowercase).count();
-        (length >= 3 && text.as_bytes().get(length) == Some(&b'_')).then_some(length + 1)
+        let suffix = text[length..].strip_prefix('_')?;
+        (length >= 3 && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+            .then_some(length + 1)
     };
     let shared_length =
         get_length(term.actual).filter(|&length| get_length(term.reference) == Some(length));

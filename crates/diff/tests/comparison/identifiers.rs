@@ -147,6 +147,13 @@ fn a_recorded_answer_echoes_the_identifiers_of_the_shadow_call_but_not_its_amoun
     assert_eq!(response.body, r#"{"amount":7,"metadata":{"order_id":"1000000002"}}"#);
 }
 
+#[test]
+fn tokens_with_the_same_joiners_by_chance_are_whole_tokens() {
+    let tokens = ["YgByOU2U19P6TtI7kd_eZA", "teTiFfJpS-JmT8g0fwT99Q", "cgppcAxgw_TKTxMEFIlrhA"];
+    let sides = fill(r#"{"url":"https://a.test/t/$"}"#, tokens);
+    assert_eq!(Session::new().describe("POST /a", sides), "match");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -165,6 +172,14 @@ proptest! {
         prop_assert_eq!(session.describe("POST /a", sides), "match");
         let requests = session.rewrite(build_request("POST /b", &format!(r#"{{"a":"{}"}}"#, tokens[0])));
         prop_assert_eq!(requests.candidate.body, format!(r#"{{"a":"{}"}}"#, tokens[2]));
+    }
+
+    #[test]
+    fn random_tokens_in_a_url_and_a_row_match(tokens in ["[A-Za-z0-9_-]{22}"; 3]) {
+        let sides = tokens.map(|token| {
+            respond_ok(&format!(r#"["https://a.test/t/{token}"]"#)).with_row("links", "", &format!("handle={token}"))
+        });
+        prop_assert_eq!(Session::new().describe("POST /a", sides), "match");
     }
 
     #[test]

@@ -92,7 +92,10 @@ impl Environment {
     }
 
     fn take_uncorrelated(&self, side: Side, call: &Request) -> Option<Arc<Capture>> {
-        self.context.shared_recordings[side as usize].borrow_mut().take_uncorrelated(call)
+        let mask_word = |word: &str| self.context.masker.tokenize_text(word);
+        self.context.shared_recordings[side as usize]
+            .borrow_mut()
+            .take_uncorrelated(call, mask_word)
     }
 
     fn find_context_free(&self, side: Side, call: &Request) -> Option<Arc<Capture>> {

@@ -322,7 +322,11 @@ impl RowComparison<'_> {
                     && !self.has_counterpart(control)
                     && !is_input()
             }
-            None if name.is_secret() && are_independent(control, candidate) => !is_input(),
+            None if (name.is_secret() || looks_random(candidate))
+                && are_independent(control, candidate) =>
+            {
+                !is_input()
+            }
             // Another session generated the row to which the value refers.
             None => {
                 let lowest_serial =
