@@ -92,7 +92,15 @@ impl RaftLogReader<Types> for LogStorage {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        let entries = upgrade_replica(&self.0)?.read_entries(start..end, READ_BATCH_BYTES).await;
+        let replica = upgrade_replica(&self.0)?;
+        let entries = replica.read_entries(start..end, READ_BATCH_BYTES).await;
+        if entries.is_err()
+            && start >= replica.get_applied_end_index()
+            && replica.store.archive.list_damaged_segments().iter().any(|it| it.contains(&start))
+        {
+            // This may be the only copy, and a leader cannot take an entry back. Recovery can.
+            replica.store.disk.abort_node(&format!("the uncommitted entry {start} is corrupt"));
+        }
         Ok(entries.unwrap_or_default().into_iter().map(Into::into).collect())
     }
 
