@@ -9,6 +9,6 @@ pub const LIST_GROUPS: Method<(), Vec<GroupStatus>> =
     Method::new("raft.list_groups", &[Role::Admin, Role::Controller]).idempotent();
 
 /// Calls [`Group::change_members`](crate::Group::change_members) on the named group's leader. The
-/// answer is `Unavailable` while a new member is catching up.
-pub const CHANGE_MEMBERS: Method<(String, Vec<Member>), ()> =
+/// response is `None` once the change is complete, and until then says what it is waiting for.
+pub const CHANGE_MEMBERS: Method<(String, Vec<Member>), Option<String>> =
     Method::new("raft.change_members", &[Role::Admin]).idempotent();

@@ -35,7 +35,10 @@ impl Replica {
                 continue;
             }
             let repairs = damaged_ranges.into_iter().filter(|range| range.end <= applied_end_index);
-            let gaps = self.store.list_gaps().into_iter().filter(|_| !self.store.is_disk_full());
+            // Only a member has a leader; a removed replica's gaps are intended.
+            let should_backfill =
+                self.leadership.borrow().leader.is_some() && !self.store.is_disk_full();
+            let gaps = self.store.list_gaps().into_iter().filter(|_| should_backfill);
             let tasks: Vec<_> = (repairs.map(|range| (range, u64::MAX)))
                 .chain(gaps.map(|range| (range, self.store.segment_bytes)))
                 .collect();

@@ -97,7 +97,7 @@ impl From<ReadError> for Status {
     }
 }
 
-/// Why a membership change or a leadership transfer failed.
+/// Why a membership change failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
     /// The change could not be committed. Repeating it is safe.
@@ -109,14 +109,4 @@ pub enum MembershipError {
     /// The change is invalid.
     #[error("{0}")]
     Invalid(String),
-}
-
-impl From<MembershipError> for Status {
-    fn from(error: MembershipError) -> Self {
-        match error {
-            MembershipError::Propose(error) => error.into(),
-            MembershipError::Pending(reason) => Self::Unavailable(reason),
-            MembershipError::Invalid(reason) => Self::Rejected(reason),
-        }
-    }
 }

@@ -1,7 +1,11 @@
 //! Changes a group's members and hands over its leadership.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
@@ -13,6 +17,7 @@ use crate::types::{Membership, Raft};
 use crate::{Member, MembershipError, ProposeError};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A follower is in sync if it answered this recently and lags by at most this many entries.
@@ -22,7 +27,6 @@ const MAX_LAG_ENTRY_COUNT: u64 = 4096;
 impl Replica {
     /// Returns the followers that are in sync and have disk space, the most up to date first.
     fn list_synchronized_followers(&self, raft: &Raft) -> Vec<u64> {
-        let is_disk_full = self.is_peer_disk_full.lock().clone();
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let is_responsive = |id: &u64| {
@@ -36,7 +40,10 @@ impl Replica {
             .filter(|(lag, id)| {
                 *lag <= MAX_LAG_ENTRY_COUNT && *id != self.node_id && is_responsive(id)
             })
-            .filter(|(_, id)| is_disk_full.get(id) != Some(&true))
+            .filter(|(_, id)| {
+                let condition = self.get_follower_condition(*id);
+                condition.may_campaign && !condition.is_disk_full
+            })
             .collect();
         followers.sort();
         followers.into_iter().map(|(_, id)| id).collect()
@@ -133,6 +140,43 @@ impl Replica {
             }
             _ => Err(ProposeError::OutcomeUnknown.into()),
         }
+    }
+
+    /// Keeps `is_removed` up to date. The leader does not tell a node that it has been removed, so a
+    /// replica without a leader asks its peers.
+    pub async fn detect_removal(&self) {
+        let mut leadership = self.leadership.subscribe();
+        loop {
+            let _ = leadership.wait_for(|it| it.leader.is_none()).await;
+            while timeout(
+                REMOVAL_CHECK_INTERVAL,
+                leadership.wait_for(|it| it.leader.is_some()).map(drop),
+            )
+            .await
+            .is_err()
+            {
+                if !self.is_removed.load(Ordering::Relaxed) && self.ask_if_removed().await {
+                    tracing::info!("this node is no longer a member; deleting its segments");
+                    self.is_removed.store(true, Ordering::Relaxed);
+                }
+            }
+            self.is_removed.store(false, Ordering::Relaxed);
+        }
+    }
+
+    async fn ask_if_removed(&self) -> bool {
+        let own = self.store.tail.lock().outline.membership().cloned();
+        let Some((own_id, own)) = own else { return false };
+        let peers = own.members.values().chain(self.options.list_known_nodes());
+        let reports =
+            join_all(peers.map(|peer| self.call_peer(peer, self.methods.report, (), STEP_TIMEOUT)))
+                .await;
+        let newest = reports
+            .into_iter()
+            .filter_map(|report| report.ok()?.membership)
+            .max_by_key(|(id, _)| *id);
+        newest
+            .is_some_and(|(id, newest)| id >= own_id && !newest.members.contains_key(&self.node_id))
     }
 
     /// Returns Raft once this replica has proved its leadership and applied what was committed.

@@ -20,7 +20,7 @@ use crate::protocol::{Addressed, Methods, Request};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::types::get_node_id;
-use crate::{Group, GroupOptions, StartError, StateMachine, admin, service};
+use crate::{Group, GroupOptions, MembershipError, StartError, StateMachine, admin, service};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,6 +32,7 @@ pub struct Node(Arc<NodeState>);
 struct NodeState {
     name: String,
     node_id: u64,
+    start_time: Instant,
     directory: PathBuf,
     disk: Arc<dyn Disk>,
     transport: Transport,
@@ -57,6 +58,7 @@ impl Node {
         Self(Arc::new(NodeState {
             name: name.into(),
             node_id: get_node_id(name),
+            start_time: Instant::now(),
             directory: directory.into(),
             disk,
             transport: transport.clone(),
@@ -90,7 +92,12 @@ impl Node {
         });
         router.add_with_state(admin::CHANGE_MEMBERS, &node, |node, (group, members)| async move {
             let replica = upgrade_node(&node)?.find_replica(&group)?;
-            Ok(replica.change_members(&members).await?)
+            match replica.change_members(&members).await {
+                Ok(()) => Ok(None),
+                Err(MembershipError::Pending(obstacle)) => Ok(Some(obstacle)),
+                Err(MembershipError::Propose(error)) => Err(error.into()),
+                Err(MembershipError::Invalid(reason)) => Err(Status::Rejected(reason)),
+            }
         });
     }
 
@@ -140,6 +147,7 @@ impl Node {
             .restore_checkpoint(store.get_checkpoint())
             .map_err(|error| to_invalid(format!("cannot restore its checkpoint: {error}")))?;
         let replica = Arc::new(Replica {
+            is_preferred_leader: options.preferred_leader.as_ref() == Some(&node.name),
             options,
             node_id: node.node_id,
             transport: node.transport.clone(),
@@ -150,18 +158,19 @@ impl Node {
             raft: Default::default(),
             floor: Default::default(),
             is_outsider: false.into(),
+            is_removed: false.into(),
             leadership: Default::default(),
             state_changed: Default::default(),
             purge_index: Default::default(),
             is_installing_snapshot: Default::default(),
             election_pause_end: Mutex::new(Instant::now()),
-            is_peer_disk_full: Default::default(),
+            follower_conditions: Default::default(),
             fetch_peer_id: Default::default(),
         });
         let span = tracing::info_span!("replica", group = name);
         node.writers.lock().spawn(writer.instrument(span.clone()));
         let mut tasks = node.tasks.lock();
-        tasks.spawn(replica.clone().run(is_current).instrument(span.clone()));
+        tasks.spawn(replica.clone().run(is_current, node.start_time).instrument(span.clone()));
         tasks.spawn(replica.clone().maintain_storage().instrument(span.clone()));
         tasks.spawn(replica.clone().repair_segments().instrument(span));
         node.replicas.write().insert(name, replica.clone());

@@ -22,6 +22,10 @@ pub struct GroupOptions {
     pub other_nodes: Vec<Member>,
     /// The name of the voter that gets the leadership whenever it is healthy.
     pub preferred_leader: Option<String>,
+    /// Under load, proposals wait up to this long to share one round of messages and fsyncs, and
+    /// followers learn of a commit with the next round or heartbeat. Zero gives the lowest latency.
+    /// Set it where CPU matters more; `journal/log-throughput.md` has the figures.
+    pub commit_interval: Duration,
     /// A segment is sealed at this size. Disk space is freed in whole segments.
     pub segment_bytes: u64,
     /// How much of the newest entries is also kept in memory.
@@ -47,6 +51,7 @@ impl GroupOptions {
             initial_members,
             other_nodes: Vec::new(),
             preferred_leader: None,
+            commit_interval: Duration::ZERO,
             segment_bytes: 64 << 20,
             cache_bytes: 32 << 20,
             checkpoint_interval_bytes: 256 << 20,

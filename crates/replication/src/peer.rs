@@ -109,11 +109,7 @@ impl Peer {
         call: PeerResult<PendingCall<AppendResponse>>,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let response = call?.receive_response().await.map_err(to_unreachable)?;
-        self.get_endpoints()?
-            .0
-            .is_peer_disk_full
-            .lock()
-            .insert(self.node_id, response.is_disk_full);
+        self.get_endpoints()?.0.follower_conditions.lock().insert(self.node_id, response.condition);
         match response.outcome {
             AppendOutcome::Durable(id) => Ok(Ok(id.map(Into::into))),
             AppendOutcome::Conflict { id, hint } => {
@@ -179,7 +175,18 @@ impl RaftNetworkV2<Types> for Peer {
         Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let peer = &*self;
+        // After the first request, an empty one only announces a commit.
+        let may_defer_commits =
+            peer.replica.upgrade().is_some_and(|it| !it.options.commit_interval.is_zero());
+        let mut is_first = true;
         let responses = requests
+            .filter(move |request| {
+                std::future::ready(
+                    std::mem::take(&mut is_first)
+                        || !may_defer_commits
+                        || !request.entries.is_empty(),
+                )
+            })
             .then(move |request| peer.start_append(request))
             .map(move |call| peer.finish_append(call))
             .buffered(APPEND_WINDOW);

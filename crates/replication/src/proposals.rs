@@ -1,11 +1,13 @@
 //! Admits commands and hands them to Raft in batches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::ClientWriteResult;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::replica::Replica;
 use crate::types::{Command, Raft, Types};
@@ -44,13 +46,17 @@ impl ProposalQueue {
         Self { writes: Mutex::default(), write_queued: Notify::new(), free_bytes }
     }
 
-    /// Runs until Raft stops.
-    pub async fn forward_writes(&self, raft: &Raft) {
+    /// Hands the queued writes to Raft, at most once per `interval`, until Raft stops. Intervals
+    /// count from `origin`, so the groups of a node share their wake-ups and file system commits.
+    pub async fn forward_writes(&self, raft: &Raft, origin: Instant, interval: Duration) {
         loop {
             self.write_queued.notified().await;
             let writes = std::mem::take(&mut *self.writes.lock());
             if !writes.is_empty() && raft.write_many(writes).await.is_err() {
                 return;
+            }
+            if let Some(phase) = origin.elapsed().as_nanos().checked_rem(interval.as_nanos()) {
+                sleep(interval - Duration::from_nanos(phase as u64)).await;
             }
         }
     }
@@ -84,9 +90,8 @@ impl Replica {
 
     /// Whether this replica and a quorum have more than their reserved disk space.
     pub fn has_disk_space(&self) -> bool {
-        let is_full = self.is_peer_disk_full.lock();
-        !self.store.is_disk_full()
-            && (!is_full.values().any(|is_full| *is_full)
-                || self.get_membership().has_quorum(|id| is_full.get(&id) != Some(&true)))
+        let is_any_full = self.follower_conditions.lock().values().any(|it| it.is_disk_full);
+        let has_space = |id| id == self.node_id || !self.get_follower_condition(id).is_disk_full;
+        !self.store.is_disk_full() && (!is_any_full || self.get_membership().has_quorum(has_space))
     }
 }

@@ -90,7 +90,18 @@ pub(crate) struct AppendRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendResponse {
     pub outcome: AppendOutcome,
+    pub condition: FollowerCondition,
+}
+
+/// What a follower tells its leader about itself in every response.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct FollowerCondition {
     pub is_disk_full: bool,
+    /// False while it catches up after a rejoin.
+    pub may_campaign: bool,
+    /// Each node speaks only for itself, so differing configurations cannot pass the leadership back
+    /// and forth.
+    pub is_preferred_leader: bool,
 }
 
 #[derive(Serialize, Deserialize)]

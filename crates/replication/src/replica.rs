@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::applier::Machine;
 use crate::proposals::ProposalQueue;
-use crate::protocol::{Addressed, FetchRequest, Methods, Request};
+use crate::protocol::{Addressed, FetchRequest, FollowerCondition, Methods, Request};
 use crate::rejoin::{Floor, PeerReport};
 use crate::store::Store;
 use crate::types::{Entry, Membership, Raft, get_node_id};
@@ -29,6 +29,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Replica {
     pub options: GroupOptions,
     pub node_id: u64,
+    pub is_preferred_leader: bool,
     pub transport: Transport,
     pub methods: Methods,
     pub store: Arc<Store>,
@@ -40,6 +41,8 @@ pub(crate) struct Replica {
     pub floor: Mutex<Option<Floor>>,
     /// Whether the peers did not count this node as a voter when it last consulted them.
     pub is_outsider: AtomicBool,
+    /// Whether a newer membership than this replica's own excludes it.
+    pub is_removed: AtomicBool,
     pub leadership: watch::Sender<Leadership>,
     /// Wakes the supervisor before its next tick.
     pub state_changed: Notify,
@@ -49,7 +52,7 @@ pub(crate) struct Replica {
     /// Until then this replica starts no election, because a slow disk is delaying the last one.
     pub election_pause_end: Mutex<Instant>,
     /// By node ID: what each follower's last response said.
-    pub is_peer_disk_full: Mutex<BTreeMap<u64, bool>>,
+    pub follower_conditions: Mutex<BTreeMap<u64, FollowerCondition>>,
     /// The peer that is asked first for entries.
     pub fetch_peer_id: AtomicU64,
 }
@@ -64,6 +67,7 @@ impl Replica {
         let floor = *self.floor.lock();
         match (self.raft.get(), floor) {
             (None, _) => ReplicaPhase::Consulting,
+            _ if self.is_removed.load(Ordering::Relaxed) => ReplicaPhase::Idle,
             _ if !is_member && self.is_outsider.load(Ordering::Relaxed) => ReplicaPhase::Idle,
             (_, Some(_)) => ReplicaPhase::CatchingUp,
             (_, None) => ReplicaPhase::Active,
@@ -74,6 +78,10 @@ impl Replica {
     pub fn get_membership(&self) -> Membership {
         let tail = self.store.tail.lock();
         tail.outline.membership().map(|(_, membership)| membership.clone()).unwrap_or_default()
+    }
+
+    pub fn get_follower_condition(&self, node_id: u64) -> FollowerCondition {
+        self.follower_conditions.lock().get(&node_id).copied().unwrap_or_default()
     }
 
     pub fn get_applied_end_index(&self) -> u64 {

@@ -13,7 +13,7 @@ use crate::ReplicaPhase;
 use crate::applier::build_snapshot;
 use crate::protocol::{
     AppendOutcome, AppendRequest, AppendResponse, EntryHeaders, FetchRequest, FetchResponse,
-    InstallRequest, TakeOverRequest, VoteRequest, VoteResponse,
+    FollowerCondition, InstallRequest, TakeOverRequest, VoteRequest, VoteResponse,
 };
 use crate::replica::Replica;
 use crate::store::Checkpoint;
@@ -33,7 +33,12 @@ pub(crate) fn handle_append(
 ) -> BoxFuture<'static, Result<AppendResponse, Status>> {
     let mut response = async move {
         let outcome = append_entries(&replica, request, payloads).await?;
-        Ok(AppendResponse { outcome, is_disk_full: replica.store.is_disk_full() })
+        let condition = FollowerCondition {
+            is_disk_full: replica.store.is_disk_full(),
+            may_campaign: replica.floor.lock().is_none(),
+            is_preferred_leader: replica.is_preferred_leader,
+        };
+        Ok(AppendResponse { outcome, condition })
     }
     .boxed();
     match tokio::task::unconstrained(&mut response).now_or_never() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::SnapshotPolicy;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::applier::Applier;
 use crate::log_storage::LogStorage;
@@ -120,15 +120,22 @@ impl Replica {
                     requests.push(self.request_report(node.clone(), Duration::ZERO));
                 }
             }
-            let get_name = |id: &u64| contacted_nodes.get(id).map_or("", |node| node.name.as_str());
+            let get_name =
+                |id: &u64| contacted_nodes.get(id).map_or("this node", |node| node.name.as_str());
             let is_voter = match find_membership(&reports) {
                 Some(membership) => membership.is_voter(self.node_id),
                 None => reports[&self.node_id].initial_membership.is_voter(self.node_id),
             };
             self.is_outsider.store(!is_voter, Ordering::Relaxed);
             let obstacle = match decide_rejoin(self.node_id, &known_ids, &reports) {
-                Decision::Join(floor) => return floor,
-                Decision::Form => return self.form_group().await,
+                Decision::Join(floor) if is_voter || floor.term > 0 => return floor,
+                Decision::Form if is_voter => return self.form_group().await,
+                // A non-member stores a term as proof that the group exists.
+                Decision::Join(_) | Decision::Form => "the group has had no election yet".into(),
+                Decision::Orphaned(id) => format!(
+                    "{} has seen this group, but no configured node holds it; restore its members to the configuration",
+                    get_name(&id)
+                ),
                 Decision::Wait(_) if may_trust_disk && start_time.elapsed() >= TRUST_DELAY => {
                     tracing::warn!("trusting the local disk without consulting every replica");
                     return Floor::from_reports(&reports);
@@ -144,11 +151,11 @@ impl Replica {
                 tracing::warn!("cannot confirm that the local disk is current: {obstacle}");
                 warning_time = Instant::now() + WARNING_INTERVAL;
             }
-            let Ok(Some((node, report))) = timeout(TRUST_DELAY, requests.next()).await else {
-                continue;
-            };
+            let (node, report) = tokio::select! { biased;
+            Some(response) = requests.next() => response,
+            () = sleep(TRUST_DELAY) => continue, };
             // An empty peer is asked again, because it may form the group or be reconfigured.
-            if report.as_ref().is_none_or(|report| report.last_id.is_none()) {
+            if report.as_ref().is_none_or(|report| report.last_id.is_none() || report.term == 0) {
                 requests.push(self.request_report(node.clone(), REPORT_RETRY_DELAY));
             }
             reports.extend(report.map(|report| (get_node_id(&node.name), report)));
@@ -165,8 +172,8 @@ impl Replica {
     /// Writes the group's first entry, which is the same on every initial member.
     async fn form_group(&self) -> Floor {
         let membership = Membership::from_voters(&self.options.initial_members);
-        if membership.is_voter(self.node_id) && self.raft.get().is_none() {
-            tracing::info!("every node is empty; forming the group");
+        if self.raft.get().is_none() {
+            tracing::info!("forming the group");
             let entry = Entry::from_membership(LogId { term: 0, index: 0 }, &membership);
             self.store.append_entries(vec![entry], || {});
             self.store.flush().await;

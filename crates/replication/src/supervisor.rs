@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::replica::Replica;
-use crate::types::{Raft, get_node_id};
+use crate::types::Raft;
 use crate::{Leadership, ReplicaPhase};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -26,15 +26,15 @@ const BALANCE_DELAY: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Runs the replica until Raft fails, and then aborts the node.
-    pub async fn run(self: Arc<Self>, is_current: bool) {
+    pub async fn run(self: Arc<Self>, is_current: bool, node_start_time: Instant) {
         let reason = match self.start_raft(is_current).await {
             Ok(raft) => {
                 let background_work = async {
                     tokio::join!(
                         biased;
                         self.catch_up(raft),
-                        self.proposals.forward_writes(raft),
-                        self.place_leader(raft),
+                        self.proposals.forward_writes(raft, node_start_time, self.options.commit_interval),
+                        self.place_leader(raft), self.detect_removal(),
                     );
                     std::future::pending().await
                 };
@@ -85,21 +85,12 @@ impl Replica {
         }
     }
 
-    /// Returns the voter that should lead, so that a node leads its share of the groups.
-    fn get_preferred_leader_id(&self) -> Option<u64> {
-        let membership = self.get_membership();
-        let preferred_id = self.options.preferred_leader.as_deref().map(get_node_id);
-        let only_id = membership.members.keys().next().filter(|_| membership.members.len() == 1);
-        only_id.copied().or(preferred_id).filter(|id| membership.is_voter(*id))
-    }
-
     async fn place_leader(&self, raft: &Raft) {
         let mut unready_time = Instant::now();
         loop {
-            let preferred_id = self.get_preferred_leader_id();
             let Leadership { term, is_leader, .. } = *self.leadership.borrow();
             if term == 0
-                && preferred_id == Some(self.node_id)
+                && (self.is_preferred_leader || self.options.initial_members.len() == 1)
                 && self.get_phase() == ReplicaPhase::Active
             {
                 // The first election need not wait for a timeout.
@@ -108,7 +99,10 @@ impl Replica {
             let successor_ids = if is_leader { self.list_successors(raft) } else { Vec::new() };
             let successor_id = match self.store.is_disk_full() {
                 true => successor_ids.first().copied(),
-                false => preferred_id.filter(|id| successor_ids.contains(id)),
+                false if self.is_preferred_leader => None,
+                false => successor_ids
+                    .into_iter()
+                    .find(|id| self.get_follower_condition(*id).is_preferred_leader),
             };
             let delay = if self.store.is_disk_full() { BALANCE_DELAY / 5 } else { BALANCE_DELAY };
             match successor_id {
@@ -129,7 +123,11 @@ impl Replica {
             self.store.refresh_free_space().await;
             let purge_index = self.purge_index.load(Ordering::Relaxed);
             if let Some(raft) = self.raft.get() {
-                self.release_entries(raft, purge_index).await;
+                let is_removed = self.is_removed.load(Ordering::Relaxed);
+                self.release_entries(raft, if is_removed { u64::MAX } else { purge_index }).await;
+                if is_removed && let Err(error) = self.store.evict_segments().await {
+                    tracing::error!(%error, "cannot delete the segments of a removed replica");
+                }
             }
             if let Err(error) = self.store.purge_before(purge_index).await {
                 tracing::error!(%error, purge_index, "cannot purge segments");

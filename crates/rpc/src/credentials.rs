@@ -62,7 +62,7 @@ pub fn write_credentials_directory(directory: &Path) -> Result<(), CredentialsEr
     parameters.distinguished_name.push(DnType::CommonName, "shadowtee cluster authority");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(parameters, generate_key()?)?;
 
     let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.map_err(|source| CredentialsError::Write { path: directory.into(), source })?;
@@ -72,11 +72,16 @@ pub fn write_credentials_directory(directory: &Path) -> Result<(), CredentialsEr
         parameters.distinguished_name.push(DnType::CommonName, format!("shadowtee {role}"));
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let text = parameters.signed_by(&key, &authority)?.pem() + &key.serialize_pem();
         create_file(&get_role_path(directory, role), &text, 0o600)?;
     }
     Ok(())
+}
+
+/// P-256 has fast assembly in ring. A new leader shakes hands with every agent at once.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// One role's TLS identity and the authority that its peers must chain to.

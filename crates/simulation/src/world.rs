@@ -177,6 +177,7 @@ impl World {
         let host = &mut self.hosts[index];
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime starts");
+        let guard = runtime.enter();
         let interface = Arc::new(Interface { host: host.name.clone(), links: self.links.clone() });
         let transport = Transport::with_network(Role::Log, None, interface.clone());
         let listener: Listener = transport.wrap_acceptor(interface.listen(), PLACEHOLDER_ADDRESS);
@@ -185,6 +186,7 @@ impl World {
         node.add_methods(&mut router);
         let program =
             (self.program)(HostContext { index, node, rng: SmallRng::from_rng(&mut self.rng) });
+        drop(guard);
         let main_task = runtime.spawn(async move {
             let _server: Server = listener.serve(router);
             program.await;

@@ -28,7 +28,7 @@ pub struct Options {
     #[arg(long)]
     rate: Option<f64>,
     /// The most appends in flight.
-    #[arg(long, default_value_t = 900)]
+    #[arg(long, default_value_t = 3000)]
     concurrency: usize,
     /// The number of clients, each with its own connections.
     #[arg(long, default_value_t = 300)]

@@ -35,6 +35,8 @@ struct Arguments {
     credentials_directory: PathBuf,
     #[arg(long, global = true, default_value_t = 3)]
     group_count: usize,
+    #[arg(long, global = true, default_value_t = 20)]
+    commit_interval_ms: u64,
     /// Per group and replica.
     #[arg(long, global = true, default_value_t = 256)]
     retention_mib: u64,
@@ -108,6 +110,7 @@ fn spawn_node(
         .args(["--addresses", &arguments.addresses.join(",")])
         .args(["--group-count", &arguments.group_count.to_string()])
         .args(["--retention-mib", &arguments.retention_mib.to_string()])
+        .args(["--commit-interval-ms", &arguments.commit_interval_ms.to_string()])
         .arg("--credentials-directory")
         .arg(&arguments.credentials_directory)
         .kill_on_drop(true)

@@ -46,6 +46,7 @@ pub async fn run_node(
     for group_index in 0..arguments.group_count {
         let mut options = GroupOptions::new(format!("group-{group_index}"), members.clone());
         options.preferred_leader = Some(members[group_index % members.len()].name.clone());
+        options.commit_interval = Duration::from_millis(arguments.commit_interval_ms);
         groups.push(node.start_group(options, Sink).await?);
     }
     let groups: Arc<[Group<Sink>]> = groups.into();

@@ -212,6 +212,17 @@ impl Store {
         .await
     }
 
+    /// Deletes the purgeable segments without purging their entries, so that they are backfilled if
+    /// this replica becomes a member again.
+    pub async fn evict_segments(self: &Arc<Self>) -> io::Result<()> {
+        let end_index = self.get_purgeable_end_index();
+        if self.archive.list_segments().first().is_none_or(|range| range.end > end_index) {
+            return Ok(());
+        }
+        self.seal_open_segment().await;
+        self.run_job(move |store| store.archive.delete_before(end_index)).await
+    }
+
     /// Returns the retained ranges that this replica lacks.
     pub fn list_gaps(&self) -> Vec<Range<u64>> {
         self.archive.list_gaps(self.first_index()..self.get_checkpoint_end_index())

@@ -208,13 +208,23 @@ async fn all_members_are_replaced_under_load() {
     assert!(matches!(result, Err(CallError::Status(Status::PermissionDenied(_)))));
 
     let admin = LeaderClient::new(&cluster.create_transport(Role::Admin), Role::Log, addresses);
-    let change =
-        tokio::spawn(async move { admin.call(admin::CHANGE_MEMBERS, &request, timeout).await });
+    let change = tokio::spawn(async move {
+        while admin.call(admin::CHANGE_MEMBERS, &request, timeout).await.unwrap().is_some() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
     while !change.is_finished() {
         cluster.write_commands(10).await;
     }
-    change.await.unwrap().unwrap();
+    change.await.unwrap();
     for index in 0..3 {
+        wait_until("the removed replica has deleted its segments", async || {
+            let status = cluster.get_group(index).get_status();
+            (status.phase == ReplicaPhase::Idle
+                && status.stored_bytes < 2 * cluster.options.segment_bytes)
+                .then_some(())
+        })
+        .await;
         cluster.stop_node(index).await;
     }
     cluster.write_commands(10).await;
@@ -233,7 +243,14 @@ async fn changed_initial_members_do_not_form_a_second_group() {
     cluster.options.initial_members = vec![get_member(1)];
     cluster.start_node(1).await;
     cluster.wait_until_active(1).await;
-    assert_eq!(cluster.get_group(1).get_status().log_end_index, 0);
+    assert_eq!(cluster.get_group(1).get_status().phase, ReplicaPhase::Idle);
+
+    // Not even if the real member disappears from the configuration.
+    cluster.stop_node(1).await;
+    cluster.options.other_nodes.clear();
+    cluster.start_node(1).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.get_group(1).get_status().phase, ReplicaPhase::Consulting);
 }
 
 #[tokio::test]

@@ -26,6 +26,7 @@ fn create_world(seed: u64, host_count: usize, should_trust_disk: bool) -> (World
             segment_bytes: *[1000, 8000].choose(rng).unwrap(),
             cache_bytes: *[0, 4000].choose(rng).unwrap(),
             checkpoint_interval_bytes: 10_000,
+            commit_interval: Duration::from_millis(seed % 2 * 20),
             catch_up_entry_count: *[0, 20, 10_000].choose(rng).unwrap(),
             scrub_interval: Duration::from_millis(300),
             should_trust_disk,

@@ -49,6 +49,7 @@ mod report;
 mod run;
 mod sandbox;
 mod scan;
+mod shard;
 mod snapshot;
 mod status;
 mod teardown;
@@ -77,6 +78,7 @@ define_commands! {
     Run => run,
     Sandbox => sandbox,
     Scan => scan,
+    Shard => shard,
     Snapshot => snapshot,
     Status => status,
     Teardown => teardown,

@@ -5,13 +5,16 @@
 //! highest term and the most up-to-date log among all other voters bound everything forgotten. The
 //! replica adopts that term, and votes as though it had that log until it really does.
 //!
-//! This module is the pure decision. `tests/model` checks it exhaustively.
+//! This module is the pure decision. `model` checks it exhaustively.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::{LogId, Membership};
+use crate::types::{LogId, Membership, get_end_index};
 
 /// What a replica has on its disk, whatever its phase.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,7 +54,9 @@ pub(crate) enum Decision {
     Wait(Vec<u64>),
     /// Every node is empty, but this one would form the group with other members.
     Mismatch(u64),
-    /// Every node is empty, so the group is new.
+    /// No node has entries, but this one knows that the group once had a leader.
+    Orphaned(u64),
+    /// No node has more than the first entry, so the group is new.
     Form,
     Join(Floor),
 }
@@ -76,6 +81,9 @@ pub(crate) fn decide_rejoin(
         if !silent_ids.is_empty() {
             return Decision::Wait(silent_ids);
         }
+        if let Some((id, _)) = reports.iter().find(|(_, report)| report.term > 0) {
+            return Decision::Orphaned(*id);
+        }
         let own_voters = &reports[&own_id].initial_membership.voter_sets;
         let mismatch =
             reports.iter().find(|(_, peer)| peer.initial_membership.voter_sets != *own_voters);
@@ -88,5 +96,11 @@ pub(crate) fn decide_rejoin(
     if !silent_ids.is_empty() && !is_outsider {
         return Decision::Wait(silent_ids);
     }
-    Decision::Join(Floor::from_reports(reports))
+    let (floor, own) = (Floor::from_reports(reports), &reports[&own_id]);
+    // Peers that have formed the group and held no election are as good as empty.
+    let is_new = floor.term == 0
+        && get_end_index(floor.last_id) == 1
+        && own.last_id.is_none()
+        && *membership == own.initial_membership;
+    if is_new { Decision::Form } else { Decision::Join(floor) }
 }

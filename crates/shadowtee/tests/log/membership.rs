@@ -1,0 +1,46 @@
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, allocate_address, wait_until};
+use crate::traffic::*;
+
+async fn rebalance(cluster: &Cluster, drained_names: &[&str]) -> Result<Value, String> {
+    let mut arguments = vec!["shard", "rebalance", "--json", "--timeout", "100s"];
+    arguments.extend(drained_names.iter().flat_map(|name| ["--drain", name]));
+    let output = cluster.run(&arguments).await;
+    serde_json::from_slice(&output.stdout)
+        .map_err(|_| String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[tokio::test]
+async fn log_nodes_are_added_replaced_and_removed_without_losing_a_copy() {
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '8s'").await;
+    let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 5);
+    traffic.save_more(&cluster, 300).await;
+    let message = rebalance(&cluster, &["log-1"]).await.unwrap_err();
+    assert!(message.contains("only 2 log nodes would remain for 3 replicas"), "{message}");
+
+    let path = cluster.path().join("shadowtee.toml");
+    let sections =
+        ["log-4", "log-5"].map(|it| format!("log.{it}.address = '{}'\n", allocate_address()));
+    std::fs::write(&path, sections.concat() + &std::fs::read_to_string(&path).unwrap()).unwrap();
+    let message = rebalance(&cluster, &[]).await.unwrap_err();
+    assert!(message.contains("the log node log-4 does not answer"), "{message}");
+
+    // One old node is dead and one is alive. The agent never learns the new configuration.
+    cluster.spawn("log-4");
+    cluster.spawn("log-5");
+    cluster.stop("log-1", Signal::KILL);
+    let listing = wait_until(async || rebalance(&cluster, &["log-1", "log-2"]).await).await;
+    for name in ["log-3", "log-4", "log-5"] {
+        let replicas = listing["replicas"][name].as_array().unwrap();
+        assert_eq!(replicas.len(), usize::from(cluster.config.cluster.shard_count), "{listing}");
+    }
+    cluster.stop("log-2", Signal::KILL);
+    traffic.save_more(&cluster, 300).await;
+    assert_all_saved(&cluster, traffic.stop()).await;
+
+    let output = cluster.run(&["shard", "list"]).await;
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("follower"), "{output:?}");
+}
