@@ -32,6 +32,8 @@ use crate::protocol::{self, ShardMethod};
 use crate::state::ShardState;
 
 const REPLICA_COUNT: usize = 3;
+/// No user waits for an append, so latency is traded for fewer rounds of messages and fsyncs.
+const COMMIT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(20);
 /// Retention frees whole segments and whole index spans, so each is at most this share of it.
 const RETENTION_STEP_COUNT: u32 = 16;
 
@@ -184,7 +186,13 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
     let defaults = GroupOptions::new(format!("shard-{shard}"), nodes);
     let retention_step = config.storage.retention_bytes.as_u64() / u64::from(RETENTION_STEP_COUNT);
     let segment_bytes = defaults.segment_bytes.min(retention_step);
-    GroupOptions { other_nodes, preferred_leader: leader, segment_bytes, ..defaults }
+    GroupOptions {
+        other_nodes,
+        preferred_leader: leader,
+        segment_bytes,
+        commit_interval: COMMIT_INTERVAL,
+        ..defaults
+    }
 }
 
 fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {

@@ -5,5 +5,6 @@ mod clock;
 mod index;
 mod ledger;
 mod replica;
+mod replicated;
 mod runs;
 mod simulation;
