@@ -92,7 +92,13 @@ impl Observer {
         let producer = &mut self.producers[index];
         if self.is_copying {
             let sequence = (producer.records.len() * 10 + index) as u64;
-            producer.records.push(build_record(sequence, now, sequence % 40));
+            // Some captures take longer than the closing lag to arrive.
+            let age = if sequence.is_multiple_of(7) { 2 * CLOSING_LAG } else { Duration::ZERO };
+            producer.records.push(build_record(
+                sequence,
+                (now - age).max(START + TICK),
+                sequence % 40,
+            ));
         }
         producer.report_version += 1;
         let (copied, records) =
@@ -233,8 +239,8 @@ fn ledger_is_exact_on_raft_under_random_faults() {
             (copied_count, saved_count, saved_count)
         );
         assert_eq!(cluster.dropped.total(), copied_count - saved_count, "{ledger:#?}");
-        assert!(saved_count > 0);
         let late_count = cluster.dropped.get(DropReason::Late);
+        assert!(saved_count > 0 && late_count > 0);
         format!(
             "{copied_count} copied, {saved_count} saved, {late_count} late, trace {:016x}",
             world.get_trace_hash()
