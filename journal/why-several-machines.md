@@ -1,38 +1,34 @@
 # Why this needs several machines
 
-## The problem
+## Problem
 
-The first user has 300 gateways, 400,000 requests/s at peak and 1.2M in a burst. One process that
-tees, masks, stores and replays would be far simpler, so the first question was whether it could do.
+One process that copies, stores and replays would be far simpler. Three things rule it out.
 
-## What one machine cannot do
+**The traffic is already spread out.** Requests pass 300 gateways, and one session hops between them. Replaying a
+session in order needs a point where its captures from different hosts meet.
 
-These are estimates from short prototypes and from the assumed sizes (2.5 KB raw and 600 B stored
-per capture), not measurements of the product.
+**The volume exceeds one machine.** A masked, compressed capture is about 552 bytes.
 
-| Resource | At 400,000/s | At 1.2M/s | One large machine |
-|---|---|---|---|
-| Raw bytes, if masking were central | 1.0 GB/s | 3.0 GB/s | Fits a 25 Gbit/s link only just, and unmasked data would cross the network |
-| Masking and compression at 16 µs | 6 cores | 19 cores | Fits |
-| Stored bytes for a week | 145 TB | | Does not fit, before replication |
-| Replay and comparison at 15,000/s per core | 27 cores | 80 cores | Fits |
-| Candidate, control and two PostgreSQL servers | Twice production's own capacity | | Does not fit |
+| | 400,000 requests/s | 1.2M requests/s |
+|---|---|---|
+| Into the log | 221 MB/s | 662 MB/s |
+| Written, with three replicas | 662 MB/s | 2.0 GB/s |
+| One week, one copy | 134 TB | |
 
-Two promises need several machines at any rate. A capture cannot survive the loss of the only disk
-that has it. And the tee has to be where the requests are, on 300 hosts.
+The virtual disks that we measured append 176 to 260 MB/s through the page cache. Replay runs the candidate and a
+control for every request, so it needs about twice the machines that production gives the service.
+
+**Captures cannot be recomputed.** A week of traffic is the test input for every later fix of the candidate. A disk
+fails and a machine reboots within a week often enough, so an acknowledged capture must be on two machines, and
+appends must continue while one is down. That takes three.
 
 ## Options
 
-1. **Mirror from each gateway straight to the candidate**, as nginx and Envoy do. No log is needed,
-   but sessions hop between gateways, so nothing orders them. Nothing can be replayed again, and a
-   slow shadow pushes back on users: a prototype with nginx's `mirror` and a 1 s shadow served 64
-   requests/s at every offered rate.
-2. **One central collector.** It has the storage limit above, and its loss loses saved captures.
-3. **Mask on each gateway host, shard a replicated log by session, and replay on many workers.**
-   Chosen. Unmasked data never leaves its host, and each tier grows on its own.
+| Option | Result |
+|---|---|
+| Each gateway spools to its own disk | No replication, but disk I/O on production hosts, a lost host loses its captures, and every reader merges 300 streams. Not built. |
+| One large log server | Simple, and enough for a small service (`shadowtee up` runs everything on one machine). Its failure stops all capture, and its disk is the only copy. |
+| Shards of three replicas | Chosen. Sessions hash to shards, so throughput grows with the shard count. See `log-choice.md`. |
 
-## What it costs
-
-Sessions need a total order across hosts, hence cluster time and closed timestamps. The ledger has
-to add up across processes that can die. And a session is pinned to one sandbox, so state that
-sessions share, such as stock, is consistent only within a sandbox.
+Only the log and the controller's small state are replicated. Overlays, ID mappings and indexes can be recomputed from
+the log, so a worker's failure costs time and nothing else.

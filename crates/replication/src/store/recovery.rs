@@ -42,10 +42,18 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
     let outline = verify_entries(&archive, checkpoint.outline.clone());
     let position = Position { term: vote.term, last_id: outline.last_id };
     let mut marker = Marker::new(disk.open_volatile_directory(), &options.name);
-    let is_current = marker
-        .read_position()
+    let marked_position = marker.read_position();
+    let is_current = marked_position
         .is_some_and(|marked| position.term >= marked.term && position.last_id >= marked.last_id);
     if !is_current {
+        if marked_position.is_some() && position.last_id.is_some() {
+            tracing::error!(
+                group = options.name,
+                ?position,
+                ?marked_position,
+                "the disk has lost synced data"
+            );
+        }
         marker.remove();
     }
 

@@ -1,7 +1,8 @@
 use rustix::process::Signal;
 use serde_json::Value;
+use shadowtee_testing::{allocate_address, wait_until_ok};
 
-use crate::cluster::{Cluster, allocate_address, wait_until};
+use crate::cluster::Cluster;
 use crate::traffic::*;
 
 async fn rebalance(cluster: &Cluster, drained_names: &[&str]) -> Result<Value, String> {
@@ -31,7 +32,7 @@ async fn log_nodes_are_added_replaced_and_removed_without_losing_a_copy() {
     cluster.spawn("log-4");
     cluster.spawn("log-5");
     cluster.stop("log-1", Signal::KILL);
-    let listing = wait_until(async || rebalance(&cluster, &["log-1", "log-2"]).await).await;
+    let listing = wait_until_ok(async || rebalance(&cluster, &["log-1", "log-2"]).await).await;
     for name in ["log-3", "log-4", "log-5"] {
         let replicas = listing["replicas"][name].as_array().unwrap();
         assert_eq!(replicas.len(), usize::from(cluster.config.cluster.shard_count), "{listing}");
