@@ -2,28 +2,16 @@
 #![allow(dead_code, reason = "each user needs a different part")]
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use shadowtee_capture::{RawCapture, Scheme};
 use shadowtee_config::{CaptureConfig, SessionKey};
 use shadowtee_tee::{
     Direction, ExchangeCopy, RequestHead, Tee, TeeListener, TeeOptions, TeeReader,
 };
+use shadowtee_testing::wait_until;
 use tempfile::TempDir;
 
-pub const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Polls until `get_value` returns a value.
-pub fn wait_for<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = get_value() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting for {description}");
-        std::thread::sleep(Duration::from_millis(2));
-    }
-}
+pub mod wire;
 
 pub struct TestAgent {
     pub listener: TeeListener,
@@ -40,7 +28,7 @@ impl TestAgent {
 
     /// Waits for a tee, and gives it `config` and an unlimited lease.
     pub fn accept(&mut self, config: &CaptureConfig) -> TeeReader {
-        let reader = wait_for("a tee", || self.listener.accept().unwrap());
+        let reader = wait_until("a tee", || self.listener.accept().unwrap());
         reader.set_lease_limit(u64::MAX);
         apply_config(&reader, config);
         reader
@@ -54,11 +42,11 @@ impl TestAgent {
 
 pub fn apply_config(reader: &TeeReader, config: &CaptureConfig) {
     reader.set_config(config);
-    wait_for("the configuration", || reader.is_configured().then_some(()));
+    wait_until("the configuration", || reader.is_configured().then_some(()));
 }
 
 pub fn wait_for_capture(reader: &mut TeeReader) -> RawCapture {
-    wait_for("a capture", || reader.read_next())
+    wait_until("a capture", || reader.read_next())
 }
 
 /// Reads and releases every complete capture.

@@ -1,0 +1,136 @@
+//! HTTP/2 on either side.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use h2::client::SendRequest;
+use http::{HeaderMap, Request, Response};
+use shadowtee_testing::assert_contains;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::block_in_place;
+
+use crate::harness::*;
+use crate::recorder::write_certificates;
+use crate::support::wire::Upstream;
+
+async fn connect_client(address: SocketAddr) -> SendRequest<Bytes> {
+    let stream = TcpStream::connect(address).await.unwrap();
+    let (sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn read_body(body: &mut h2::RecvStream) -> Vec<u8> {
+    let mut content = Vec::new();
+    while let Some(data) = body.data().await.transpose().unwrap() {
+        body.flow_control().release_capacity(data.len()).unwrap();
+        content.extend(data);
+    }
+    content
+}
+
+fn build_trailers() -> HeaderMap {
+    HeaderMap::from_iter([("grpc-status".parse().unwrap(), 0.into())])
+}
+
+/// Serves one connection. Each response is the request's body, followed by trailers.
+async fn serve_echo(listener: TcpListener) {
+    let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+    while let Some(Ok((mut request, mut responder))) = connection.accept().await {
+        tokio::spawn(async move {
+            let mut stream = responder.send_response(Response::new(()), false).unwrap();
+            stream.send_data(Bytes::from(read_body(request.body_mut()).await), false).unwrap();
+            stream.send_trailers(build_trailers()).unwrap();
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_grpc_streams_keep_their_bodies_and_trailers() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(serve_echo(listener));
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&url));
+    let client = connect_client(proxy.address).await;
+    let call = async move |byte: u8| {
+        let body = Bytes::from(vec![byte; usize::from(byte) * 100_000]);
+        let request =
+            Request::post("http://shop.test/Orders/Get").header("content-type", "application/grpc");
+        let mut client = client.ready().await.unwrap();
+        let (response, mut stream) = client.send_request(request.body(()).unwrap(), false).unwrap();
+        stream.send_data(body.clone(), true).unwrap();
+        let mut response = response.await.unwrap();
+        assert!(read_body(response.body_mut()).await == body);
+        assert_eq!(response.body_mut().trailers().await.unwrap(), Some(build_trailers()));
+    };
+    call.clone()(0).await;
+    let calls: Vec<_> = (1..10).map(|byte| tokio::spawn(call.clone()(byte))).collect();
+    for call in calls {
+        call.await.unwrap();
+    }
+    for _ in 0..10 {
+        let exchange = reader.read_next().unwrap().exchange;
+        let response = exchange.outcome.response().unwrap();
+        assert!(
+            exchange.request.authority == "shop.test" && response.body == exchange.request.body
+        );
+        assert_eq!(response.trailers.get("grpc-status"), Some(&b"0"[..]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_http2_client_reaches_an_http1_upstream_and_sees_its_aborts() {
+    let (proxy, upstream) = RunningProxy::start_gateway();
+    let mut client = connect_client(proxy.address).await;
+    let build_request = || {
+        Request::post("http://a/?q")
+            .header("cookie", "a=1")
+            .header("cookie", "b=2")
+            .body(())
+            .unwrap()
+    };
+    let expected = "POST /?q HTTP/1.1\r\nHost: a\r\ncookie: a=1; b=2\r\ncontent-length: 0\r\n\r\n";
+    let (mut response, _stream) = client.send_request(build_request(), true).unwrap();
+    let mut server = block_in_place(|| upstream.accept());
+    server.expect(expected).send("HTTP/1.1 103 Early Hints\r\n\r\n").send(&OK[..OK.len() - 1]);
+    let interim = std::future::poll_fn(|context| response.poll_informational(context)).await;
+    assert_eq!(interim.unwrap().unwrap().status(), 103);
+    let mut body = response.await.unwrap().into_body();
+    assert_eq!(body.data().await.unwrap().unwrap(), "pon");
+    drop(server);
+    assert!(body.data().await.unwrap().is_err());
+
+    let (_response, mut stream) = client.send_request(build_request(), true).unwrap();
+    let mut server = block_in_place(|| upstream.accept());
+    server.expect(expected);
+    stream.send_reset(h2::Reason::CANCEL);
+    assert_eq!(block_in_place(|| server.read_to_close()), "");
+}
+
+#[test]
+fn http2_over_tls_between_two_proxies_is_transparent_and_drains() {
+    let (directory, upstream) = (tempfile::tempdir().unwrap(), Upstream::bind());
+    let [authority, files] = write_certificates(directory.path(), "inner");
+    let mut options = build_gateway(&upstream.url());
+    options.config.tls = Some(files);
+    let inner = RunningProxy::start(options);
+    let mut options = build_gateway(&format!("https://{}", inner.address));
+    (options.config.upstream_http2, options.config.upstream_ca_file) =
+        (true, Some(authority.certificate_file));
+    let outer = RunningProxy::start(options);
+    let [request, response] =
+        [POST, OK].map(|text| text.replace("Content-Length", "content-length"));
+    let (mut client, mut server) = outer.open(&upstream, &request);
+    server.expect(&request).send(&response);
+    let head_request = "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n";
+    client.expect(&response).send(head_request);
+    server.expect(head_request).send(&response.replace("pong", ""));
+    assert_contains(&client.read_head(), "content-length: 4");
+
+    client.send(&request);
+    server.expect(&request);
+    drop(inner.shutdown);
+    server.send(&response);
+    client.expect(&response);
+    inner.thread.join().unwrap();
+}

@@ -1,0 +1,10 @@
+//! The proxy between real sockets.
+
+mod framing;
+mod harness;
+mod http2;
+mod lifecycle;
+mod recorder;
+#[path = "../../../tee/tests/support/mod.rs"]
+mod support;
+mod transparency;

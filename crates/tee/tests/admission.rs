@@ -1,0 +1,175 @@
+//! Which exchanges are copied: leases, filters, sampling, shedding, kill switches and contexts.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use shadowtee_capture::{CallContext, DropReason, IneligibleReason, RawOrigin, SessionHash};
+use shadowtee_config::{CaptureConfig, SampleRamp, SessionKey};
+use shadowtee_tee::CopyOutcome::{self, Dropped, Ineligible, Published};
+use shadowtee_tee::Direction::{Inbound, Outbound};
+use shadowtee_tee::{ExchangeCopy, Tee, TeeOptions, TeeReader, get_kill_switch_path};
+use shadowtee_testing::wait_until;
+use support::*;
+
+const RING_BYTES: u64 = 8 << 20;
+
+fn send_request(tee: &Tee, target: &str) -> CopyOutcome {
+    copy_exchange(tee, Inbound, target, &[], b"").outcome().unwrap()
+}
+
+/// Makes a call on behalf of `request`, as a service that propagates baggage does.
+fn send_call(tee: &Tee, request: &ExchangeCopy, target: &str) -> ExchangeCopy {
+    let baggage = String::from_utf8(request.build_baggage(std::iter::empty())).unwrap();
+    copy_exchange(tee, Outbound, target, &[("baggage", &baggage)], b"")
+}
+
+/// Returns which of 2,000 customers are copied.
+fn list_copied_customers(tee: &Tee, reader: &mut TeeReader) -> BTreeSet<u32> {
+    let is_copied = |customer: &u32| {
+        let headers = [("x-customer", &*customer.to_string())];
+        copy_exchange(tee, Inbound, "/", &headers, b"").outcome() == Some(Published)
+    };
+    let customers = (0..2000).filter(is_copied).collect();
+    drain_captures(reader);
+    customers
+}
+
+#[test]
+fn nothing_is_copied_without_a_lease() {
+    let mut agent = TestAgent::start();
+    let tee =
+        Tee::start(TeeOptions { ring_bytes: RING_BYTES, ..TeeOptions::new("test", &agent.socket) })
+            .unwrap();
+    assert_eq!(send_request(&tee, "/"), Dropped(DropReason::NoLease));
+    let reader = agent.accept(&build_config());
+    reader.set_lease_limit(2);
+    let outcomes = [(); 3].map(|()| send_request(&tee, "/"));
+    assert_eq!(outcomes, [Published, Published, Dropped(DropReason::NoLease)]);
+    let counters = reader.read_counters().inbound;
+    assert_eq!((counters.copied, counters.dropped.get(DropReason::NoLease)), (4, 2));
+}
+
+#[test]
+fn route_filters_and_the_kill_switch_change_without_a_restart() {
+    let (tee, reader) = TestAgent::start().start_tee(&build_config(), RING_BYTES);
+    assert_eq!(send_request(&tee, "/health"), Published);
+    let config = CaptureConfig {
+        include_routes: vec!["POST /carts/*".into()],
+        exclude_routes: vec!["/carts/{id}/events".into()],
+        ..build_config()
+    };
+    apply_config(&reader, &config);
+    let filtered = Ineligible(IneligibleReason::RouteFilter);
+    let outcomes =
+        ["/health", "/carts/1/events", "/carts/1"].map(|target| send_request(&tee, target));
+    assert_eq!(outcomes, [filtered, filtered, Published]);
+    apply_config(&reader, &CaptureConfig { enabled: false, ..config });
+    assert_eq!(send_request(&tee, "/carts/1"), Ineligible(IneligibleReason::KillSwitch));
+    let counters = reader.read_counters().inbound;
+    assert_eq!((counters.copied, counters.ineligible.values().sum()), (2, 3));
+}
+
+#[test]
+fn the_local_kill_switch_works_without_the_agent() {
+    let mut agent = TestAgent::start();
+    let (tee, reader) = agent.start_tee(&build_config(), RING_BYTES);
+    drop((reader, agent.listener));
+    let wait_for_outcome = |expected| {
+        wait_until("the outcome", || (send_request(&tee, "/") == expected).then_some(()))
+    };
+    std::fs::write(get_kill_switch_path(&agent.socket), "").unwrap();
+    wait_for_outcome(Ineligible(IneligibleReason::KillSwitch));
+    std::fs::remove_file(get_kill_switch_path(&agent.socket)).unwrap();
+    wait_for_outcome(Published);
+}
+
+#[test]
+fn gateways_agree_on_the_sessions_that_they_sample_and_shed() {
+    let config = CaptureConfig { sample_ratio: 0.5, ..build_config() };
+    let [sampled, lightly_shed, heavily_shed] = [1.0, 0.5, 0.2].map(|keep_ratio| {
+        let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+        reader.set_keep_ratio(keep_ratio);
+        let customers = list_copied_customers(&tee, &mut reader);
+        assert!((customers.len() as f64 - 1000.0 * keep_ratio).abs() < 60.0, "{}", customers.len());
+        let counters = reader.read_counters().inbound;
+        assert_eq!(counters.copied, counters.read + counters.dropped.get(DropReason::SessionShed));
+        assert_eq!(counters.copied + counters.ineligible[&IneligibleReason::Sampling], 2000);
+        customers
+    });
+    assert!(heavily_shed.is_subset(&lightly_shed) && lightly_shed.is_subset(&sampled));
+}
+
+#[test]
+fn a_ramp_adds_sessions_and_removes_none() {
+    let ramp = SampleRamp {
+        start: SystemTime::now(),
+        duration: Duration::from_secs(1),
+        initial_ratio: 0.0,
+    };
+    let config = CaptureConfig { sample_ramp: Some(ramp.clone()), ..build_config() };
+    assert_eq!(config.get_sample_ratio(ramp.start - ramp.duration), 0.0);
+    assert_eq!(config.get_sample_ratio(ramp.start + ramp.duration / 4), 0.25);
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    let mut previous_customers = BTreeSet::new();
+    wait_until("the end of the ramp", || {
+        let customers = list_copied_customers(&tee, &mut reader);
+        assert!(previous_customers.is_subset(&customers));
+        previous_customers = customers;
+        (previous_customers.len() == 2000).then_some(())
+    });
+}
+
+#[test]
+fn calls_share_the_fate_of_their_request_unless_they_are_context_free() {
+    let config = CaptureConfig { context_free_routes: vec!["/token".into()], ..build_config() };
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    let request = copy_exchange(&tee, Inbound, "/", &[("x-customer", "1")], b"");
+    let call = send_call(&tee, &request, "/charges");
+    let baggage = request.build_baggage([&b"shadowtee=forged, a=1"[..], b"b=2"].into_iter());
+    assert_eq!(call.build_baggage([&baggage[..]].into_iter()), b"a=1,b=2");
+    copy_exchange(&tee, Outbound, "/charges", &[], b"");
+    let captures = drain_captures(&mut reader);
+    let context = CallContext { parent: captures[0].id, slot: SessionHash::from_key(b"1").slot() };
+    assert_eq!(CallContext::from_baggage(&baggage), Some(context));
+    assert!(captures[1].origin == RawOrigin::Call(context));
+    assert!(captures[2].origin == RawOrigin::UncorrelatedCall);
+
+    reader.set_keep_ratio(0.0);
+    let shed_request = copy_exchange(&tee, Inbound, "/", &[], b"");
+    assert_eq!(
+        send_call(&tee, &shed_request, "/charges").outcome(),
+        Some(Dropped(DropReason::SessionShed))
+    );
+    apply_config(&reader, &CaptureConfig { sample_ratio: 0.0, ..config });
+    let unsampled_request = copy_exchange(&tee, Inbound, "/", &[], b"");
+    let outcome = send_call(&tee, &unsampled_request, "/charges").outcome();
+    assert_eq!(outcome, Some(Ineligible(IneligibleReason::Sampling)));
+    send_call(&tee, &unsampled_request, "/token");
+    assert!(reader.read_next().unwrap().origin == RawOrigin::ContextFreeCall);
+    assert_eq!(reader.read_counters().calls.copied, 4);
+}
+
+#[test]
+fn a_request_that_creates_the_cookie_is_sampled_with_its_session() {
+    let session_key = Some(SessionKey::Cookie("sid".into()));
+    let config = CaptureConfig { session_key, sample_ratio: 0.5, ..build_config() };
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    for index in 0..200 {
+        let cookie = format!("sid={index}");
+        let first = copy_exchange(&tee, Inbound, "/", &[("set-cookie", &cookie)], b"");
+        let second = copy_exchange(&tee, Inbound, "/", &[("cookie", &cookie)], b"");
+        assert_eq!(first.outcome(), second.outcome());
+        if let Some(capture) = drain_captures(&mut reader).first() {
+            let context =
+                CallContext::from_baggage(&first.build_baggage(std::iter::empty())).unwrap();
+            let session = SessionHash::from_key(index.to_string().as_bytes());
+            assert!(capture.origin == RawOrigin::Inbound { session, call_slot: context.slot });
+        }
+    }
+    let counters = reader.read_counters().inbound;
+    assert_eq!(counters.copied, counters.read);
+    assert_eq!(counters.copied + counters.ineligible[&IneligibleReason::Sampling], 400);
+    assert!((150..250).contains(&counters.copied));
+}
