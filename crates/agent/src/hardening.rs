@@ -16,6 +16,9 @@ pub fn harden_process() -> io::Result<Option<String>> {
         tracing::warn!(%error, "cannot make the agent the first choice of the OOM killer");
     }
     process::setpriority_process(None, process::getpriority_process(None)?.max(NICE_VALUE))?;
+    if let Err(error) = crate::scheduling::shorten_time_slice() {
+        tracing::warn!(%error, "the agent may delay a gateway on its core by one time slice");
+    }
     protect_memory("the agent")
 }
 

@@ -11,6 +11,8 @@ mod hardening;
 mod outbox;
 mod producer;
 mod report;
+#[allow(unsafe_code)]
+mod scheduling;
 mod sender;
 
 pub use crate::agent::{Agent, AgentError};
