@@ -63,6 +63,7 @@ def main() -> None:
         cores = Cores.assign()
         bench = Bench(stack.enter_context(run_cluster(directory, cores)), cores, arguments.seconds)
         bench.start_echo_server(stack, UPSTREAM_PORT, delay_ms=0)
+        bench.measure_load(Case("direct", "off"), UPSTREAM_PORT, [])  # Warms up the upstream.
         for _ in range(arguments.rounds):
             is_odd_round = len(load_results(results_file, cases)[cases[0]]) % 2
             for case in reversed(cases) if is_odd_round else cases:

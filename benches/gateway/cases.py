@@ -3,7 +3,15 @@
 from dataclasses import dataclass
 
 TEE_PROXIES = ["gateway", "module", "recorder"]
-TEE_STATES = ["healthy", "shared_core", "agent_paused", "agent_killed", "log_paused", "log_cut_off"]
+TEE_STATES = [
+    "healthy",
+    "shared_core",
+    "shared_idle",
+    "agent_paused",
+    "agent_killed",
+    "log_paused",
+    "log_cut_off",
+]
 MIRROR_STATES = ["healthy", "shadow_slow", "shadow_paused"]
 PEAK_RATE = 1333
 BURST_RATE = 4000
@@ -15,7 +23,8 @@ class Case:
     proxy: str
     """gateway, recorder, module (Envoy with the tee), envoy, nginx, or direct (no proxy)."""
     state: str
-    """`off` and its control `off_again` copy nothing."""
+    """`off` and its control `off_again` copy nothing. In `shared_core` the agent runs on the
+    proxy's cores, and in `shared_idle` it does so under `SCHED_IDLE`."""
     rate: int | None = BURST_RATE
     """None is saturation."""
     body_bytes: int = KIB
@@ -23,6 +32,11 @@ class Case:
     @property
     def is_copying(self) -> bool:
         return not self.state.startswith("off")
+
+    @property
+    def worker_count(self) -> int:
+        """One Envoy worker is 80% busy at the burst rate, where queueing hides all else."""
+        return 2 if self.rate and self.proxy in ("envoy", "module") else 1
 
     @property
     def baseline(self) -> "Case":

@@ -66,17 +66,22 @@ class Bench:
             case "nginx":
                 return proxies.build_nginx_command(directory, port, case.is_copying)
             case "envoy":
-                return proxies.build_envoy_command(directory, port, case.is_copying, None)
+                return proxies.build_envoy_command(
+                    directory, port, case.worker_count, case.is_copying, None
+                )
             case "module":
-                return proxies.build_envoy_command(directory, port, False, agent_socket)
+                return proxies.build_envoy_command(
+                    directory, port, case.worker_count, False, agent_socket
+                )
             case role:
                 return proxies.build_builtin_command(role, port, agent_socket)
 
     def start_agent(self, stack: ExitStack, case: Case, port: int) -> Process:
-        cores = self.cores.proxy if case.state == "shared_core" else self.cores.agent
-        agent = self.start_process(
-            stack, self.cluster.build_command("agent", "--name", "local"), cores
-        )
+        is_shared = case.state.startswith("shared")
+        cores = self.cores.proxy[: case.worker_count] if is_shared else self.cores.agent
+        policy: Command = ["chrt", "--idle", 0] if case.state == "shared_idle" else []
+        command = [*policy, *self.cluster.build_command("agent", "--name", "local")]
+        agent = self.start_process(stack, command, cores)
         if case.proxy == "recorder":
             time.sleep(1)  # Calls need no lease, so nothing in the ledger shows readiness.
         else:
@@ -119,7 +124,9 @@ class Bench:
             processes = []
             if case.proxy != "direct":
                 command = self.build_proxy_command(case, port)
-                processes.append(self.start_process(stack, command, self.cores.proxy))
+                processes.append(
+                    self.start_process(stack, command, self.cores.proxy[: case.worker_count])
+                )
                 wait_for_port(port)
             if case.is_copying and case.proxy in TEE_PROXIES:
                 processes.append(self.start_agent(stack, case, port))
@@ -131,7 +138,9 @@ class Bench:
             return self.measure_load(case, port, processes)
 
     def measure_load(self, case: Case, port: int, processes: list[Process]) -> Result:
-        is_saving = case.proxy in ("gateway", "module") and case.state in ("healthy", "shared_core")
+        is_saving = case.proxy in ("gateway", "module") and case.state.startswith(
+            ("healthy", "shared")
+        )
         saved_count = self.read_settled_saved_count() if is_saving else 0
         cpu_seconds = sum(process.read_cpu_seconds() for process in processes)
         resident_mib = []

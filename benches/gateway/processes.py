@@ -17,14 +17,14 @@ RELEASE_DIRECTORY = REPOSITORY / "target/release"
 SHADOWTEE = RELEASE_DIRECTORY / "shadowtee"
 HTTP_LOAD = RELEASE_DIRECTORY / "examples/http_load"
 STARTUP_TIMEOUT_SECONDS = 60
-REQUIRED_CORE_COUNT = 14
+REQUIRED_CORE_COUNT = 15
 
 Command = Sequence[str | Path | int | float]
 
 
 @dataclass(frozen=True)
 class Cores:
-    """The cores of each role. They overlap on a machine with fewer than 14."""
+    """The cores of each role. They overlap on a machine with fewer than 15."""
 
     proxy: list[int]
     agent: list[int]
@@ -38,7 +38,7 @@ class Cores:
         available = sorted(os.sched_getaffinity(0), reverse=True)
         stride = 2 if len(available) >= 2 * REQUIRED_CORE_COUNT else 1  # Skips likely SMT siblings.
         cores = (available[::stride] * REQUIRED_CORE_COUNT)[:REQUIRED_CORE_COUNT]
-        return Cores(cores[:1], cores[1:2], cores[2:4], cores[4:7], cores[7:9], cores[9:])
+        return Cores(cores[:2], cores[2:3], cores[3:5], cores[5:8], cores[8:10], cores[10:])
 
 
 def pin_command(command: Command, cores: list[int]) -> list[str]:

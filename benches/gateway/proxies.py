@@ -1,4 +1,4 @@
-"""The command line and configuration of each proxy. Each has one worker thread."""
+"""The command line and configuration of each proxy."""
 
 import json
 from pathlib import Path
@@ -57,7 +57,7 @@ def build_filter(type_name: str, **fields: Any) -> dict[str, Any]:
 
 
 def build_envoy_command(
-    directory: Path, port: int, has_mirror: bool, agent_socket: Path | None
+    directory: Path, port: int, worker_count: int, has_mirror: bool, agent_socket: Path | None
 ) -> Command:
     filters = [build_filter("http.router.v3.Router")]
     if agent_socket:
@@ -97,5 +97,5 @@ def build_envoy_command(
     config_file.write_text(json.dumps({"static_resources": resources}))
     envoy = next(REPOSITORY.glob(".tools/python/lib/*/site-packages/envoy/_bin/envoy"))
     search_path = f"ENVOY_DYNAMIC_MODULES_SEARCH_PATH={RELEASE_DIRECTORY}"
-    flags = ["--concurrency", "1", "--disable-hot-restart", "--log-level", "error"]
+    flags = ["--concurrency", str(worker_count), "--disable-hot-restart", "--log-level", "error"]
     return ["env", search_path, envoy, "--config-path", config_file, *flags]

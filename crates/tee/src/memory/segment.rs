@@ -14,6 +14,20 @@ use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 use super::layout::{AGENT_REGION_BYTES, CHUNK_BYTES, Descriptor, Header, Layout};
 
+const CACHE_LINE_BYTES: usize = 64;
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_for_write(address: *const u8) {
+    // SAFETY: a prefetch accesses no memory and cannot fault.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, preserves_flags, readonly))
+    };
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_for_write(_: *const u8) {}
+
 struct Mapping {
     base: *mut u8,
     length: usize,
@@ -140,6 +154,15 @@ impl Segment {
         let target = self.get_chunk_address(chunk, offset, bytes.len());
         // SAFETY: the range is inside the chunk, and no reference to a chunk ever exists.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), target, bytes.len()) };
+    }
+
+    /// Starts to move the first `length` bytes of `chunk` into this core's cache for writing.
+    #[inline]
+    pub fn prefetch_chunk(&self, chunk: u32, length: usize) {
+        let start = self.get_chunk_address(chunk, 0, length);
+        (0..length)
+            .step_by(CACHE_LINE_BYTES)
+            .for_each(|offset| prefetch_for_write(start.wrapping_add(offset)));
     }
 
     /// Appends `length` bytes at `offset` in `chunk` to `output`.

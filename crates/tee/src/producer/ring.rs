@@ -114,6 +114,11 @@ impl Ring {
         descriptor.sequence.store(position + 1, Release);
         // Two for each one published, so that reclamation catches up after a backlog.
         let _ = self.reclaim_descriptor() && self.reclaim_descriptor();
+        // The agent's core read the next chunk last, so writing it would stall the next request.
+        let next_chunk = self.free_top.load(Relaxed) as u32;
+        if next_chunk < self.segment.chunk_count() {
+            self.segment.prefetch_chunk(next_chunk, CHUNK_BYTES.min(byte_count as usize));
+        }
     }
 
     /// Returns the chunks of an unpublished chain to the pool.
