@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId};
-use shadowtee_cluster::{AgentHeartbeat, ControllerClient, Settings};
+use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_log::LogClient;
 use shadowtee_masking::{Key, KeyError, Policy};
@@ -147,12 +147,16 @@ impl Agent {
     }
 
     async fn serve(&mut self, is_stopping: bool) -> Result<(), AgentError> {
+        let mut published_at = Instant::now();
         loop {
             self.apply_settings()?;
             self.accept_tees();
             let interval = self.drain_tees();
             self.send_due_appends(is_stopping);
-            self.publish_heartbeat();
+            if published_at.elapsed() >= HEARTBEAT_INTERVAL {
+                published_at = Instant::now();
+                self.publish_heartbeat();
+            }
             if is_stopping
                 && !interval.is_zero()
                 && self.producers.values().all(Producer::is_flushed)
@@ -342,6 +346,9 @@ impl Agent {
                 tracing::warn!("{problem}");
             }
         }
+        let fields =
+            self.encoder.as_ref().map(|encoder| encoder.masker().get_unclassified_fields());
+        let fields = fields.unwrap_or_default();
         self.control.heartbeat.send_replace(AgentHeartbeat {
             name: self.name.clone(),
             settings_version: self.settings.as_ref().map_or(0, |(version, _)| *version),
@@ -349,6 +356,10 @@ impl Agent {
             tee_count: self.producers.values().filter(|producer| producer.is_copying()).count()
                 as u32,
             problems,
+            unclassified_fields: fields
+                .iter()
+                .map(|field| format!("{}: {}", field.route, field.selector))
+                .collect(),
         });
     }
 }

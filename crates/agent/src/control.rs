@@ -15,6 +15,8 @@ use tokio::time::sleep;
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Unchanged unclassified fields are sent again after this many heartbeats.
+const FIELD_REPEAT_INTERVAL: u64 = 60;
 /// A restarted agent waits this long for the controller before it uses its cached settings.
 const CACHE_DELAY: Duration = Duration::from_millis(500);
 
@@ -80,9 +82,15 @@ async fn send_heartbeats(
     settings: &watch::Sender<ReceivedSettings>,
     cache_path: &Path,
 ) {
-    let mut has_failed = false;
-    loop {
+    let (mut has_failed, mut sent_fields) = (false, Vec::new());
+    for heartbeat_index in 0_u64.. {
         let mut message = heartbeat.borrow().clone();
+        let is_repeat_due = has_failed || heartbeat_index % FIELD_REPEAT_INTERVAL == 0;
+        if is_repeat_due || message.unclassified_fields != sent_fields {
+            sent_fields.clone_from(&message.unclassified_fields);
+        } else {
+            message.unclassified_fields.clear();
+        }
         if has_failed {
             // The cluster may have been recreated, with other settings under the same version.
             message.settings_version = 0;

@@ -25,6 +25,10 @@ pub struct AgentHeartbeat {
     pub tee_count: u32,
     /// Current problems, one sentence each. `status` shows them.
     pub problems: Vec<String>,
+    /// The fields that no rule of the policy selects, as `ROUTE: SELECTOR`. They are sent when they
+    /// change, and now and then for a new leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unclassified_fields: Vec<String>,
 }
 
 /// Settings that are newer than an agent's.

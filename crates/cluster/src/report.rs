@@ -22,6 +22,9 @@ pub struct RunReport {
     pub cluster_ledger: ClusterLedger,
     /// The verdicts.
     pub summary: RunSummary,
+    /// The fields that agents have seen under the run's policy, and that no rule selects.
+    #[serde(default)]
+    pub unclassified_fields: Vec<String>,
 }
 
 /// The two ledgers joined for one run: `copied = compared + dropped + pending + in_flight`.

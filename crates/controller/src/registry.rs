@@ -1,10 +1,10 @@
 //! The agents and workers that report to this leader. Nothing here is replicated, and the caller
 //! supplies the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{RunId, SlotRange};
+use shadowtee_capture::{Fingerprint, RunId, SlotRange};
 use shadowtee_cluster::{
     AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionFailure, PartitionPhase,
     WorkerHeartbeat, WorkerId,
@@ -15,6 +15,7 @@ const FIRST_RESTART_DELAY: Duration = Duration::from_millis(500);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
 /// A node that has been silent for this long is no longer listed.
 const EXPIRY_TIME: Duration = Duration::from_hours(1);
+const MAX_UNCLASSIFIED_FIELD_COUNT: usize = 1024;
 
 struct Received<T> {
     at: Instant,
@@ -31,6 +32,7 @@ impl<T> Received<T> {
 pub struct Registry {
     agents: BTreeMap<String, Received<AgentHeartbeat>>,
     workers: BTreeMap<String, Received<WorkerHeartbeat>>,
+    unclassified_fields: BTreeMap<Fingerprint, BTreeSet<String>>,
     failures: BTreeMap<(RunId, SlotRange), Received<PartitionFailure>>,
     /// The first and last times of the current unbroken series of worker heartbeats. Silence from
     /// all workers at once may be this node's own outage, so only silence within a series counts.
@@ -38,8 +40,20 @@ pub struct Registry {
 }
 
 impl Registry {
-    pub fn record_agent(&mut self, heartbeat: AgentHeartbeat, now: Instant) {
+    pub fn record_agent(&mut self, mut heartbeat: AgentHeartbeat, now: Instant) {
+        if let Some(fingerprint) = heartbeat.fingerprint {
+            let fields = self.unclassified_fields.entry(fingerprint).or_default();
+            for field in heartbeat.unclassified_fields.drain(..) {
+                if fields.len() < MAX_UNCLASSIFIED_FIELD_COUNT {
+                    fields.insert(field);
+                }
+            }
+        }
         self.agents.insert(heartbeat.name.clone(), Received { at: now, content: heartbeat });
+    }
+
+    pub fn list_unclassified_fields(&self, fingerprint: Fingerprint) -> Vec<String> {
+        self.unclassified_fields.get(&fingerprint).into_iter().flatten().cloned().collect()
     }
 
     pub fn record_worker(&mut self, heartbeat: WorkerHeartbeat, now: Instant) {

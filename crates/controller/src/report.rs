@@ -32,6 +32,10 @@ impl Controller {
             replayed_until: find_earliest_cursor(&run, &shards),
             ledger: ReportLedger::new(&run_ledger, &dropped_before_saving, in_flight),
             cluster_ledger: ledgers.cluster,
+            unclassified_fields: self
+                .registry
+                .lock()
+                .list_unclassified_fields(run.policy.fingerprint),
             run,
             summary,
         })

@@ -51,6 +51,8 @@ pub struct Report {
     pub routes: Vec<RouteReport>,
     /// What the run says nothing about, one sentence each.
     pub untested: Vec<String>,
+    /// The fields that were masked because no rule of the policy selects them.
+    pub unclassified_fields: Vec<String>,
     /// Columns that only one side has.
     pub schema_changes: Vec<String>,
     /// Connections to production's database addresses, all of which led to an overlay.
@@ -196,6 +198,7 @@ impl Report {
                 .chain(describe_masked_branches(&policy))
                 .collect(),
             routes,
+            unclassified_fields: results.unclassified_fields.clone(),
             schema_changes: summary.schema_changes.iter().cloned().collect(),
             database_connections: summary.database_connections.clone(),
             rule_usage: summary.rule_usage.clone(),

@@ -128,6 +128,8 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     );
     add_section(&mut blocks, "Routes", vec![build_routes(report)]);
     add_section(&mut blocks, "Untested", vec![Block::List(report.untested.clone())]);
+    let unclassified = vec![Block::List(report.unclassified_fields.clone())];
+    add_section(&mut blocks, "Fields that the policy does not classify", unclassified);
     add_section(&mut blocks, "Unused rules", vec![Block::List(report.unused_rules.clone())]);
     blocks
 }

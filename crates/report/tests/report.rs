@@ -35,6 +35,7 @@ fn build_results(match_count: u64) -> RunReport {
         ledger: Default::default(),
         cluster_ledger: Default::default(),
         summary: RunSummary::default(),
+        unclassified_fields: Vec::new(),
     };
     for route in [CHECKOUT, "GET /orders/{id}"] {
         (0..match_count)
