@@ -1,6 +1,6 @@
 use shadowtee_capture::DropReason;
 use shadowtee_masking::Key;
-use shadowtee_testing::{allocate_address, wait_until_ok};
+use shadowtee_testing::{allocate_address, assert_contains, wait_until_ok};
 
 use crate::cluster::Cluster;
 use crate::traffic::*;
@@ -11,6 +11,25 @@ fn override_config(cluster: &mut Cluster, agent: &str, edit: impl Fn(String) -> 
     let text = std::fs::read_to_string(cluster.path().join("shadowtee.toml")).unwrap();
     std::fs::write(&path, edit(text)).unwrap();
     cluster.config_overrides.insert(agent.into(), path);
+}
+
+#[tokio::test]
+async fn a_report_lists_the_fields_that_the_policy_does_not_classify() {
+    let settings = "[service.v2]\ncommand = ['true']\nport = 80\n[replay]\ncandidate = 'v2'";
+    let mut cluster = start_cluster(settings).await;
+    let tee = cluster.start_host("agent-1").await;
+    let output = cluster.run(&["run", "start"]).await;
+    assert!(output.status.success(), "{output:?}");
+    copy_request(&tee, 0, 0);
+    let fields = wait_until_ok(async || {
+        let output = cluster.run(&["report", "--json"]).await;
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let fields = report["unclassified_fields"].to_string();
+        if fields == "[]" { Err(format!("{output:?}")) } else { Ok(fields) }
+    })
+    .await;
+    assert_contains(&fields, "POST /orders/{number}: request.delivery_instructions");
+    assert!(!fields.contains("path.number"), "{fields}");
 }
 
 #[tokio::test]
