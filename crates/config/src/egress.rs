@@ -99,3 +99,36 @@ impl Stub {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invalid_value_is_named_with_its_key() {
+        let service = "[service.cache]\ncommand = ['redis-server']";
+        for (text, expected) in [
+            ("origins = ['pay.test']".into(), "`egress.origins` has the value \"pay.test\""),
+            ("ca_bundle_paths = ['ca.pem']".into(), "`egress.ca_bundle_paths`"),
+            ("stub = [{ url = 'http://a.test/b?c=1' }]".into(), "`egress.stub[0].url`"),
+            ("stub = [{ url = 'http://a.test', status = 100 }]".into(), "`egress.stub[0].status`"),
+            (
+                "stub = [{ url = 'http://a.test', headers.a = \"b\\nc\" }]".into(),
+                "`egress.stub[0].headers.a`",
+            ),
+            (service.to_owned(), "`egress.service.cache.port` has the value 0"),
+            (
+                format!("{service}\nport = 1\naddresses = ['cache.test']"),
+                "`egress.service.cache.addresses`",
+            ),
+            (
+                format!("{service}\nport = 1\nlimits.memory_bytes = 512"),
+                "`egress.service.cache.limits.memory_bytes`",
+            ),
+        ] {
+            let message =
+                toml::from_str::<EgressConfig>(&text).unwrap().validate().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use hyper::body::Incoming;
@@ -23,6 +23,8 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// How long a client of an undeclared destination may stay silent. The client of a protocol in which
 /// the server speaks first, such as SMTP, would otherwise wait for ever.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that disconnects later than this after its handshake was idle, not verifying.
+const VERIFICATION_WINDOW: Duration = Duration::from_secs(1);
 const PEEK_BYTES: usize = 1024;
 const MAX_HEADER_COUNT: usize = 1024;
 
@@ -84,14 +86,40 @@ impl Connection {
     ) -> Result<(), RefusalReason> {
         let timeout = if self.is_declared() { Duration::MAX } else { FIRST_BYTE_TIMEOUT };
         match tokio::time::timeout(timeout, stream.fill_buf()).await {
-            Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => {
-                let result = self.server.tls_configs.accept(stream, &self.dialed.host).await;
-                let stream = result.map_err(|_| RefusalReason::TlsHandshakeFailed)?;
-                self.serve_http(BufReader::with_capacity(PEEK_BYTES, stream), Scheme::Https).await
-            }
+            Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => self.serve_tls(stream).await,
             Ok(Ok([]) | Err(_)) | Err(_) => Ok(()),
             Ok(Ok(_)) => self.serve_http(stream, Scheme::Http).await,
         }
+    }
+
+    /// Some clients reject a certificate with an alert. Others just disconnect, during the handshake
+    /// or right after it. So does a client that cancels a call, which is why a disconnect counts only
+    /// while no client has ever accepted the certificate of this origin.
+    async fn serve_tls(
+        self: &Arc<Self>,
+        stream: impl Stream + 'static,
+    ) -> Result<(), RefusalReason> {
+        match self.server.tls_configs.accept(stream, &self.dialed.host).await {
+            Ok(stream) => {
+                let mut stream = BufReader::with_capacity(PEEK_BYTES, stream);
+                let start_time = Instant::now();
+                if stream.fill_buf().await.is_ok_and(|prefix| !prefix.is_empty()) {
+                    if self.is_declared() {
+                        self.server.trusted_endpoints.lock().insert(self.dialed.clone());
+                    }
+                    return self.serve_http(stream, Scheme::Https).await;
+                }
+                if start_time.elapsed() > VERIFICATION_WINDOW {
+                    return Ok(());
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Err(RefusalReason::TlsHandshakeFailed);
+            }
+            Err(_) => {}
+        }
+        let is_trusted = self.server.trusted_endpoints.lock().contains(&self.dialed);
+        if is_trusted { Ok(()) } else { Err(RefusalReason::TlsHandshakeFailed) }
     }
 
     async fn serve_http(

@@ -7,6 +7,7 @@ mod response;
 mod tls;
 mod worker_link;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::os::unix::net::UnixStream;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shadowtee_config::Stub;
+use shadowtee_config::{Endpoint, Stub};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
@@ -57,6 +58,8 @@ struct Server {
     resolves_undeclared_names: bool,
     undeclared_names: Mutex<UndeclaredNames>,
     tls_configs: TlsConfigs,
+    /// The declared endpoints to which a client has sent data over TLS.
+    trusted_endpoints: Mutex<HashSet<Endpoint>>,
     worker: Arc<WorkerLink>,
 }
 
@@ -68,6 +71,7 @@ pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallibl
         resolves_undeclared_names: settings.resolves_undeclared_names,
         undeclared_names: Mutex::default(),
         tls_configs: TlsConfigs::new(settings.authority),
+        trusted_endpoints: Mutex::default(),
         worker: WorkerLink::start(sockets.worker)?,
     });
     for listener in sockets.call_listeners {

@@ -1,13 +1,12 @@
 //! Runs the interceptor's server on the sockets that the worker passes in.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_interceptor::server::{Sockets, serve};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, UdpSocket};
 
 use super::{WorkerSocket, build_runtime};
@@ -33,12 +32,15 @@ pub(super) fn run_interceptor(worker: &WorkerSocket) -> Result<ExitCode> {
     })
 }
 
-/// The worker sends one heartbeat at a time, so the socket is empty after each.
 async fn answer_heartbeats(worker: &WorkerSocket) -> Result<ExitCode> {
-    let socket = AsyncFd::with_interest(worker.0.as_fd(), Interest::READABLE)
+    // Used only to poll: the socket stays blocking, and has one heartbeat at a time.
+    let socket = (worker.0.try_clone())
+        .and_then(|socket| pipe::Receiver::from_owned_fd_unchecked(socket.into()))
         .describe("poll the control socket")?;
     loop {
-        socket.readable().await.describe("poll the control socket")?.clear_ready();
+        socket.readable().await.describe("poll the control socket")?;
+        // Reporting `WouldBlock` clears the readiness.
+        let _ = socket.try_io(|| io::Result::<()>::Err(io::ErrorKind::WouldBlock.into()));
         worker.receive_request::<()>()?;
         worker.send_reply((), &[])?;
     }

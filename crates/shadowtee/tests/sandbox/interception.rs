@@ -276,6 +276,20 @@ async fn each_kind_of_failed_connection_gets_its_own_diagnosis() {
 }
 
 #[tokio::test]
+async fn a_silent_disconnect_is_a_rejection_only_until_a_client_trusts_the_origin() {
+    let disconnect = format!(
+        "{PYTHON} -c \"import socket, ssl; ssl.create_default_context().wrap_socket(\
+         socket.create_connection(('pay.test', 443)), server_hostname='pay.test').close()\""
+    );
+    let mut harness = Harness::start().await;
+    harness.run_script(&disconnect, drop).await;
+    assert_eq!(harness.take_refusal().await.reason, RefusalReason::TlsHandshakeFailed);
+    let script = format!("curl -s https://pay.test && {disconnect} && curl -s http://last.test");
+    harness.run_script(&script, echo_call).await;
+    assert_eq!(harness.take_refusal().await.destination, "last.test:80");
+}
+
+#[tokio::test]
 async fn kernel_counts_stay_exact_past_the_limit_on_destinations() {
     let script = "
 import socket

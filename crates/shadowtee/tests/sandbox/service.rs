@@ -174,6 +174,13 @@ async fn a_dead_or_stalled_interceptor_fails_the_sandbox() {
 }
 
 #[tokio::test]
+async fn a_sandbox_stays_healthy_over_several_heartbeats() {
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let result = timeout(std::time::Duration::from_secs(13), sandbox.wait_for_failure()).await;
+    assert!(result.is_err(), "{result:?}");
+}
+
+#[tokio::test]
 async fn the_candidate_cannot_reach_the_interceptor_directly_or_change_the_network() {
     let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
     let script = "! curl -s http://127.0.0.1:1 && ! ip link set lo down && ! nft flush ruleset && ! unshare --user true";

@@ -5,15 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
 
 use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
+pub use shadowtee_testing::{TIMEOUT, assert_contains, wait_until};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_shadowtee");
 pub const PYTHON: &str = "/usr/bin/python3";
-pub const TIMEOUT: Duration = Duration::from_secs(120);
 const ORDINARY_ID: u32 = 4242;
 
 /// Who runs `shadowtee`.
@@ -98,23 +97,6 @@ pub fn get_successful_stdout(output: &Output) -> String {
 
 pub fn get_stderr(output: &Output) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
-}
-
-#[track_caller]
-pub fn assert_contains(text: &str, expected: &str) {
-    assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
-}
-
-#[track_caller]
-pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = poll() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
 }
 
 pub fn build_sandbox_spec(egress_toml: &str) -> SandboxSpec {
