@@ -15,13 +15,16 @@ use crate::attribution::CallResult;
 use crate::content_coding::decode_body;
 
 impl OpenRequest {
+    pub(super) fn has_used_recording(&self, side: Side, index: usize) -> bool {
+        self.effects[side as usize].calls.iter().any(|call| call.answer == CallAnswer::Recording(index))
+    }
+
     /// Returns the index of the unused recording that corresponds to `call`. Without one, a retry
     /// with the same idempotency key gets the same answer again, as it would from the provider.
     fn find_recording_index(&self, side: Side, call: &Request) -> Option<usize> {
         let calls = &self.effects[side as usize].calls;
-        let is_used = |index| calls.iter().any(|call| call.answer == CallAnswer::Recording(index));
         let recordings = self.recordings.iter().enumerate();
-        let recordings = recordings.map(|(index, recording)| (recording, is_used(index)));
+        let recordings = recordings.map(|(index, recording)| (recording, self.has_used_recording(side, index)));
         find_recording(call, recordings).or_else(|| {
             let key = get_idempotency_key(call)?;
             calls.iter().rev().find_map(|earlier| {

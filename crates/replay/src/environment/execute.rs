@@ -4,11 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::Instant;
 
-use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Request};
+use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Request, SessionId};
 use shadowtee_diff::{Caveats, Production, Reply, Sides};
 use shadowtee_verdict::Side;
 
 use super::instance::TimedOutcome;
+use super::late_calls::LateCaller;
 use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
 use crate::ReplayError;
 use crate::attribution::{RouteKey, WindowId, WindowSpec};
@@ -21,6 +22,7 @@ use crate::session::Session;
 /// A request to execute.
 pub(crate) struct Execution {
     pub production: Production,
+    pub session_id: SessionId,
     pub session: Rc<Session>,
     pub caveats: Caveats,
     /// Identifies the verdict. `None` for a request that only rebuilds its session's state.
@@ -39,7 +41,7 @@ impl Execution {
         let incomplete_recording =
             production.calls.len() < request.calls.len() || request.purged_through > started_at;
         let caveats = Caveats { incomplete_recording, ..session.get_caveats() };
-        Self { production, session, caveats, sequence }
+        Self { production, session_id: request.session, session, caveats, sequence }
     }
 
     fn get_route_key(&self) -> RouteKey {
@@ -57,6 +59,10 @@ impl Environment {
         execution: Execution,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let instances = self.get_instances();
+        let late_caller = self.late_callers.borrow_mut().remove(&execution.session_id);
+        if let Some(late_caller) = late_caller {
+            Box::pin(self.wait_for_late_calls(late_caller, &execution.production.capture)).await;
+        }
         let prepared = catch_unwind(AssertUnwindSafe(|| self.prepare_requests(&execution)));
         let Ok(Ok(requests)) = prepared else { return Ok(Err(DropReason::Unreplayable)) };
         for instance in instances {
@@ -65,7 +71,7 @@ impl Environment {
 
         let sent_at = Instant::now();
         let window = self.open_window(&execution, &requests, sent_at);
-        let Execution { production, session, caveats, sequence } = execution;
+        let Execution { production, session_id, session, caveats, sequence } = execution;
         let capture_id = production.capture.header.id;
         let open_request = OpenRequest {
             session: session.clone(),
@@ -87,6 +93,8 @@ impl Environment {
         );
         let (candidate, control) = (candidate.transpose()?, control.transpose()?);
 
+        self.late_callers.borrow_mut().extend(LateCaller::new(&production).map(|late| (session_id, late)));
+
         let mut byte_count = size_of::<OpenRequest>() + size_of::<AnsweredRequest>();
         let open_requests = self.open_requests.borrow();
         let open_request = &open_requests[&capture_id];
@@ -107,6 +115,7 @@ impl Environment {
         byte_count += pending.as_ref().map_or(0, |pending| pending.byte_count());
         self.answered_requests.borrow_mut().push_back(AnsweredRequest {
             capture_id,
+            session_id,
             sequence,
             pending,
             caveats,

@@ -124,6 +124,7 @@ impl Environment {
 
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
         let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
+        self.forget_late_caller(request.session_id, request.capture_id);
         self.collect_effects(&mut open_request, &mut request);
         let (sequence, caveats) = (request.sequence?, request.caveats);
         let [candidate, control] = &open_request.effects;

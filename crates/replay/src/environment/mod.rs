@@ -5,6 +5,7 @@ mod database;
 mod execute;
 mod finalize;
 mod instance;
+mod late_calls;
 mod service_log;
 
 use std::cell::{OnceCell, RefCell};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use foldhash::HashMap;
-use shadowtee_capture::{Capture, CaptureId, DropReason, Request};
+use shadowtee_capture::{Capture, CaptureId, DropReason, Request, SessionId};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
 use shadowtee_verdict::{Comparison, RunSummary, Side};
@@ -22,6 +23,7 @@ use shadowtee_verdict::{Comparison, RunSummary, Side};
 pub(crate) use self::database::{ImageCache, InstanceDatabase};
 pub(crate) use self::execute::Execution;
 use self::instance::{Instance, Launcher};
+use self::late_calls::LateCaller;
 use crate::ReplayError;
 use crate::attribution::{Attribution, WindowId};
 use crate::context::RunContext;
@@ -101,6 +103,7 @@ impl OpenRequest {
 /// A request that both sides have answered, and whose call window is still open.
 struct AnsweredRequest {
     capture_id: CaptureId,
+    session_id: SessionId,
     /// `None` for a request that only rebuilds its session's state.
     sequence: Option<Sequence>,
     pending: Option<PendingComparison>,
@@ -116,6 +119,8 @@ pub(crate) struct Environment {
     open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
+    /// For each session whose latest request has recorded calls after its response, that request.
+    late_callers: RefCell<HashMap<SessionId, LateCaller>>,
     attribution: RefCell<Attribution>,
 }
 
@@ -131,6 +136,7 @@ impl Environment {
             instances: OnceCell::new(),
             open_requests: RefCell::default(),
             answered_requests: RefCell::default(),
+            late_callers: RefCell::default(),
         });
         let startups = Side::ALL.iter().filter_map(|&side| {
             let service = context.get_service(side)?;

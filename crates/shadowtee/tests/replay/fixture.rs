@@ -27,7 +27,8 @@ const POLICY: &str = r#"
 
 pub struct Fixture {
     pub cluster: Cluster,
-    pub request_count: usize,
+    service: SocketAddr,
+    request_count: usize,
 }
 
 impl Fixture {
@@ -63,7 +64,7 @@ impl Fixture {
         }
         settings += "[replay]\ncandidate = 'correct'\ncontrol = 'correct'\ncall_window = '2s'\n";
         cluster.start(service, provider, &(settings + replay_settings), POLICY);
-        Self { cluster, request_count: 0 }
+        Self { cluster, service, request_count: 0 }
     }
 
     /// Posts `body` through the gateway, and returns the response's head and its body if it is JSON.
@@ -88,6 +89,14 @@ impl Fixture {
             body,
         )
         .1
+    }
+
+    /// Polls production directly, so that nothing is captured, until the response has `expected`.
+    pub fn wait_for_production(&self, session: &str, path: &str, expected: &str) {
+        wait_until(|| {
+            let response = send_post(self.service, path, &[("cookie", &format!("sid={session}"))], "{}");
+            if response.contains(expected) { Ok(()) } else { Err(response) }
+        });
     }
 
     /// Returns the newest run's report once every request so far is settled.

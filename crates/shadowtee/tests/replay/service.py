@@ -1,4 +1,4 @@
-"""A service and its provider for the replay tests. Its state is in memory, so a new sandbox has none.
+"""A service and its provider for the replay tests. A new sandbox has none of its state.
 
 Environment: LISTEN_ADDRESS, PROVIDER_URL, JWT_SECRET, and VARIANT (correct, faulty or slow).
 """
@@ -20,6 +20,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 VARIANT = os.environ.get("VARIANT", "correct")
 counters = collections.Counter()
 notes = {}
+notified_sessions = set()
 
 
 def call_provider(path, body, baggage, idempotency_key=None):
@@ -35,6 +36,11 @@ def call_provider(path, body, baggage, idempotency_key=None):
             return json.load(response)
     except urllib.error.HTTPError as error:
         return {"error": error.code}
+
+
+def send_message(session, body, baggage):
+    call_provider("/provider/message", body, baggage)
+    notified_sessions.add(session)
 
 
 def is_valid_token(token):
@@ -105,9 +111,11 @@ class Handler(BaseHTTPRequestHandler):
 
     def handle_notify(self):
         if VARIANT != "faulty" or self.body["fault"] != "omit":
-            arguments = ("/provider/message", self.body, self.baggage)
-            threading.Timer(0.05, call_provider, arguments).start()
+            threading.Timer(0.05, send_message, (self.session, self.body, self.baggage)).start()
         return {}
+
+    def handle_delivery(self):
+        return {"is_sent": self.session in notified_sessions}
 
     def handle_flags(self):
         return call_provider("/provider/flags", {}, None)
