@@ -16,7 +16,10 @@ use crate::content_coding::decode_body;
 
 impl OpenRequest {
     pub(super) fn has_used_recording(&self, side: Side, index: usize) -> bool {
-        self.effects[side as usize].calls.iter().any(|call| call.answer == CallAnswer::Recording(index))
+        self.effects[side as usize]
+            .calls
+            .iter()
+            .any(|call| call.answer == CallAnswer::Recording(index))
     }
 
     /// Returns the index of the unused recording that corresponds to `call`. Without one, a retry
@@ -24,7 +27,8 @@ impl OpenRequest {
     fn find_recording_index(&self, side: Side, call: &Request) -> Option<usize> {
         let calls = &self.effects[side as usize].calls;
         let recordings = self.recordings.iter().enumerate();
-        let recordings = recordings.map(|(index, recording)| (recording, self.has_used_recording(side, index)));
+        let recordings =
+            recordings.map(|(index, recording)| (recording, self.has_used_recording(side, index)));
         find_recording(call, recordings).or_else(|| {
             let key = get_idempotency_key(call)?;
             calls.iter().rev().find_map(|earlier| {

@@ -14,7 +14,7 @@ use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time
 use crate::ReplayError;
 use crate::attribution::{RouteKey, WindowId, WindowSpec};
 use crate::content_coding::decode_body;
-use crate::http_client::{WireRequest, build_wire_request};
+use crate::http_client::{InvalidRequest, WireRequest};
 use crate::intake::RecordedRequest;
 use crate::scheduler::Sequence;
 use crate::session::Session;
@@ -84,8 +84,8 @@ impl Environment {
 
         let mut wire_requests = instances
             .iter()
-            .zip(requests)
-            .map(|(instance, request)| self.send_request(instance, request.1, window));
+            .zip(&requests)
+            .map(|(instance, request)| self.send_request(instance, &request.1, window));
         let (candidate, control) = (wire_requests.next(), wire_requests.next());
         let (candidate, control) = futures::join!(
             futures::future::OptionFuture::from(candidate),
@@ -93,7 +93,9 @@ impl Environment {
         );
         let (candidate, control) = (candidate.transpose()?, control.transpose()?);
 
-        self.late_callers.borrow_mut().extend(LateCaller::new(&production).map(|late| (session_id, late)));
+        self.late_callers
+            .borrow_mut()
+            .extend(LateCaller::new(&production).map(|late| (session_id, late)));
 
         let mut byte_count = size_of::<OpenRequest>() + size_of::<AnsweredRequest>();
         let open_requests = self.open_requests.borrow();
@@ -129,7 +131,7 @@ impl Environment {
     fn prepare_requests(
         &self,
         execution: &Execution,
-    ) -> Result<Vec<(Request, WireRequest)>, http::Error> {
+    ) -> Result<Vec<(Request, WireRequest)>, InvalidRequest> {
         let capture = &execution.production.capture;
         let state = &mut execution.session.comparison_state.borrow_mut();
         let Sides { candidate, control } = self.context.comparator.rewrite_request(state, capture);
@@ -138,7 +140,7 @@ impl Environment {
             if let Some(signer) = &self.context.signer {
                 signer.sign_request(&mut request, get_replay_time(capture));
             }
-            build_wire_request(&request, call_context).map(|wire_request| (request, wire_request))
+            WireRequest::new(&request, call_context).map(|wire_request| (request, wire_request))
         };
         [candidate, control]
             .into_iter()
@@ -162,7 +164,7 @@ impl Environment {
             sent_at,
             recorded_interval: header.timestamp - *latency..=header.timestamp,
             route: execution.get_route_key(),
-            is_safe_method: requests[0].1.method().is_safe(),
+            is_safe_method: matches!(&*requests[0].0.method, "GET" | "HEAD" | "OPTIONS"),
             session: execution.session.clone(),
         });
         for (&side, (request, _)) in Side::ALL.iter().zip(requests) {
@@ -175,7 +177,7 @@ impl Environment {
     async fn send_request(
         &self,
         instance: &Instance,
-        request: WireRequest,
+        request: &WireRequest,
         window: Option<WindowId>,
     ) -> Result<(TimedOutcome, usize), ReplayError> {
         let timeout = self.context.run.spec.replay.request_timeout;

@@ -11,7 +11,7 @@ use shadowtee_config::ServiceConfig;
 use shadowtee_database::ChangeBatch;
 use shadowtee_sandbox::{Sandbox, SandboxError, SandboxSpec, Service};
 use shadowtee_verdict::Side;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Environment;
@@ -20,7 +20,7 @@ use super::service_log::ServiceLog;
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::error::format_error_chain;
-use crate::http_client::{Connection, ConnectionPool, WireRequest};
+use crate::http_client::{Connection, ConnectionPool, WireRequest, wrap_stream};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
@@ -166,29 +166,23 @@ impl Instance {
     /// Sends `request` at most once. Only a failure of the sandbox is an error.
     pub(super) async fn send_request(
         &self,
-        mut request: WireRequest,
+        request: &WireRequest,
         request_timeout: Duration,
     ) -> Result<TimedOutcome, ReplayError> {
         let mut started_at = Instant::now();
-        let outcome = loop {
-            let connection = match self.connections.take_connection().await {
-                Some(connection) => Some(connection),
-                None => Box::pin(self.connect(request_timeout)).await?,
-            };
-            let Some(connection) = connection else {
-                break Outcome::Failure(Failure::ConnectFailed);
-            };
-            let first_attempt_at = started_at;
+        let mut connection = self.connections.take_connection(started_at);
+        if connection.is_none() {
+            connection = Box::pin(self.connect(request_timeout)).await?;
             started_at = Instant::now();
-            match timeout(request_timeout, self.connections.send_request(connection, request)).await
-            {
-                Ok(Ok(outcome)) => break outcome,
-                Ok(Err(unsent_request)) if first_attempt_at.elapsed() < request_timeout => {
-                    (request, started_at) = (*unsent_request, first_attempt_at);
-                }
-                Ok(Err(_)) => break Outcome::Failure(Failure::Reset),
-                Err(_) => break Outcome::Failure(Failure::Timeout),
+        }
+        let outcome = match connection {
+            Some(connection) => {
+                let deadline = (started_at + request_timeout).into();
+                let outcome =
+                    timeout_at(deadline, self.connections.send_request(connection, request));
+                outcome.await.unwrap_or(Outcome::Failure(Failure::Timeout))
             }
+            None => Outcome::Failure(Failure::ConnectFailed),
         };
         let ended_at = Instant::now();
         Ok(TimedOutcome { outcome, latency: ended_at - started_at, ended_at })
@@ -202,12 +196,8 @@ impl Instance {
                 self.wait_until_ready().await?;
                 deadline = Instant::now() + connect_timeout;
             }
-            match tokio::time::timeout_at(deadline.into(), self.service.connect()).await {
-                Ok(Ok(stream)) => {
-                    if let Some(connection) = Connection::open(stream).await {
-                        return Ok(Some(connection));
-                    }
-                }
+            match timeout_at(deadline.into(), self.service.connect()).await {
+                Ok(Ok(stream)) => return Ok(Some(wrap_stream(stream))),
                 Ok(Err(SandboxError::Connect { .. })) | Err(_) => {}
                 Ok(Err(error)) => {
                     return Err(to_environment_error(&self.context, self.side, &error));

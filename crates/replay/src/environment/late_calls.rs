@@ -38,8 +38,8 @@ impl Environment {
     pub(super) async fn wait_for_late_calls(&self, previous: LateCaller, next: &Capture) {
         let next_started_at = next.header.timestamp - next.latency;
         let call_window = self.context.run.spec.replay.call_window;
-        let deadline =
-            previous.answered_at + next_started_at.duration_since(previous.timestamp).min(call_window);
+        let deadline = previous.answered_at
+            + next_started_at.duration_since(previous.timestamp).min(call_window);
         let has_outstanding_call = || {
             let open_requests = self.open_requests.borrow();
             let Some(request) = open_requests.get(&previous.capture_id) else { return false };

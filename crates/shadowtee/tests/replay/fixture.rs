@@ -94,7 +94,8 @@ impl Fixture {
     /// Polls production directly, so that nothing is captured, until the response has `expected`.
     pub fn wait_for_production(&self, session: &str, path: &str, expected: &str) {
         wait_until(|| {
-            let response = send_post(self.service, path, &[("cookie", &format!("sid={session}"))], "{}");
+            let response =
+                send_post(self.service, path, &[("cookie", &format!("sid={session}"))], "{}");
             if response.contains(expected) { Ok(()) } else { Err(response) }
         });
     }
