@@ -79,6 +79,7 @@ class Soak:
         self.supervisor = host.start("up", *command, stdout=subprocess.PIPE)
         if not (self.supervisor.stdout and self.supervisor.stdout.readline()):
             raise RuntimeError((host.directory / "up.log").read_text())
+        host.start("snapshots", self.cluster.program, "snapshot", "serve")
 
     def write_files(self) -> None:
         """Scale the default times with the day."""

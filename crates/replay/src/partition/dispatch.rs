@@ -26,12 +26,20 @@ pub(super) struct Job {
 type ExecutionResult = Result<usize, DropReason>;
 
 impl Partition {
-    pub(super) async fn dispatch_requests(self: Rc<Self>) -> Result<(), ReplayError> {
+    /// Executes one request at a time. A partition runs `concurrency` of these.
+    pub(super) async fn execute_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
             let step = self.scheduler.borrow_mut().poll(Instant::now());
             match step {
                 Step::Start { sequence, job, trailing_time } => {
-                    self.start_job(sequence, job, trailing_time);
+                    if self.scheduler.borrow().has_ready_request() {
+                        self.dispatch_signal.notify_one();
+                    }
+                    let result = match self.find_drop_reason(&job, trailing_time) {
+                        Some(reason) => Err(reason),
+                        None => self.run_job(sequence, job).await?,
+                    };
+                    self.finish_job(sequence, result);
                 }
                 Step::WaitUntil(time) => {
                     _ = tokio::time::timeout_at(time.into(), self.dispatch_signal.notified()).await;
@@ -41,7 +49,8 @@ impl Partition {
         }
     }
 
-    fn start_job(self: &Rc<Self>, sequence: Sequence, job: Job, trailing_time: Duration) {
+    /// Sheds the job's session if the run is too far behind.
+    fn find_drop_reason(&self, job: &Job, trailing_time: Duration) -> Option<DropReason> {
         let timestamp = job.request.timestamp();
         self.context.replay_position.update(|position| position.max(timestamp));
         if self.context.run.is_live {
@@ -52,15 +61,7 @@ impl Partition {
                 job.session.drop_reason.update(|reason| reason.or(Some(DropReason::ShadowLag)));
             }
         }
-        if let Some(reason) = job.session.drop_reason.get() {
-            return self.finish_job(sequence, Err(reason));
-        }
-        let partition = self.clone();
-        self.context.spawn(async move {
-            let result = partition.run_job(sequence, job).await?;
-            partition.finish_job(sequence, result);
-            Ok(())
-        });
+        job.session.drop_reason.get()
     }
 
     fn finish_job(&self, sequence: Sequence, result: ExecutionResult) {
@@ -69,7 +70,6 @@ impl Partition {
         if let Err(reason) = result {
             scheduler.settle(sequence, Settlement::Dropped(reason), 0);
         }
-        self.dispatch_signal.notify_one();
     }
 
     async fn run_job(&self, sequence: Sequence, job: Job) -> Result<ExecutionResult, ReplayError> {

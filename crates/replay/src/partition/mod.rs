@@ -132,7 +132,9 @@ impl Partition {
         self.generations.get_environment(&first_session).await;
         drop(first_session);
         self.status.send_modify(|status| status.phase = PartitionPhase::Replaying);
-        self.context.spawn(self.clone().dispatch_requests());
+        for _ in 0..self.context.run.spec.replay.concurrency {
+            self.context.spawn(self.clone().execute_requests());
+        }
         self.context.spawn(self.clone().finalize_requests());
         self.commit_results().await
     }

@@ -138,6 +138,11 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         self.admitted_through = self.admitted_through.max(timestamp);
     }
 
+    /// Whether some request waits for nothing but a start.
+    pub fn has_ready_request(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     /// Starts the oldest request that may start at `now`.
     pub fn poll(&mut self, now: Instant) -> Step<Job> {
         // Executed requests settle without any other's help, so waiting for them cannot deadlock.

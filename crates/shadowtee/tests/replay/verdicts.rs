@@ -43,6 +43,10 @@ fn sessions_that_begin_with_a_login_match_with_generated_cookies_identifiers_and
         fixture.post(session, "/count", json!({}));
     }
     fixture.post("flags", "/flags", json!({}));
+    // The second request sees what the first one did after its response.
+    fixture.post("late", "/notify", json!({ "fault": "none" }));
+    fixture.wait_for_production("late", "/delivery", "true");
+    fixture.post("late", "/delivery", json!({}));
     // The first token expires before it is replayed.
     for (lifetime_seconds, is_valid) in [(4, true), (-60, false)] {
         let headers = [("authorization", &*build_authorization(lifetime_seconds))];
