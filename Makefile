@@ -1,4 +1,4 @@
-.PHONY: baseline deb accuracy bench bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb soak accuracy bench bench-gateway build demo test lint test-dependencies
 
 build:
 	@scripts/install-dependencies runtime
@@ -32,6 +32,9 @@ bench-gateway: build
 
 accuracy: build test-dependencies
 	@.tools/python/bin/python tests/accuracy/run.py
+
+soak: build test-dependencies
+	@PYTHONPATH=tests/accuracy .tools/python/bin/python tests/soak/run.py $(ARGUMENTS)
 
 lint: test-dependencies
 	cargo fmt --all --check

@@ -9,6 +9,7 @@ COMMANDS = [
     ["make", "--silent", "bench-gateway"],
     ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "agent"],
     ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "log"],
+    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "replay"],
 ]
 
 

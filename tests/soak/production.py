@@ -34,7 +34,9 @@ class Production:
         for _ in range(self.round_randomly(RESTAURANT_COUNT * changed_ratio)):
             restaurant_id = self.random.randint(1, RESTAURANT_COUNT)
             item_id = restaurant_id * 100 + self.random.randrange(MENU_LENGTH)
-            self.run_sql(f"UPDATE menu_items SET price_cents = price_cents + 25 WHERE id = {item_id}")
+            self.run_sql(
+                f"UPDATE menu_items SET price_cents = price_cents + 25 WHERE id = {item_id}"
+            )
         first_id = self.customer_count + 1
         self.customer_count += self.round_randomly(CUSTOMER_COUNT * changed_ratio)
         self.run_sql(

@@ -79,7 +79,6 @@ class Soak:
         self.supervisor = host.start("up", *command, stdout=subprocess.PIPE)
         if not (self.supervisor.stdout and self.supervisor.stdout.readline()):
             raise RuntimeError((host.directory / "up.log").read_text())
-        host.start("snapshots", self.cluster.program, "snapshot", "serve")
 
     def write_files(self) -> None:
         """Scale the default times with the day."""
@@ -126,7 +125,9 @@ class Soak:
                 kept_fields["headers"] = {"x-request-id": request_id}
                 self.verdict_lines[line["capture_id"]] = kept_fields
         command = [self.cluster.program, "status", "--json"]
-        output = subprocess.run(command, cwd=self.cluster.host.directory, capture_output=True, check=False)
+        output = subprocess.run(
+            command, cwd=self.cluster.host.directory, capture_output=True, check=False
+        )
         for worker in json.loads(output.stdout)["workers"]:
             for partition in worker["heartbeat"]["partitions"]:
                 self.generation_ids.update(partition["generations"])
@@ -139,13 +140,19 @@ class Soak:
         self.cluster.write_file("report.txt", self.cluster.run_command("report"))
         ledger, truth = self.read_json("report")["ledger"], self.production.truth
         score = Score()
-        score.add_service("checkout", self.service.regressions, truth, [*self.verdict_lines.values()])
+        score.add_service(
+            "checkout", self.service.regressions, truth, [*self.verdict_lines.values()]
+        )
+        stale_count = score.outcomes["stale_state"] + score.outcomes["control_differs"]
         retained_count = len(self.cluster.run_command("report --format jsonl").splitlines())
         rss_growth = compute_growth(usages[0].rss_kib, usages[-1].rss_kib)
         # The first day has one generation and no purged captures, so it is no steady state.
         steady_usage = usages[RETENTION_DAYS + 1]
-        descriptor_growth = compute_growth(steady_usage.descriptor_counts, usages[-1].descriptor_counts)
+        descriptor_growth = compute_growth(
+            steady_usage.descriptor_counts, usages[-1].descriptor_counts
+        )
         return score.summarize() | {
+            "stale_ratio": stale_count / len(truth),
             "generation_count": len(self.generation_ids),
             "rss_growth_ratio": max(rss_growth.values()),
             "rss_growth_by_role": rss_growth,
@@ -153,7 +160,9 @@ class Soak:
             "disk_growth_ratio": round(usages[-1].disk_mib / steady_usage.disk_mib, 2),
             "has_purged": retained_count < ledger["compared"],
             "is_ledger_reconciled": ledger["pending"] == 0
-            and len(truth) == ledger["copied"] == ledger["compared"] + sum(ledger["dropped"].values()),
+            and len(truth)
+            == ledger["copied"]
+            == ledger["compared"] + sum(ledger["dropped"].values()),
             "dropped": ledger["dropped"],
             "minutes": round((time.monotonic() - started_at) / 60, 1),
         }

@@ -49,7 +49,12 @@ impl Attribution {
         };
         let mut in_flight: Vec<_> =
             state.in_flight.iter().copied().filter_map(score_window).collect();
-        in_flight.sort_by_key(|contender| Reverse(contender.score));
+        // Equal contenders get one effect each, in the order of their responses, on both sides.
+        in_flight.sort_by_cached_key(|contender| {
+            let side = &contender.window.sides[index];
+            let responded_at = (side.responded_at.is_none(), side.responded_at);
+            (Reverse(contender.score), side.count_effects(effect.shape), responded_at)
+        });
 
         let holder = (tokens.iter().filter(|token| token.is_key && token.is_identifier))
             .filter_map(|token| score_window(*state.holders.get(&token.hash)?))

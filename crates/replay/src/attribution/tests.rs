@@ -88,14 +88,15 @@ fn concurrent_requests_get_the_rows_whose_keys_they_contain() {
 }
 
 #[test]
-fn a_tie_makes_every_contender_ambiguous() {
+fn a_tie_makes_every_contender_ambiguous_and_gives_each_one_row() {
     let mut fixture = Fixture::new();
     let first = fixture.add_request(&Session::default(), (0, 10), "POST /likes", "");
     let second = fixture.add_request(&Session::default(), (1, 9), "POST /likes", "");
     let earlier = fixture.add_request(&Session::default(), (2, 3), "POST /likes", "");
     fixture.commit_row(Side::Candidate, 5, "likes", "777001");
-    assert_eq!(fixture.close_window(first), "777001|?");
-    assert_eq!(fixture.close_window(second), "|?");
+    fixture.commit_row(Side::Candidate, 6, "likes", "777002");
+    assert_eq!(fixture.close_window(first), "777002|?");
+    assert_eq!(fixture.close_window(second), "777001|?");
     assert_eq!(fixture.close_window(earlier), "|");
 }
 

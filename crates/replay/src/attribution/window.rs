@@ -75,6 +75,12 @@ pub(super) struct WindowSide {
     pub effects: Vec<TimedEffect>,
 }
 
+impl WindowSide {
+    pub fn count_effects(&self, shape: Shape) -> usize {
+        self.effects.iter().filter(|effect| effect.shape == shape).count()
+    }
+}
+
 pub(super) struct Window {
     pub spec: WindowSpec,
     /// The next request of the same session.
@@ -87,10 +93,8 @@ pub(super) struct Window {
 impl Window {
     /// Returns how many more effects of `shape` the side at `index` has than the other side.
     pub fn get_surplus(&self, index: usize, shape: Shape) -> isize {
-        let count_effects = |side: &WindowSide| {
-            side.effects.iter().filter(|effect| effect.shape == shape).count() as isize
-        };
-        count_effects(&self.sides[index]) - count_effects(&self.sides[1 - index])
+        self.sides[index].count_effects(shape) as isize
+            - self.sides[1 - index].count_effects(shape) as isize
     }
 }
 

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use shadowtee_testing::allocate_address;
 
-use crate::cluster::{Cluster, allocate_address, build_command, list_descendants, wait_until};
+use crate::cluster::{Cluster, build_command, find_processes, wait_until};
 use crate::workload::{POLICY, Traffic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -138,7 +139,7 @@ fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Val
     let mut interceptor_seconds = BTreeMap::new();
     // The interceptors end with the run, so their time is sampled while it lasts.
     while cluster.read_json(&["run", "list"]).to_string().contains("running") {
-        for id in list_descendants(worker_id, "interceptor") {
+        for id in find_processes(worker_id, "interceptor").iter().map(|process| process.pid) {
             interceptor_seconds.extend(read_cpu_seconds(id).map(|seconds| (id, seconds)));
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -179,7 +180,7 @@ fn measure_memory(cluster: &mut Cluster, traffic: Traffic) -> Value {
         "worker_mib": worker_bytes >> 20,
         "worker_peak_mib": read_memory_bytes(worker_id, "VmHWM") >> 20,
         "worker_bytes_per_session": worker_bytes / session_count,
-        "log_mib": read_memory_bytes(list_descendants(cluster.get_process_id("up"), "\0log\0")[0], "VmRSS") >> 20,
+        "log_mib": read_memory_bytes(find_processes(cluster.get_process_id("up"), " log ")[0].pid, "VmRSS") >> 20,
         "verdicts": report["verdicts"],
     })
 }

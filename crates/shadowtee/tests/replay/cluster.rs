@@ -3,33 +3,20 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use shadowtee_testing::processes::{ProcessHandle, list_process_tree};
+use shadowtee_testing::{allocate_address, wait_until_ok};
 use tempfile::TempDir;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Polls `get_result` until it succeeds. After two minutes it panics with the last error.
-pub fn wait_until<T>(mut get_result: impl FnMut() -> Result<T, String>) -> T {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    loop {
-        match get_result() {
-            Ok(value) => return value,
-            Err(error) => assert!(Instant::now() < deadline, "timed out: {error}"),
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-/// Returns a free port on a random loopback address, which no outgoing connection can take.
-pub fn allocate_address() -> SocketAddr {
-    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+/// Calls `poll` until it succeeds. Panics with its last error after a timeout.
+pub fn wait_until<T>(mut poll: impl FnMut() -> Result<T, String>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(wait_until_ok(async || poll()))
 }
 
 /// Builds a command that dies with the calling thread.
@@ -39,20 +26,11 @@ pub fn build_command(program: impl AsRef<Path>) -> Command {
     command
 }
 
-/// Returns the descendants of a process whose command line contains `text`, children first.
-pub fn list_descendants(process_id: u32, text: &str) -> Vec<u32> {
-    let tasks =
-        std::fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten();
-    let lists: String = tasks
-        .filter_map(|task| std::fs::read_to_string(task.path().join("children")).ok())
-        .collect();
-    let mut descendants = Vec::new();
-    for child in lists.split_whitespace().map(|child| child.parse().unwrap()) {
-        descendants.extend(list_descendants(child, text));
-        let command_line = std::fs::read_to_string(format!("/proc/{child}/cmdline"));
-        descendants.extend(command_line.is_ok_and(|line| line.contains(text)).then_some(child));
-    }
-    descendants
+/// Returns the processes in the tree of `process_id` whose command line contains `text`.
+pub fn find_processes(process_id: u32, text: &str) -> Vec<ProcessHandle> {
+    let mut processes = list_process_tree(process_id);
+    processes.retain(|process| process.command_line.contains(text));
+    processes
 }
 
 pub struct Cluster {

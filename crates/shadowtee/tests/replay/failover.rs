@@ -3,12 +3,10 @@
 //! `/count` returns how often its session has called it, so it matches only if the sandbox has
 //! executed each of the session's earlier requests exactly once.
 
-use std::path::Path;
-
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::{list_descendants, wait_until};
+use crate::cluster::{find_processes, wait_until};
 use crate::fixture::Fixture;
 
 const SESSION_COUNT: usize = 16;
@@ -66,21 +64,16 @@ fn a_failed_sandbox_is_replaced_and_never_blamed_on_the_candidate() {
     fixture.wait_for_report();
 
     send_round(&mut fixture);
-    let interceptor_id = list_descendants(worker_id, "interceptor")[0];
-    let interceptor = rustix::process::Pid::from_raw(interceptor_id as i32).unwrap();
-    rustix::process::kill_process(interceptor, Signal::KILL).unwrap();
+    find_processes(worker_id, "interceptor")[0].send_signal(Signal::KILL);
     send_round(&mut fixture);
     assert_eq!(fixture.list_non_matches(), [""; 0]);
     wait_for_stderr(&fixture, "first", "starting again on new overlays");
 
-    let descendants = list_descendants(worker_id, "");
+    let processes = find_processes(worker_id, "");
     assert!(fixture.cluster.stop_process("first", Signal::TERM));
     wait_until(|| {
-        let is_running = |id: &&u32| Path::new(&format!("/proc/{id}/exe")).exists();
-        descendants
-            .iter()
-            .find(is_running)
-            .map_or(Ok(()), |id| Err(format!("process {id} is left")))
+        let running = processes.iter().find(|process| !process.has_exited());
+        running.map_or(Ok(()), |process| Err(format!("`{}` is left", process.command_line)))
     });
 }
 

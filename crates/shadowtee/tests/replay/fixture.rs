@@ -4,8 +4,9 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use serde_json::Value;
+use shadowtee_testing::allocate_address;
 
-use crate::cluster::{Cluster, allocate_address, build_command, wait_until};
+use crate::cluster::{Cluster, build_command, wait_until};
 
 pub const JWT_SECRET: &str = "production-secret";
 const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/replay/service.py");
