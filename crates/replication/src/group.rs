@@ -10,7 +10,7 @@ use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use parking_lot::RwLock;
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::proposals::Outcome;
 use crate::replica::Replica;
@@ -19,6 +19,7 @@ use crate::{
     GroupStatus, Leadership, Member, MembershipError, Node, ProposeError, ReadError, StateMachine,
 };
 
+const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The longest command.
@@ -41,9 +42,17 @@ pub struct Proposal<S> {
 }
 
 impl<S: StateMachine> Proposal<S> {
-    /// Waits until the command is on the disks of a quorum and applied here, for at most 5 s.
-    pub async fn wait_for_reply(self) -> Result<S::Reply, ProposeError> {
-        match timeout(PROPOSAL_TIMEOUT, self.receiver).await {
+    /// Waits until the command is on the disks of a quorum and applied here, for at most 5 s, and
+    /// only while this replica is in contact with a quorum or a new leader.
+    pub async fn wait_for_reply(mut self) -> Result<S::Reply, ProposeError> {
+        let deadline = Instant::now() + PROPOSAL_TIMEOUT;
+        let outcome = loop {
+            let outcome = timeout(CONTACT_CHECK_INTERVAL, &mut self.receiver).await;
+            if outcome.is_ok() || Instant::now() >= deadline || self.replica.is_partitioned() {
+                break outcome;
+            }
+        };
+        match outcome {
             Ok(Ok(Ok(response))) => {
                 let reply = response.data.and_then(|reply| reply.downcast().ok());
                 Ok(*reply.expect("a command has a reply of its state machine's type"))

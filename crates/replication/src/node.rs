@@ -22,7 +22,7 @@ use crate::store::Store;
 use crate::types::get_node_id;
 use crate::{Group, GroupOptions, MembershipError, StartError, StateMachine, admin, service};
 
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The Raft groups of one process. All members of a group have the role of `transport`. The groups
 /// run until [`Node::shutdown`], or until the node and all its [`Group`] handles are dropped.
@@ -190,7 +190,7 @@ impl Node {
                 if let Some(raft) = replica.raft.get() {
                     let _ = raft.shutdown().await;
                 }
-                replica.store.flush().await;
+                replica.store.close().await;
             })
         }))
         .await;

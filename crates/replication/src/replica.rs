@@ -24,6 +24,7 @@ use crate::{
     ReplicaPhase,
 };
 
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Replica {
@@ -96,6 +97,19 @@ impl Replica {
             .find(|known| known.name == member.name)
             .unwrap_or(member)
             .clone()
+    }
+
+    /// Whether this replica has heard from neither a quorum nor a leader for so long that the others
+    /// may have held an election.
+    pub fn is_partitioned(&self) -> bool {
+        self.raft.get().is_none_or(|raft| {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            let is_alone = metrics.membership_config.voter_ids().eq([self.node_id]);
+            let mut times =
+                [metrics.last_quorum_acked, metrics.last_leader_contact].into_iter().flatten();
+            !is_alone && times.all(|time| openraft::Instant::elapsed(&*time) > PARTITION_TIMEOUT)
+        })
     }
 
     pub fn build_not_leader_error(&self) -> ProposeError {

@@ -25,7 +25,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 /// A connection on which nothing arrived for this many keepalive intervals is closed. Without
 /// this, TCP's retransmission backoff would prolong a partition long after it has healed.
-const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
+const MAX_SILENT_INTERVAL_COUNT: u32 = 8;
 
 /// A client of one server. Clones share the connection, which is reopened on demand.
 #[derive(Clone)]
@@ -149,9 +149,30 @@ pub struct PendingCall<Response> {
 
 impl<Response: Message> PendingCall<Response> {
     /// Waits for the response until the timeout given to [`Client::start_call`] expires.
-    pub async fn receive_response(mut self) -> Result<Response, CallError> {
+    pub async fn receive_response(self) -> Result<Response, CallError> {
+        let deadline = self.deadline;
+        self.receive_response_until(deadline).await
+    }
+
+    /// Also waits past the call's timeout, until `final_deadline`, unless the server has sent nothing
+    /// at all for that timeout.
+    pub(crate) async fn receive_response_until(
+        mut self,
+        final_deadline: Instant,
+    ) -> Result<Response, CallError> {
         let (method, timeout) = (self.method, self.timeout);
-        let decoded = match timeout_at(self.deadline, &mut self.receiver).await {
+        let received = loop {
+            let received = timeout_at(self.deadline, &mut self.receiver).await;
+            if received.is_ok() || self.deadline >= final_deadline {
+                break received;
+            }
+            let deadline = (*self.connection.last_read_time.lock() + timeout).min(final_deadline);
+            if deadline <= self.deadline {
+                break received;
+            }
+            self.deadline = deadline;
+        };
+        let decoded = match received {
             Ok(Ok((KIND_RESPONSE, bytes))) => Response::decode(bytes).map(Ok),
             Ok(Ok((_, bytes))) => Status::decode(bytes).map(|status| Err(status.into())),
             Ok(Err(_)) => {
@@ -186,6 +207,7 @@ struct Connection {
     waiters: Mutex<BTreeMap<u64, oneshot::Sender<(u32, Bytes)>>>,
     next_call_id: AtomicU64,
     silent_interval_count: AtomicU32,
+    last_read_time: Mutex<Instant>,
 }
 
 impl Connection {
@@ -196,6 +218,7 @@ impl Connection {
             waiters: Mutex::default(),
             next_call_id: AtomicU64::new(1),
             silent_interval_count: AtomicU32::new(0),
+            last_read_time: Mutex::new(Instant::now()),
         }
     }
 
@@ -222,7 +245,10 @@ impl Connection {
     }
 
     async fn read_responses(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<()> {
-        let record_progress = || self.silent_interval_count.store(0, Ordering::Relaxed);
+        let record_progress = || {
+            self.silent_interval_count.store(0, Ordering::Relaxed);
+            *self.last_read_time.lock() = Instant::now();
+        };
         loop {
             let header = Header::read_from(&mut reader).await?;
             record_progress();

@@ -20,6 +20,7 @@ pub struct LeaderClient {
     transport: Transport,
     server_role: Role,
     attempt_timeout: Duration,
+    should_extend_attempts: bool,
     targets: Arc<Mutex<Targets>>,
 }
 
@@ -47,6 +48,7 @@ impl LeaderClient {
             transport: transport.clone(),
             server_role,
             attempt_timeout: DEFAULT_ATTEMPT_TIMEOUT,
+            should_extend_attempts: false,
             targets: Arc::new(Mutex::new(Targets { clients, leader_index: 0, search_index: 0 })),
         }
     }
@@ -54,7 +56,14 @@ impl LeaderClient {
     /// Returns a clone that tries the next node when one has not answered within
     /// `attempt_timeout` (default 2 s). A long poll needs more than its own duration.
     pub fn with_attempt_timeout(&self, attempt_timeout: Duration) -> Self {
-        Self { attempt_timeout, ..self.clone() }
+        Self { attempt_timeout, should_extend_attempts: false, ..self.clone() }
+    }
+
+    /// Returns a clone that tries the next node only when one has sent nothing at all, not even a
+    /// keepalive, for `silence_timeout` (more than 500 ms). Use it for bulk writes: resending them to a
+    /// leader that is merely slow keeps it slow.
+    pub fn with_silence_timeout(&self, silence_timeout: Duration) -> Self {
+        Self { attempt_timeout: silence_timeout, should_extend_attempts: true, ..self.clone() }
     }
 
     /// Returns the client of the presumed leader, or `None` if there are no addresses.
@@ -109,7 +118,14 @@ impl LeaderClient {
                 reason: "the configuration lists none".into(),
             })?;
             let attempt_timeout = self.attempt_timeout.min(get_remaining_time());
-            let error = match client.call(method, request, attempt_timeout).await {
+            let result = match client.start_call(method, request, attempt_timeout).await {
+                Ok(call) if self.should_extend_attempts => {
+                    call.receive_response_until(deadline).await
+                }
+                Ok(call) => call.receive_response().await,
+                Err(error) => Err(error),
+            };
+            let error = match result {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };

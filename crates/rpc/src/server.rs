@@ -20,7 +20,7 @@ use crate::outbox::Outbox;
 use crate::{Acceptor, MAX_MESSAGE_BYTES, Message, Method, Role, Status, Stream};
 
 /// A server sends a frame this often, so that a client can tell a slow handler from a dead peer.
-pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The request bytes in progress for one connection, and for all connections of one role. Roles
 /// have separate limits so that agents' appends cannot starve the Raft traffic that they wait for.

@@ -243,3 +243,18 @@ async fn leader_client_escapes_stale_redirects_and_repeats_only_idempotent_calls
     assert_eq!(call_count.load(Ordering::SeqCst), 1);
     assert_eq!(client.call(COUNT.idempotent(), &(), TIMEOUT).await.unwrap(), 2);
 }
+
+#[tokio::test]
+async fn silence_timeout_does_not_resend_to_a_slow_server() {
+    let (mut router, call_count) = (Router::new(), Arc::new(AtomicUsize::new(0)));
+    router.add_with_state(COUNT, &call_count, |call_count, ()| async move {
+        let index = call_count.fetch_add(1, Ordering::SeqCst);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        Ok(index)
+    });
+    let server = start_server(None, router).await;
+    let transport = Transport::new(Role::Agent, None).unwrap();
+    let client = LeaderClient::new(&transport, Role::Log, [server.local_address().to_string()]);
+    let client = client.with_silence_timeout(Duration::from_secs(4));
+    assert_eq!(client.call(COUNT.idempotent(), &(), TIMEOUT).await.unwrap(), 0);
+}

@@ -29,7 +29,7 @@ impl LogClient {
     ) -> Result<AppendReply, LogError> {
         let transfer_time = Duration::from_secs_f64(batch.len() as f64 / MIN_THROUGHPUT);
         let leader = &self.shared.leaders[usize::from(shard.0)];
-        let leader = leader.with_attempt_timeout(ATTEMPT_TIMEOUT + transfer_time);
+        let leader = leader.with_silence_timeout(ATTEMPT_TIMEOUT + transfer_time);
         let request = WithPayloads { header: (shard, header), payloads: vec![batch] };
         let result = leader.call(protocol::APPEND, &request, self.timeout + transfer_time).await;
         result.map_err(|error| LogError::Call { shard, error })

@@ -21,7 +21,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Options {
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// How long a client waits for one node before it sends the append to another.
+    /// How long a client waits for a silent node before it sends the append to another.
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     attempt_timeout: Duration,
     /// Captures per second. Latency counts from when an append was due. Default: no limit.
@@ -57,7 +57,7 @@ pub async fn run_load(arguments: &Arguments, options: Options) -> anyhow::Result
         let transport = create_transport()?;
         for _ in 0..group_count {
             let client = LeaderClient::new(&transport, Role::Log, &arguments.addresses);
-            clients.push(client.with_attempt_timeout(options.attempt_timeout));
+            clients.push(client.with_silence_timeout(options.attempt_timeout));
         }
     }
     let build_request = |serial: u64| {

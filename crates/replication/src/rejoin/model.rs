@@ -13,7 +13,7 @@ use super::{Decision, Floor, PeerReport, decide_rejoin};
 use crate::Member;
 use crate::types::{LogId, Membership};
 
-const NODE_COUNT: usize = 3;
+const REPLICA_COUNT: usize = 3;
 const VICTIM: usize = 0;
 const MAX_TERM: u8 = 2;
 const MAX_LOG_LENGTH: usize = 2;
@@ -53,7 +53,7 @@ impl Disk {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
-    Consulting { reports: [Option<(u8, Option<LogId>)>; NODE_COUNT] },
+    Consulting { reports: [Option<(u8, Option<LogId>)>; REPLICA_COUNT] },
     Follower,
     Candidate { has_vote: bool },
     Leader { acknowledged_length: usize },
@@ -68,7 +68,7 @@ struct Node {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    nodes: [Node; NODE_COUNT],
+    nodes: [Node; REPLICA_COUNT],
     /// What the victim's disk will be after its next loss.
     backup: Disk,
     reboot_count: u8,
@@ -109,7 +109,7 @@ impl Node {
 impl Variant {
     /// Returns the floor, if `reports` suffice.
     fn decide(self, node: usize, reports: &[Option<(u8, Option<LogId>)>]) -> Option<Floor> {
-        let ids: Vec<u64> = (0..NODE_COUNT as u64).collect();
+        let ids: Vec<u64> = (0..REPLICA_COUNT as u64).collect();
         let members = ids.iter().map(|id| (*id, Member::default())).collect();
         let membership = Membership { voter_sets: vec![ids.iter().copied().collect()], members };
         let membership = Some((LogId { term: 0, index: 0 }, membership));
@@ -203,7 +203,7 @@ impl Variant {
                     node.disk = state.backup.clone();
                     state.has_victim_forgotten |= !node.disk.log.starts_with(&state.committed.0);
                 }
-                let mut reports = [None; NODE_COUNT];
+                let mut reports = [None; REPLICA_COUNT];
                 reports[index] = Some((node.disk.term, node.disk.get_last_id()));
                 node.role = if self == Self::PlainRaft {
                     Role::Follower
@@ -219,7 +219,7 @@ impl Variant {
                 if let Some(floor) = self.decide(index, reports) {
                     if floor.term > node.disk.term.into() {
                         (node.disk.term, node.disk.voted_for) =
-                            (floor.term as u8, Some(NODE_COUNT));
+                            (floor.term as u8, Some(REPLICA_COUNT));
                     }
                     (node.role, node.floor) = (Role::Follower, Floor { term: 0, ..floor });
                 }
@@ -249,11 +249,11 @@ impl Model for Variant {
 
     fn actions(&self, _state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::TakeBackup, Action::Reboot { node: VICTIM, loses_disk: true }]);
-        for node in 0..NODE_COUNT {
+        for node in 0..REPLICA_COUNT {
             let steps = [Action::Campaign, Action::BecomeLeader, Action::Propose, Action::Commit];
             actions.extend(steps.map(|step| step(node)));
             actions.push(Action::Reboot { node, loses_disk: false });
-            for peer in (0..NODE_COUNT).filter(|peer| *peer != node) {
+            for peer in (0..REPLICA_COUNT).filter(|peer| *peer != node) {
                 actions.push(Action::RequestVote { candidate: node, voter: peer });
                 actions.push(Action::Consult { node, peer });
                 let lengths = 0..=MAX_LOG_LENGTH;

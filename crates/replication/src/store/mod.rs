@@ -48,6 +48,8 @@ pub(crate) struct Store {
     directory: Arc<dyn Directory>,
     checkpoint: Mutex<Checkpoint>,
     checkpoint_lock: tokio::sync::Mutex<()>,
+    /// Read-locked by every running job.
+    job_lock: Arc<tokio::sync::RwLock<()>>,
     retention_file: Arc<dyn File>,
     first_index: AtomicU64,
     /// Bounded by [`Store::has_backlog`], which the sources of entries check.
@@ -76,8 +78,18 @@ impl Store {
         self: &Arc<Self>,
         job: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let store = self.clone();
-        run_job(&*self.disk, move || job(&store)).await
+        let (store, guard) = (self.clone(), self.job_lock.clone().read_owned().await);
+        run_job(&*self.disk, move || {
+            let _guard = guard;
+            job(&store)
+        })
+        .await
+    }
+
+    /// Waits until no job or write is running, and lets no further job start.
+    pub async fn close(&self) {
+        self.flush().await;
+        std::mem::forget(self.job_lock.write().await);
     }
 
     fn submit(&self, operation: Operation, on_durable: impl FnOnce() + Send + 'static) {

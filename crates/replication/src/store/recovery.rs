@@ -82,6 +82,7 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
         tail: Mutex::new(tail),
         checkpoint: Mutex::new(checkpoint),
         checkpoint_lock: Default::default(),
+        job_lock: Default::default(),
         retention_file,
         first_index: first_index.into(),
         requests: Mutex::default(),

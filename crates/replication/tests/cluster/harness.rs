@@ -8,22 +8,14 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use shadowtee_replication::{Group, GroupOptions, Member, Node, ReplicaPhase, StartError};
 use shadowtee_rpc::{Credentials, Network, Role, Router, Server, Stream, TcpNetwork, Transport};
+use shadowtee_testing::{TIMEOUT, wait_until_ok};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 use crate::history::{History, build_command};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
-
 pub async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = poll().await {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        sleep(Duration::from_millis(10)).await;
-    }
+    wait_until_ok(async || poll().await.ok_or(format!("waiting until {description}"))).await
 }
 
 /// Maps node names to the ephemeral ports on which the nodes listen at present.

@@ -12,6 +12,7 @@ use shadowtee_replication::{
     MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
 };
 use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
+use shadowtee_testing::wait_until_ok;
 
 use crate::harness::{Cluster, get_member, wait_until};
 
@@ -173,11 +174,15 @@ async fn purge_frees_whole_segments_and_survives_a_restart() {
         cluster.assert_complete(index).await;
         let group = cluster.get_group(index);
         assert_eq!(group.get_status().first_index, 0, "a checkpoint purged entries");
-        let first_index = group.find_retention_index(60_000);
-        group.purge_before(first_index + 1);
-        wait_until("the segments are deleted", async || {
+        // A replica applies entries before its own disk has them, so its size may still grow.
+        let first_index = wait_until_ok(async || {
+            let first_index = group.find_retention_index(60_000);
+            group.purge_before(first_index + 1);
             let status = group.get_status();
-            (status.first_index == first_index && status.stored_bytes <= 60_000).then_some(())
+            let is_purged = first_index > 0
+                && status.first_index == first_index
+                && status.stored_bytes <= 60_000;
+            is_purged.then_some(first_index).ok_or(format!("{first_index} {status:?}"))
         })
         .await;
         cluster.stop_node(index).await;
