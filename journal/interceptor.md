@@ -43,7 +43,7 @@ new, in µs per call for interceptor and worker together:
 The gain is smaller than the noise. We had guessed that allocation or header conversion would stand
 out. They do not: the kernel has 52% of the interceptor's samples, and no function in user space has
 more than 2.1%. Under concurrency, frames share a write, and the worker's part falls from 14 to 7 µs.
-One HTTP/2 call at a time misses the target.
+One HTTP/2 call at a time clearly misses the target, and the other cases are within the noise of it.
 
 ## Undeclared hosts
 
@@ -51,6 +51,13 @@ Answering NXDOMAIN is the honest refusal, but a DNS query names no request. So i
 name gets an address that leads to the interceptor, which reads the call's baggage and then refuses it.
 A literal address is still refused by the kernel: accepting those too would make `connect` succeed
 everywhere, and a user who tests the sandbox could not tell that from an escape.
+
+## Rejected certificates
+
+Counting every failed handshake was wrong in both directions. A client that checks the certificate
+after the handshake, as Node.js did in one of three configurations that we tried, was missed. A call
+that is cancelled during its handshake would have failed the release gate. An alert now always counts,
+and a silent disconnect counts only until some client has trusted that origin.
 
 ## Similarity
 
