@@ -69,3 +69,6 @@ compound fault erases the victim while the other copy is cut off.
 With the protocol, seed 65 stalled forever. A new leader held the only copy of an uncommitted entry, the entry had been
 corrupted on disk, and so nothing after it could be replicated. A leader cannot take an entry back, but recovery can, so
 the node now aborts in that case.
+
+With that fix, seeds 60 to 1,499 of the three-replica test passed, with about 70 faults each. The test with five nodes
+and member changes passed its first 500 seeds.
