@@ -72,3 +72,7 @@ the node now aborts in that case.
 
 With that fix, seeds 60 to 1,499 of the three-replica test passed, with about 70 faults each. The test with five nodes
 and member changes passed its first 500 seeds.
+
+A later run, with other timing, found a damaged segment that was never repaired. Its corrupt entry had expired on both
+peers, but the segment also held retained entries, so it was neither copied nor purged, and would have blocked member
+changes. Such a segment is now deleted, and its retained part is backfilled.

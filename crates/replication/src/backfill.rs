@@ -47,7 +47,9 @@ impl Replica {
             {
                 match self.copy_segment(range.clone(), max_bytes).await {
                     Ok(()) => continue,
-                    Err(CopyError::Read(ReadError::Purged { .. })) => sleep(POLL_INTERVAL).await,
+                    Err(CopyError::Read(ReadError::Purged { .. })) => {
+                        self.discard_if_damaged(range).await
+                    }
                     Err(error) => {
                         tracing::warn!(%error, ?range, "cannot copy entries from a peer yet");
                         sleep(RETRY_DELAY).await;
@@ -60,6 +62,18 @@ impl Replica {
                 scrub_time = Instant::now() + self.options.scrub_interval;
             }
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Deletes a damaged segment whose corrupt entry has expired and so cannot be repaired. Its
+    /// retained entries become a gap, which is backfilled.
+    async fn discard_if_damaged(&self, range: Range<u64>) {
+        if self.store.archive.list_damaged_segments().contains(&range)
+            && range.end <= self.store.get_purgeable_end_index()
+            && let Err(error) =
+                self.store.run_job(move |store| store.archive.delete_before(range.end)).await
+        {
+            tracing::warn!(%error, "cannot delete an expired, damaged segment");
         }
     }
 
