@@ -13,6 +13,7 @@ use crate::types::Raft;
 use crate::{Leadership, ReplicaPhase};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const PANIC_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const STORAGE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A follower stops redirecting clients to a leader that has been silent for this long.
@@ -39,10 +40,11 @@ impl Replica {
                     std::future::pending().await
                 };
                 tokio::select! {
-                    biased;
-                    reason = self.publish_leadership(raft) => reason,
-                    reason = background_work => reason,
-                }
+                                    biased;
+                                    reason = self.publish_leadership(raft) => reason,
+                                    reason = wait_for_panic(raft) => reason,
+                reason = background_work => reason,
+                                }
             }
             Err(reason) => reason,
         };
@@ -157,5 +159,15 @@ impl Replica {
             }
         })
         .await;
+    }
+}
+
+/// A panic in one of Raft's tasks leaves its metrics unchanged; only a request reveals it.
+async fn wait_for_panic(raft: &Raft) -> String {
+    loop {
+        sleep(PANIC_CHECK_INTERVAL).await;
+        if let Err(error) = raft.with_state_machine(|_| Box::pin(async {})).await {
+            return error.to_string();
+        }
     }
 }

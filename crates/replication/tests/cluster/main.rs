@@ -273,3 +273,52 @@ async fn leadership_returns_to_the_preferred_leader() {
     cluster.start_node(2).await;
     wait_until("node 2 leads", async || (cluster.wait_for_leader().await == 2).then_some(())).await;
 }
+
+#[tokio::test]
+async fn corrupt_entry_that_the_peers_have_purged_is_given_up() {
+    let mut cluster = Cluster::new(3, 3);
+    for (index, segment_bytes) in [48 << 10, 8 << 10, 8 << 10].into_iter().enumerate() {
+        cluster.options.segment_bytes = segment_bytes;
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(1000).await;
+    for index in [0, 1, 2] {
+        cluster.assert_complete(index).await;
+    }
+    for group in [1, 2].map(|index| cluster.get_group(index)) {
+        group.purge_before(100);
+        wait_until("the peer has purged", async || {
+            (group.get_status().first_index > 0).then_some(())
+        })
+        .await;
+    }
+    flip_byte(&cluster.list_files(0, ".segment")[0], 12);
+    let get_first_index = || cluster.get_group(0).get_status().first_index;
+    wait_until("the entry is given up", async || (get_first_index() > 0).then_some(())).await;
+    cluster.assert_complete(0).await;
+    assert!(get_first_index() <= 100);
+}
+
+#[tokio::test]
+async fn panic_in_a_raft_task_aborts_the_process() {
+    const CHILD_VARIABLE: &str = "SHADOWTEE_TEST_PANIC";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let mut cluster = Cluster::start(1, 1).await;
+        cluster.write_commands(10).await;
+        // `History` panics on a command that it did not build.
+        return wait_until("the process aborts", async || {
+            cluster.get_group(0).propose("invalid".into()).await.ok().map(drop)
+        })
+        .await;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "panic_in_a_raft_task_aborts_the_process"])
+        .env(CHILD_VARIABLE, "1")
+        .env("TMPDIR", directory.path())
+        .current_dir(directory.path())
+        .output()
+        .unwrap();
+    let signal = std::os::unix::process::ExitStatusExt::signal(&output.status);
+    assert_eq!(signal, Some(rustix::process::Signal::ABORT.as_raw()), "{output:?}");
+}
