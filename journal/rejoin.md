@@ -76,3 +76,6 @@ and member changes passed its first 500 seeds.
 A later run, with other timing, found a damaged segment that was never repaired. Its corrupt entry had expired on both
 peers, but the segment also held retained entries, so it was neither copied nor purged, and would have blocked member
 changes. Such a segment is now deleted, and its retained part is backfilled.
+
+The same search found a follower that waited forever for a corrupt, unapplied entry that its peers had purged. It now
+aborts too, and gets a checkpoint after recovery. All three findings were stalls after corruption; no seed lost an entry.

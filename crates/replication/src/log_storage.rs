@@ -12,6 +12,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use tokio::time::Instant;
 
+use crate::ReadError;
 use crate::applier::upgrade_replica;
 use crate::replica::Replica;
 use crate::types::{Entry, RaftEntry, RaftLogId, RaftVote, Types};
@@ -24,6 +25,18 @@ const UNREADABLE_ENTRY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An election needs this many votes saved in sequence: the candidate's, a voter's, and both again
 /// once the candidate has won.
 const VOTE_WRITES_PER_ELECTION: u32 = 4;
+
+/// Reads the start of `range`, and aborts the node if that is corrupt, unapplied and not available
+/// from a peer. It may be the only copy, or purged elsewhere, and only recovery can take it back.
+async fn read_or_abort(replica: &Replica, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+    let (index, store) = (range.start, &replica.store);
+    replica.read_entries(range, READ_BATCH_BYTES).await.inspect_err(|_| {
+        let is_damaged = store.archive.list_damaged_segments().iter().any(|it| it.contains(&index));
+        if is_damaged && index >= replica.get_applied_end_index() {
+            store.disk.abort_node(&format!("the unapplied entry {index} is corrupt"));
+        }
+    })
+}
 
 #[derive(Clone)]
 pub(crate) struct LogStorage(pub Weak<Replica>);
@@ -50,7 +63,7 @@ impl LogStorage {
     /// skipping it would be wrong and failing would stop Raft.
     async fn read_batch(&self, range: Range<u64>) -> io::Result<Vec<Entry>> {
         loop {
-            match upgrade_replica(&self.0)?.read_entries(range.clone(), READ_BATCH_BYTES).await {
+            match read_or_abort(&*upgrade_replica(&self.0)?, range.clone()).await {
                 Ok(entries) => return Ok(entries),
                 Err(error) => tracing::error!(%error, "Raft is waiting for an entry"),
             }
@@ -92,15 +105,7 @@ impl RaftLogReader<Types> for LogStorage {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        let replica = upgrade_replica(&self.0)?;
-        let entries = replica.read_entries(start..end, READ_BATCH_BYTES).await;
-        if entries.is_err()
-            && start >= replica.get_applied_end_index()
-            && replica.store.archive.list_damaged_segments().iter().any(|it| it.contains(&start))
-        {
-            // This may be the only copy, and a leader cannot take an entry back. Recovery can.
-            replica.store.disk.abort_node(&format!("the uncommitted entry {start} is corrupt"));
-        }
+        let entries = read_or_abort(&*upgrade_replica(&self.0)?, start..end).await;
         Ok(entries.unwrap_or_default().into_iter().map(Into::into).collect())
     }
 
