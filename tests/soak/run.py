@@ -129,7 +129,7 @@ class Soak:
             command, cwd=self.cluster.host.directory, capture_output=True, check=False
         )
         for worker in json.loads(output.stdout)["workers"]:
-            for partition in worker["heartbeat"]["partitions"]:
+            for partition in worker["partitions"]:
                 self.generation_ids.update(partition["generations"])
 
     def run_week(self) -> dict[str, Any]:

@@ -13,6 +13,7 @@
 //!
 //! `intake`, `session_table`, `scheduler` and `attribution` do no I/O and read no clock.
 
+mod allocator;
 mod attribution;
 mod content_coding;
 mod context;

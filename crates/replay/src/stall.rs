@@ -24,10 +24,15 @@ impl StallDetector {
     /// Records that the process is running. Call it every [`TICK_INTERVAL`].
     pub fn record_tick(&mut self, now: Instant) {
         if now.duration_since(self.last_tick) > MIN_STALL {
-            self.stalls.truncate(MAX_STALL_COUNT - 1);
-            self.stalls.push_front(self.last_tick..now);
+            self.record_stall(self.last_tick..now);
         }
         self.last_tick = now;
+    }
+
+    /// Records a time in which a part of the environment did not run.
+    pub fn record_stall(&mut self, stall: Range<Instant>) {
+        self.stalls.truncate(MAX_STALL_COUNT - 1);
+        self.stalls.push_front(stall);
     }
 
     /// Whether the process stalled at some time in `interval`.

@@ -12,6 +12,7 @@ use shadowtee_cluster::{
 use shadowtee_config::Config;
 use shadowtee_rpc::Transport;
 
+use crate::allocator::configure_allocator;
 use crate::error::format_error_chain;
 use crate::generations::filter_generations;
 use crate::partition::{PartitionPlan, PartitionThread};
@@ -31,6 +32,7 @@ pub async fn run_worker(
 ) -> Result<(), ReplayError> {
     let settings =
         config.workers.get(name).ok_or_else(|| ReplayError::UnknownWorker(name.into()))?;
+    configure_allocator();
     let directory = config.get_node_directory("worker", name);
     let mut worker = Worker {
         id: WorkerId { name: name.into(), incarnation: rand::random() },

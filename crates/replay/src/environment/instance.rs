@@ -23,6 +23,9 @@ use crate::error::format_error_chain;
 use crate::http_client::{Connection, ConnectionPool, WireRequest, wrap_stream};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// A database that needs longer to report its commits has stalled the service's requests too.
+const MIN_DATABASE_STALL: Duration = Duration::from_secs(3);
+const DATABASE_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// How a side answered a request.
 pub(super) struct TimedOutcome {
@@ -216,8 +219,15 @@ impl Instance {
                 caught_up_at: Some(Instant::now()),
             });
         };
-        let result = database.read_committed().await;
-        result.map_err(|error| to_environment_error(&self.context, self.side, &error))
+        let to_error = |cause: &dyn Display| to_environment_error(&self.context, self.side, cause);
+        let started_at = Instant::now();
+        let result = timeout(DATABASE_TIMEOUT, database.read_committed()).await.map_err(|_| {
+            to_error(&format_args!("the database did not answer within {DATABASE_TIMEOUT:?}"))
+        })?;
+        if started_at.elapsed() > MIN_DATABASE_STALL {
+            self.context.stalls.borrow_mut().record_stall(started_at..Instant::now());
+        }
+        result.map_err(|error| to_error(&error))
     }
 
     /// Stores the service's output, and closes idle connections.

@@ -13,6 +13,9 @@ use crate::intake::{CALL_RETENTION, RecordedRequest};
 use crate::scheduler::{Backlog, Sequence, Step};
 use crate::session::Session;
 
+/// How long a failure that a request has caused may take to be noticed.
+const FAILURE_DETECTION_TIME: Duration = Duration::from_millis(250);
+
 /// An admitted request.
 pub(super) struct Job {
     pub request: RecordedRequest,
@@ -182,6 +185,7 @@ impl Partition {
         self.suspects.borrow_mut().record_start(id);
         self.suspects.borrow_mut().running_alone = Some(id);
         let result = environment.execute(execution).await?;
+        tokio::time::sleep(FAILURE_DETECTION_TIME).await;
         environment.read_rows().await?;
         self.suspects.borrow_mut().running_alone = None;
         self.suspects.borrow_mut().record_end(id);

@@ -152,8 +152,8 @@ impl Partition {
 
     async fn finalize_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
-            sleep(FINALIZE_INTERVAL).await;
             let ended_requests = self.suspects.borrow().get_ended();
+            sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
                 for (sequence, settlement) in environment.finalize_requests().await? {
                     if let Settlement::Compared(request) = &settlement

@@ -18,7 +18,7 @@ use crate::run_log::RunLog;
 use crate::{Host, ReplayError};
 
 /// After this many attempts without progress, the partition reports that it has failed.
-const MAX_ATTEMPT_COUNT: u32 = 4;
+const MAX_ATTEMPT_COUNT: u32 = 6;
 
 pub(crate) struct PartitionThread {
     /// Dropping it stops the thread.

@@ -1,9 +1,9 @@
 //! Finds a request that makes shadowtee's own parts fail, such as one that crashes PostgreSQL, so
 //! that it cannot stall the run.
 //!
-//! The requests that ran since the last health check before a failure are suspects. The next
-//! attempt at the partition runs each suspect alone and checks the environment after it. One that
-//! causes a failure then is a poison request, and is skipped.
+//! A request that ran just before two failures is a suspect. The next attempt at the partition runs
+//! each suspect alone and checks the environment after it. One that causes a failure then is a
+//! poison request, and is skipped.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +14,8 @@ use shadowtee_capture::CaptureId;
 pub(super) struct Suspects {
     /// The requests that no health check has followed yet, each with whether it has ended.
     unchecked: HashMap<CaptureId, bool>,
+    /// The requests that were unchecked at the last failure.
+    previously_unchecked: BTreeSet<CaptureId>,
     suspects: BTreeSet<CaptureId>,
     pub running_alone: Option<CaptureId>,
     poison_requests: BTreeSet<CaptureId>,
@@ -29,7 +31,7 @@ impl Suspects {
         self.suspects.remove(&id);
     }
 
-    /// Returns the requests that a health check clears if it starts now and succeeds.
+    /// Returns the requests that a later successful health check clears.
     pub fn get_ended(&self) -> Vec<CaptureId> {
         self.unchecked.iter().filter(|entry| *entry.1).map(|entry| *entry.0).collect()
     }
@@ -48,7 +50,9 @@ impl Suspects {
             return false;
         }
         self.poison_requests.extend(running_alone);
-        self.suspects.extend(unchecked.into_keys());
+        let unchecked: BTreeSet<_> = unchecked.into_keys().collect();
+        self.suspects.extend(unchecked.intersection(&self.previously_unchecked));
+        self.previously_unchecked = unchecked;
         running_alone.is_some()
     }
 

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{find_processes, wait_until};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, PYTHON, SERVICE_PATH};
 
 const SESSION_COUNT: usize = 16;
 
@@ -75,6 +75,26 @@ fn a_failed_sandbox_is_replaced_and_never_blamed_on_the_candidate() {
         let running = processes.iter().find(|process| !process.has_exited());
         running.map_or(Ok(()), |process| Err(format!("`{}` is left", process.command_line)))
     });
+}
+
+#[test]
+fn a_request_that_breaks_the_sandbox_every_time_is_dropped_and_the_run_continues() {
+    let mut fixture = Fixture::start(&format!(
+        "[egress.service.cache]
+         command = ['{PYTHON}', '{SERVICE_PATH}']
+         mounts = ['{SERVICE_PATH}']
+         port = 9090
+         addresses = ['127.0.0.1:9090']
+         environment = {{ LISTEN_ADDRESS = '127.0.0.1:9090', VARIANT = 'faulty' }}"
+    ));
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start", "--candidate", "faulty"]);
+    for path in ["/count", "/poison", "/count"] {
+        fixture.post("session", path, json!({}));
+    }
+    let report = fixture.wait_for_report();
+    assert_eq!(report["ledger"]["dropped"], json!({ "unreplayable": 1 }));
+    assert_eq!(report["verdicts"]["match"], 2);
 }
 
 #[test]

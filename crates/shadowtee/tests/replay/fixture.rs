@@ -9,8 +9,8 @@ use shadowtee_testing::allocate_address;
 use crate::cluster::{Cluster, build_command, wait_until};
 
 pub const JWT_SECRET: &str = "production-secret";
-const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/replay/service.py");
-const PYTHON: &str = "/usr/bin/python3";
+pub const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/replay/service.py");
+pub const PYTHON: &str = "/usr/bin/python3";
 
 const POLICY: &str = r#"
     [shared]

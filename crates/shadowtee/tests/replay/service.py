@@ -5,6 +5,7 @@ Environment: LISTEN_ADDRESS, PROVIDER_URL, JWT_SECRET, and VARIANT (correct, fau
 
 import base64
 import collections
+import contextlib
 import gzip
 import hmac
 import json
@@ -127,6 +128,13 @@ class Handler(BaseHTTPRequestHandler):
         if VARIANT == "faulty":
             print("crashing; contact maria.keller@example.com", file=sys.stderr, flush=True)
             os._exit(3)
+        return {}
+
+    def handle_poison(self):
+        """Ends the sandbox service on port 9090, which is one of shadowtee's own parts."""
+        if VARIANT == "faulty":
+            with contextlib.suppress(OSError):
+                urllib.request.urlopen("http://127.0.0.1:9090/crash", b"{}")
         return {}
 
     def handle_hang(self):
