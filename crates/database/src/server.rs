@@ -154,6 +154,10 @@ impl Server {
         self.log.take_connection_counts()
     }
 
+    pub(crate) fn find_storage_failure(&self) -> Option<String> {
+        self.log.find_storage_failure()
+    }
+
     /// Waits until the server has ended, and describes how. Cancel safe.
     pub async fn wait_for_exit(&mut self) -> DatabaseError {
         let status = self.process.wait().await;

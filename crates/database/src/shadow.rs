@@ -227,6 +227,12 @@ impl ShadowDatabase {
         self.server.take_connection_counts()
     }
 
+    /// Returns the server's first report of a full or failed disk. The server keeps running after
+    /// one, but has refused a write that the service expected to succeed.
+    pub fn find_storage_failure(&self) -> Option<String> {
+        self.server.find_storage_failure()
+    }
+
     /// Waits until the server has ended, and describes how. It never restarts. Cancel safe.
     pub async fn wait_for_exit(&mut self) -> DatabaseError {
         self.server.wait_for_exit().await

@@ -47,6 +47,8 @@ pub(crate) struct RunContext {
     pub signer: Option<TokenSigner>,
     /// Indexed by side, because each side uses an uncorrelated recording once.
     pub shared_recordings: [RefCell<SharedRecordings>; 2],
+    /// Whether production has made a call with context.
+    pub has_correlated_calls: Cell<bool>,
     /// Whether production or a side has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
     /// The timestamp of the newest request that has started.
@@ -89,6 +91,7 @@ impl RunContext {
             },
             signer: TokenSigner::create(&run.spec.replay.jwt)?,
             shared_recordings: Default::default(),
+            has_correlated_calls: Cell::new(false),
             has_uncorrelated_calls: Cell::new(false),
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),

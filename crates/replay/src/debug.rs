@@ -99,6 +99,7 @@ async fn fetch_requests(
     let mut histories = fetch_histories(log, limits, &[&first], range.after).await?;
     requests.splice(..0, histories.remove(&session).unwrap_or_default().requests);
 
+    context.has_correlated_calls.set(requests.iter().any(|request| !request.calls.is_empty()));
     let slot = first.record.header.slot;
     let mut read_through = requests[0].timestamp() - log.call_window;
     for record in log.fetch_context_free_calls(slot, read_through).await? {

@@ -101,6 +101,14 @@ pub enum ReplayError {
         /// What failed.
         cause: String,
     },
+    /// The disk under an overlay is full or has failed.
+    #[error("the {side}'s overlay lost a write: {cause}; check the worker's disk")]
+    Storage {
+        /// Which side it is.
+        side: Side,
+        /// The database's message.
+        cause: String,
+    },
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -114,7 +122,7 @@ impl ReplayError {
 
     /// Whether to start the partition again at once, on new overlays.
     pub(crate) fn is_recoverable(&self) -> bool {
-        self.is_environment_failure() || matches!(self, Self::CursorMoved(_))
+        self.is_environment_failure() || matches!(self, Self::CursorMoved(_) | Self::Storage { .. })
     }
 }
 

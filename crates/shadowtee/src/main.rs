@@ -31,7 +31,7 @@ enum LogFormat {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     let filter = tracing_subscriber::EnvFilter::try_from_env("SHADOWTEE_LOG")
-        .unwrap_or_else(|_| "warn,shadowtee=info".into());
+        .unwrap_or_else(|_| "warn,shadowtee=info,fuser::reply=off".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     match cli.log_format {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),

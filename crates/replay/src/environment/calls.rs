@@ -64,8 +64,12 @@ impl Environment {
             CallAnswer::Recording(index)
         } else if let Some(recording) = self.find_context_free(side, &request) {
             return self.send_shared_recording(&recording, &request, responder);
-        } else if let Some(recording) = self.take_uncorrelated(side, &request) {
-            // This side propagates a context that production lost.
+        } else if side == Side::Candidate
+            && !self.context.has_correlated_calls.get()
+            && let Some(recording) = self.take_uncorrelated(side, &request)
+        {
+            // The candidate propagates a context and production does not. Where production does, a
+            // call without one was made for another request.
             self.send_shared_recording(&recording, &request, responder);
             return parent.correlated_calls.push((side, request, recording));
         } else {

@@ -95,6 +95,10 @@ impl InstanceDatabase {
         }
     }
 
+    pub(super) async fn find_storage_failure(&self) -> Option<String> {
+        self.get_database().lock().await.find_storage_failure()
+    }
+
     /// Measures the overlay, and returns the connections since the last call.
     pub(super) async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, DatabaseError> {
         let database = self.get_database().lock().await;

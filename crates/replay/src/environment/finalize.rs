@@ -126,7 +126,11 @@ impl Environment {
         let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
         self.forget_late_caller(request.session_id, request.capture_id);
         self.collect_effects(&mut open_request, &mut request);
-        let (sequence, caveats) = (request.sequence?, request.caveats);
+        let (sequence, mut caveats) = (request.sequence?, request.caveats);
+        // The control makes the calls that production made, so a recording of it is missing.
+        let control_calls = &open_request.effects[Side::Control as usize].calls;
+        caveats.incomplete_recording |=
+            control_calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
         let [candidate, control] = &open_request.effects;
         let comparison = request.pending.and_then(|pending| {
             let control = self.context.run.spec.control.is_some().then_some(control);

@@ -224,6 +224,12 @@ impl Instance {
         let result = timeout(DATABASE_TIMEOUT, database.read_committed()).await.map_err(|_| {
             to_error(&format_args!("the database did not answer within {DATABASE_TIMEOUT:?}"))
         })?;
+        if let Some(cause) = database.find_storage_failure().await {
+            return Err(ReplayError::Storage {
+                side: self.side,
+                cause: self.context.scrub_text(&cause),
+            });
+        }
         if started_at.elapsed() > MIN_DATABASE_STALL {
             self.context.stalls.borrow_mut().record_stall(started_at..Instant::now());
         }

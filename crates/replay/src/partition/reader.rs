@@ -33,6 +33,9 @@ impl Partition {
             }
             self.closed_timestamp.set((chunk.closed, Instant::now()));
             for record in chunk.records {
+                if matches!(record.header.kind, CaptureKind::Call { .. }) {
+                    self.context.has_correlated_calls.set(true);
+                }
                 match record.header.kind {
                     CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
                         intake.add_record(record)
