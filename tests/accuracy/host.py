@@ -29,7 +29,7 @@ def find_free_port() -> int:
             return port
 
 
-def stop_process(process: subprocess.Popen, stop_signal: int = signal.SIGTERM) -> None:
+def stop_process(process: subprocess.Popen[str], stop_signal: int = signal.SIGTERM) -> None:
     process.send_signal(stop_signal)
     try:
         process.wait(30)
@@ -59,7 +59,7 @@ class Host(contextlib.ExitStack):
         if result.returncode != 0:
             output = result.stdout[-2000:] + result.stderr[-4000:]
             raise RuntimeError(f"{result.args} exited with {result.returncode}:\n{output}")
-        return result.stdout
+        return str(result.stdout)
 
     def start(
         self,
@@ -69,16 +69,17 @@ class Host(contextlib.ExitStack):
         environment: dict[str, str] | None = None,
         stop_signal: int = signal.SIGTERM,
         **options: Any,
-    ) -> subprocess.Popen:
+    ) -> subprocess.Popen[str]:
         """Start `command` with its output in `NAME.log`, and wait until it listens on `port`."""
         log_path = self.directory / f"{name}.log"
         with log_path.open("a") as log:
+            options = {"stdout": log, "stderr": log} | options
             process = subprocess.Popen(
                 list(map(str, command)),
                 cwd=self.directory,
                 env=os.environ | (environment or {}),
                 text=True,
-                **{"stdout": log, "stderr": log} | options,
+                **options,
             )
         self.callback(stop_process, process, stop_signal)
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
@@ -90,21 +91,24 @@ class Host(contextlib.ExitStack):
             time.sleep(0.05)
         return process
 
-    def start_postgres(self, port: int) -> str:
-        """Start an empty database on `port` and return its URL."""
+    def start_postgres(self, port: int, address: str = "127.0.0.1") -> str:
+        """Start an empty database on `port`, on loopback and `address`, and return its URL."""
         programs = (
             max(Path("/usr/lib/postgresql").iterdir(), key=lambda path: int(path.name)) / "bin"
         )
         data_directory = self.directory / "production-database"
         data_directory.mkdir()
-        account = {}
+        account: dict[str, Any] = {}
         if os.geteuid() == 0:
             owner = pwd.getpwnam("postgres")
             os.chown(data_directory, owner.pw_uid, owner.pw_gid)
             account = {"user": owner.pw_uid, "group": owner.pw_gid}
         options = ["--username=shop", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"]
         self.run(programs / "initdb", *options, data_directory, **account)
+        with (data_directory / "pg_hba.conf").open("a") as rules:
+            rules.write("host all all samenet trust\n")
         command = [programs / "postgres", "-D", data_directory, "-p", port, "-F", "-k", ""]
+        command += ["-h", ",".join({"127.0.0.1", address})]
         self.start("postgres", *command, port=port, stop_signal=signal.SIGINT, **account)
         connection = ["--host=127.0.0.1", f"--port={port}", "--username=shop"]
         # The port opens before the server accepts sessions.

@@ -1,0 +1,1 @@
+"""The fault test. docs/fault-test.md describes it."""

@@ -1,0 +1,316 @@
+"""Checks promises P1 to P5 against the records in a directory. It runs no product code."""
+
+import bisect
+import json
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from faults import workload
+from faults.clients import Request, format_customer, read_requests
+from faults.injection import Fault
+
+PROMISES = ["P1", "P2", "P3", "P4", "P5"]
+# A slower request was blocked, unless the control's requests were slow at the same time.
+BLOCKED_SECONDS = 3
+SLOW_CONTROL_SECONDS = 1
+# A restarted proxy may refuse connections for this long.
+PROXY_STARTUP_SECONDS = 10
+MAX_EXAMPLE_COUNT = 3
+DROP_REASONS_AFTER_SAVING = {"retention_expired", "shadow_lag", "overlay_lost", "unreplayable"}
+
+
+def split_request_id(request_id: str) -> tuple[str, str]:
+    return request_id[:-2], request_id[-1]
+
+
+def find_sensitive_values(text: str) -> list[str]:
+    return [name for name, value in workload.SENSITIVE_VALUES.items() if value in text]
+
+
+def get_shadow_history(verdict: dict[str, Any], step: str, side: str) -> str | None:
+    """Returns what `side` read from its database, or None if it did not answer."""
+    differences = {
+        item["field"]: item for item in verdict["differences"] if item["channel"] == "response"
+    }
+    is_disclosed = side == "candidate" and step in workload.DISCLOSING_STEPS
+    if difference := differences.get("body.disclosed" if is_disclosed else "body.history"):
+        return None if difference[side] is None else str(json.loads(difference[side]))
+    has_failed = verdict["reason"] in ("control_failed", "sandbox_failed") or any(
+        not field.startswith("body.") for field in differences
+    )
+    return None if is_disclosed or has_failed else workload.list_writes(step)
+
+
+class Checker:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.faults = [Fault(**fields) for fields in self.read_json_lines("faults.jsonl")]
+        self.ledger = json.loads((directory / "ledger.json").read_text())
+        self.violations: defaultdict[tuple[str, str], list[str]] = defaultdict(list)
+        self.statistics: dict[str, Any] = {}
+        # The requests that were sent to a gateway, by ID.
+        self.requests: dict[str, Request] = {}
+        self.saved_ids: set[str] = set()
+        self.compared_ids: set[str] = set()
+
+    def read_lines(self, file_name: str) -> Iterator[str]:
+        if (path := self.directory / file_name).exists():
+            with path.open() as lines:
+                yield from (line.rstrip("\n") for line in lines)
+
+    def read_json_lines(self, file_name: str) -> Iterator[Any]:
+        return map(json.loads, self.read_lines(file_name))
+
+    def require(self, condition: object, promise: str, rule: str, evidence: object) -> None:
+        if not condition:
+            self.violations[promise, rule].append(str(evidence))
+
+    def is_explained_by_proxy_fault(self, request: Request) -> bool:
+        """Returns whether a proxy on the request's own path was killed while it was in use."""
+        label, since = f"gateway/{request.gateway}", request.connect_time
+        if request.outcome == "call_failed":
+            label, since = f"recorder/{workload.RECORDER_NAME}", request.start_time
+        startup_seconds = 0 if request.outcome == "no_response" else PROXY_STARTUP_SECONDS
+        return request.outcome != "wrong" and any(
+            fault.start_time <= request.end_time and since <= fault.end_time + startup_seconds
+            for fault in self.faults
+            if fault.kind in ("kill", "lost_host") and label in fault.nodes
+        )
+
+    def check_users(self) -> None:
+        """P1: every request gets production's answer, without waiting for the shadow."""
+        control: list[Request] = []
+        for request in read_requests(self.directory):
+            if request.gateway == workload.NO_GATEWAY:
+                control.append(request)
+                continue
+            if request.outcome != "ok":
+                is_explained = self.is_explained_by_proxy_fault(request)
+                self.require(is_explained, "P1", "a user request failed", request)
+            if request.outcome != "not_sent":
+                self.requests[request.request_id] = request
+        stalls = [
+            item for item in control if item.end_time - item.start_time > SLOW_CONTROL_SECONDS
+        ]
+        pauses = [
+            fault
+            for fault in self.faults
+            if fault.kind == "pause" and fault.nodes[0].startswith(("gateway", "recorder"))
+        ]
+        intervals = [(item.start_time, item.end_time) for item in stalls]
+        intervals += [(fault.start_time, fault.end_time) for fault in pauses]
+        for request in self.requests.values():
+            if (seconds := request.end_time - request.start_time) > BLOCKED_SECONDS:
+                excused_seconds = max(
+                    (
+                        min(end, request.end_time) - max(start, request.start_time)
+                        for start, end in intervals
+                    ),
+                    default=0,
+                )
+                is_blocked = seconds - max(0, excused_seconds) > BLOCKED_SECONDS
+                self.require(not is_blocked, "P1", "a user request was blocked", request)
+        for name, requests in (("gateway", self.requests.values()), ("direct", control)):
+            latencies = sorted(item.end_time - item.start_time for item in requests)
+            self.statistics[f"{name}_p99_ms"] = round(
+                latencies[len(latencies) * 99 // 100] * 1e3, 1
+            )
+        self.control_ids = {request.request_id for request in control}
+
+    def check_containment(self) -> None:
+        """P2: the provider and production's database saw production's effects and no others."""
+        for request_id, count in Counter(self.read_lines("provider.journal")).items():
+            is_from_user = request_id in self.requests or request_id in self.control_ids
+            self.require(
+                is_from_user and count == 1, "P2", "a shadow call escaped", (request_id, count)
+            )
+        expected_rows = {"seed": ""}
+        for request_id, customer in map(str.split, self.read_lines("production.journal")):
+            session, step = split_request_id(request_id)
+            history = expected_rows.get(customer, "")
+            is_from_user = customer == format_customer(session) and step not in history
+            self.require(is_from_user, "P2", "a shadow request reached production", request_id)
+            expected_rows[customer] = history + step
+        for line in self.read_lines("rows.txt"):
+            customer, history, writer = line.split("|")
+            is_intact = expected_rows.pop(customer, None) == history and writer == "production"
+            self.require(is_intact, "P2", "a shadow write reached production", line)
+        self.require(not expected_rows, "P2", "production lost rows", list(expected_rows)[:5])
+
+    def check_captures(self) -> None:
+        """P3: captures are authentic, masked and in order, and a closed range never changes."""
+        last_steps: dict[str, str] = {}
+        timestamps, capture_ids = [], []
+        for line in self.read_lines("captures.jsonl"):
+            self.require(not find_sensitive_values(line), "P3", "a capture is not masked", line)
+            capture = json.loads(line)
+            if capture["kind"] != "inbound":
+                continue
+            request_id = dict(capture["request"]["headers"])["x-request-id"]
+            session, step = split_request_id(request_id)
+            self.require(request_id in self.requests, "P3", "no user sent a capture", request_id)
+            self.require(request_id not in self.saved_ids, "P3", "saved twice", request_id)
+            self.require(
+                last_steps.get(session, "") <= step, "P3", "saved out of order", request_id
+            )
+            history = json.loads(capture["response"]["body"])["history"]
+            self.require(history == workload.list_writes(step), "P3", "a capture changed", line)
+            last_steps[session] = step
+            self.saved_ids.add(request_id)
+            timestamps.append(capture["timestamp"])
+            capture_ids.append(capture["id"])
+        self.require(timestamps == sorted(timestamps), "P3", "the export is not sorted", "")
+        for sample in self.read_json_lines("exports.jsonl"):
+            end = sample["end_second"] * 10**9
+            start_index, end_index = (
+                bisect.bisect(timestamps, time) for time in (end - 10**9, end)
+            )
+            changed_ids = set(sample["capture_ids"]) ^ set(capture_ids[start_index:end_index])
+            evidence = f"{len(changed_ids)} captures in the second before {sample['end_second']}"
+            self.require(not changed_ids, "P3", "a closed range changed", evidence)
+        for line in self.read_lines("unmasked-files.txt"):
+            self.require(False, "P3", "a file has an unmasked value", line)
+
+    def check_verdicts(self) -> None:
+        """P3 and P4: each side reads its session's earlier writes, once each and in order."""
+        observations: list[tuple[str, str, str]] = []
+        kinds: Counter[str] = Counter()
+        for line in self.read_lines("verdicts.jsonl"):
+            self.require(not find_sensitive_values(line), "P3", "a verdict is not masked", line)
+            verdict = json.loads(line)
+            request_id = verdict["headers"].get("x-request-id", "unknown")
+            step = request_id[-1]
+            self.require(request_id in self.saved_ids, "P3", "a compared capture is lost", line)
+            self.require(request_id not in self.compared_ids, "P5", "compared twice", request_id)
+            self.compared_ids.add(request_id)
+            for side in ("candidate", "control"):
+                if (history := get_shadow_history(verdict, step, side)) is not None:
+                    observations.append((request_id, side, history))
+                    kinds["disclosed"] += side == "candidate" and step in workload.DISCLOSING_STEPS
+            regressions = {
+                item["field"]
+                for item in verdict["differences"]
+                if item["disposition"] == "regression"
+            }
+            if verdict["verdict"] == "inconclusive":
+                kinds[f"inconclusive_{verdict['reason']}"] += 1
+            elif regressions == (
+                {"body.disclosed"} if step in workload.DISCLOSING_STEPS else set()
+            ):
+                kinds["correct"] += 1
+            else:
+                kinds["wrong"] += 1
+        self.statistics["disclosed_read_count"] = kinds.pop("disclosed", 0)
+        self.statistics["verdicts"] = dict(kinds)
+        for request_id, side, history in observations:
+            session, step = split_request_id(request_id)
+            writes = workload.list_writes(step)
+            saved = "".join(item for item in writes if f"{session}-{item}" in self.saved_ids)
+            if history == saved:
+                continue
+            compared = {item for item in writes if f"{session}-{item}" in self.compared_ids}
+            evidence = f"{request_id}: the {side} read {history!r}, and the log has {saved!r}"
+            self.require(list(history) == sorted(history), "P3", "replayed out of order", evidence)
+            self.require(len(set(history)) == len(history), "P4", "a write is doubled", evidence)
+            self.require(compared <= set(history), "P4", "a write is missing", evidence)
+            self.require(set(history) <= set(saved), "P4", "a write is foreign", evidence)
+
+    def check_ledger_samples(self) -> None:
+        """P3 and P5: the equations hold at every moment, and no total of results decreases."""
+        previous = {"saved": 0, "compared": 0}
+        for ledger in [*self.read_json_lines("ledgers.jsonl"), self.ledger]:
+            cluster, run = ledger["cluster"], ledger["runs"]["1"]
+            settled_count = cluster["saved"] + sum(cluster["dropped"].values())
+            is_balanced = cluster["copied"] == settled_count + cluster["in_flight"]
+            self.require(is_balanced, "P5", "the cluster's ledger does not balance", cluster)
+            is_balanced = (
+                run["saved"] == run["compared"] + sum(run["dropped"].values()) + run["pending"]
+            )
+            self.require(is_balanced, "P5", "the run's ledger does not balance", run)
+            current = {"saved": cluster["saved"], "compared": run["compared"]}
+            for promise, term in (("P3", "saved"), ("P5", "compared")):
+                evidence = f"from {previous[term]} to {current[term]}"
+                self.require(
+                    current[term] >= previous[term], promise, f"{term} decreased", evidence
+                )
+            previous = current
+
+    def check_totals(self) -> None:
+        """P5: the final ledger agrees with the clients' records and with the exports."""
+        cluster, run = self.ledger["cluster"], self.ledger["runs"]["1"]
+        totals = [
+            ("P5", "in_flight", cluster["in_flight"], 0),
+            ("P5", "pending", run["pending"], 0),
+            ("P5", "ineligible", sum(cluster["ineligible"].values()), 0),
+            ("P3", "saved", cluster["saved"], len(self.saved_ids)),
+            ("P5", "the run's saved", run["saved"], len(self.saved_ids)),
+            ("P5", "compared", run["compared"], len(self.compared_ids)),
+            (
+                "P5",
+                "the run's dropped",
+                sum(run["dropped"].values()),
+                len(self.saved_ids - self.compared_ids),
+            ),
+        ]
+        for promise, term, actual, expected in totals:
+            self.require(
+                actual == expected, promise, f"{term} is wrong", f"{actual}, not {expected}"
+            )
+        has_valid_reasons = run["dropped"].keys() <= DROP_REASONS_AFTER_SAVING
+        self.require(has_valid_reasons, "P5", "a run has a wrong drop reason", run)
+        for gateway in workload.GATEWAY_NAMES:
+            self.check_gateway_totals(gateway)
+        self.statistics["dropped"] = cluster["dropped"] | run["dropped"]
+
+    def check_gateway_totals(self, gateway: str) -> None:
+        requests = [request for request in self.requests.values() if request.gateway == gateway]
+        answered_count = sum(request.outcome != "no_response" for request in requests)
+        saved_count = sum(request.request_id in self.saved_ids for request in requests)
+        terms: Counter[str] = Counter()
+        for producer in self.ledger["producers"].values():
+            if producer["tee_name"] == gateway:
+                ledger = producer["ledger"]
+                terms.update(ledger["dropped"], copied=ledger["copied"], saved=ledger["saved"])
+        evidence = (
+            f"{gateway}: {len(requests)} sent, {answered_count} answered, {saved_count} exported;"
+            f" the ledger has {dict(terms)}"
+        )
+        self.require(terms["saved"] == saved_count, "P3", "a gateway's saved is wrong", evidence)
+        self.require(terms["copied"] >= answered_count, "P5", "copies are not counted", evidence)
+        counted = terms["copied"] - terms["gateway_lost"]
+        self.require(counted <= len(requests), "P5", "copies are counted twice", evidence)
+        # A copy is unknowable only if the gateway died while its agent could not report.
+        was_killed = any(
+            fault.kind != "pause" and f"gateway/{gateway}" in fault.nodes for fault in self.faults
+        )
+        self.require(
+            was_killed or not terms["gateway_lost"], "P5", "a live gateway is lost", evidence
+        )
+
+    def check_promises(self) -> dict[str, Any]:
+        """Prints each violated rule with examples, and returns the result."""
+        self.check_users()
+        self.check_containment()
+        self.check_captures()
+        self.check_verdicts()
+        self.check_ledger_samples()
+        self.check_totals()
+        for line in self.read_lines("stalls.txt"):
+            self.require(False, "P5", "the cluster did not recover", line)
+        counts = dict.fromkeys(PROMISES, 0)
+        for (promise, rule), examples in sorted(self.violations.items()):
+            counts[promise] += len(examples)
+            print(f"{promise}: {rule} ({len(examples)} times)")
+            print("".join(f"    {text[:700]}\n" for text in examples[:MAX_EXAMPLE_COUNT]), end="")
+        return {
+            "request_count": len(self.requests),
+            "fault_count": len(self.faults),
+            "violations": counts,
+            "compared_count": len(self.compared_ids),
+            "unplanned_exits": Counter(
+                item["node"] for item in self.read_json_lines("exits.jsonl")
+            ),
+            **self.statistics,
+        }

@@ -1,0 +1,91 @@
+"""What the test reads from the cluster while faults are injected."""
+
+import json
+import threading
+import time
+from datetime import UTC, datetime
+from typing import Any
+
+from host import show_progress
+
+from faults.deployment import Deployment, wait_until
+from faults.injection import LogInjector, WorkerInjector
+
+SAMPLE_INTERVAL_SECONDS = 1
+EXPORT_INTERVAL_SECONDS = 3
+# The gateways with the default ring size.
+MEASURED_TEES = ("edge-2", "edge-3")
+
+
+def append_line(deployment: Deployment, file_name: str, value: Any) -> None:
+    with (deployment.host.directory / file_name).open("a") as file:
+        file.write(json.dumps(value) + "\n")
+
+
+def sample_ledgers(deployment: Deployment, stop_event: threading.Event) -> None:
+    while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+        if output := deployment.run_command("ledger --json", timeout=10):
+            append_line(deployment, "ledgers.jsonl", json.loads(output))
+
+
+def sample_captures(deployment: Deployment, stop_event: threading.Event) -> None:
+    """Exports the newest closed second, again and again. Its content must never change."""
+    while not stop_event.wait(EXPORT_INTERVAL_SECONDS):
+        shards = json.loads(deployment.run_command("status --json", 10) or "{}").get("shards")
+        if not shards or not all(shards):
+            continue
+        end = min(shard["closed"] for shard in shards) // 10**9
+        after, through = (f"{datetime.fromtimestamp(s, UTC):%FT%TZ}" for s in (end - 1, end))
+        command = f"capture export --inbound-only --from {after} --to {through}"
+        if (output := deployment.run_command(command, timeout=10)) is not None:
+            ids = [json.loads(line)["id"] for line in output.splitlines()]
+            append_line(deployment, "exports.jsonl", {"end_second": end, "capture_ids": ids})
+
+
+def restart_exited_nodes(deployment: Deployment, stop_event: threading.Event) -> None:
+    while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+        for node in deployment.list_nodes():
+            if (status := node.restart_if_exited()) is not None:
+                show_progress(f"{time.strftime('%T')} {node.label} exited with {status}")
+                append_line(deployment, "exits.jsonl", {"node": node.label, "status": status})
+
+
+def count_copies(ledger: dict[str, Any]) -> tuple[int, int]:
+    """Returns how many requests `MEASURED_TEES` have copied, and how many of them were dropped."""
+    producers = ledger["producers"].values()
+    ledgers = [item["ledger"] for item in producers if item["tee_name"] in MEASURED_TEES]
+    dropped_count = sum(sum(item["dropped"].values()) for item in ledgers)
+    return sum(item["copied"] for item in ledgers), dropped_count
+
+
+def measure_leader_loss(injector: LogInjector) -> tuple[float, float]:
+    """Kills a shard's leader.
+
+    Returns the seconds until the log has settled as many requests as had been copied when every
+    shard first answered again, and the share of copies that were dropped.
+    """
+    deployment = injector.deployment
+    wait_until(injector.is_caught_up, "every log replica to catch up")
+    leader = injector.find_leader()
+    copied_before, dropped_before = count_copies(deployment.query("ledger"))
+    with injector.stop_nodes("kill", leader):
+        start_time = time.monotonic()
+        copied_count = deployment.query("ledger")["cluster"]["copied"]
+
+        def has_resumed() -> bool:
+            cluster = deployment.query("ledger")["cluster"]
+            return bool(cluster["copied"] - cluster["in_flight"] >= copied_count)
+
+        wait_until(has_resumed, "appends to resume", interval=0.02)
+        seconds = time.monotonic() - start_time
+        time.sleep(2)
+        copied_after, dropped_after = count_copies(deployment.query("ledger"))
+    return seconds, (dropped_after - dropped_before) / max(1, copied_after - copied_before)
+
+
+def measure_worker_loss(injector: WorkerInjector) -> float:
+    """Kills a worker, and returns the seconds until the other one replays every partition."""
+    with injector.stop_nodes("kill", injector.choose_node()):
+        start_time = time.monotonic()
+        wait_until(injector.deployment.is_replaying, "the partitions to move")
+        return time.monotonic() - start_time
