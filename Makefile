@@ -1,4 +1,6 @@
-.PHONY: baseline deb soak accuracy bench bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb soak accuracy fault-test bench bench-gateway build demo test lint test-dependencies
+
+FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
 
 build:
 	@scripts/install-dependencies runtime
@@ -20,6 +22,7 @@ test-dependencies:
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
+	$(FAULT_TEST) --size short
 
 bench: build
 	python3 benches/run_all.py
@@ -36,11 +39,15 @@ accuracy: build test-dependencies
 soak: build test-dependencies
 	@PYTHONPATH=tests/accuracy .tools/python/bin/python tests/soak/run.py $(ARGUMENTS)
 
+fault-test: build test-dependencies
+	@$(FAULT_TEST) $(ARGUMENTS)
+
 lint: test-dependencies
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	.tools/python/bin/ruff check
 	.tools/python/bin/ruff format --check
 	.tools/python/bin/mypy --strict benches
+	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

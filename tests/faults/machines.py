@@ -124,7 +124,7 @@ class Node:
     def start(self) -> None:
         command = [*self.machine.build_prefix(), self.program, self.role, "--name", self.name]
         self.process = self.host.start(
-            f"{self.role}.{self.name}", *command, stop_signal=signal.SIGKILL
+            f"{self.role}.{self.name}", *command, stop_signal=signal.SIGKILL, start_new_session=True
         )
 
     def send_signal(self, number: signal.Signals) -> None:
