@@ -51,7 +51,9 @@ def main() -> int:
             if name == "checkout":
                 service = start_checkout(host, programs, seed, seconds)
             else:
-                service = start_pantry(host, seed, seconds, has_context=name != NO_CONTEXT)
+                # Calls without context replay slowly, as unanswered ones are retried.
+                duration = seconds // 4 if name == NO_CONTEXT else seconds
+                service = start_pantry(host, seed, duration, has_context=name != NO_CONTEXT)
             truth, verdict_lines = Cluster(host, programs / "shadowtee", service).shadow_traffic()
         own_score = Score()
         for score in (own_score, without_context if name == NO_CONTEXT else with_context):

@@ -164,7 +164,8 @@ impl<'a, 'v> Walker<'a, 'v> {
     fn compare_member(&mut self, index: usize, reference: &'v Member<'v>, actual: &'v Member<'v>) {
         if reference.1 != actual.1 {
             let visit = |walker: &mut Self| walker.compare(&reference.1, &actual.1);
-            self.descend_to_member(index as u64, &reference.0, visit);
+            // The reference's key may be masked.
+            self.descend_to_member(index as u64, &actual.0, visit);
         }
     }
 

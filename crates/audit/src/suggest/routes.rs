@@ -10,7 +10,10 @@ use crate::Sample;
 
 const PRESET_NAMES: [&str; 3] = ["http", "stripe", "twilio"];
 /// Literal segments that often follow a collection's name.
-const ACTION_WORDS: &[&str] = &["batch", "count", "current", "export", "me", "new", "search"];
+const ACTION_WORDS: &[&str] = &[
+    "batch", "comments", "count", "current", "export", "login", "logout", "me", "new", "search",
+    "settings", "sign_up", "signup",
+];
 /// More distinct segments than this after one prefix are the values of a parameter.
 const MAX_LITERAL_SIBLING_COUNT: usize = 12;
 
@@ -137,7 +140,10 @@ fn infer_templates(samples: &[Sample], personal_words: &HashSet<String>) -> Vec<
                 || personal_words.contains(*segment)
                 || (is_collection && !segment.is_empty() && !ACTION_WORDS.contains(segment))
                 || (index > 1 && siblings[prefix.as_str()].len() > MAX_LITERAL_SIBLING_COUNT);
-            let is_number = segment.bytes().any(|byte| byte.is_ascii_digit());
+            // A name such as `ada1990` must not be called an ID, as IDs are kept.
+            let is_number = segment.bytes().all(|byte| byte.is_ascii_digit())
+                || (segment.len() >= 16
+                    && segment.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'));
             let noun = parent.trim_end_matches('s').replace(['-', '.'], "_");
             prefix.push_str(&match (is_data, is_collection) {
                 (false, _) => format!("/{segment}"),

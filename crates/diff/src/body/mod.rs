@@ -121,7 +121,7 @@ fn parse_lines(text: &str) -> Value<'_> {
     Value::Array(lines.map(|line| Value::String(line.trim_end().into())).collect())
 }
 
-/// Splits `text` into tags and the text between them.
+/// Splits `text` into tags and the text between them, each under the name of the last tag.
 fn parse_html(text: &str) -> Value<'_> {
     let pieces = text.split_inclusive('>').flat_map(|piece| {
         let (content, tag) = piece.split_at(piece.find('<').unwrap_or(0));
@@ -134,8 +134,14 @@ fn parse_html(text: &str) -> Value<'_> {
             piece.into()
         }
     };
-    let pieces = pieces.filter(|piece| !piece.is_empty());
-    Value::Array(pieces.map(|piece| Value::String(collapse_whitespace(piece))).collect())
+    let mut tag_name = "";
+    let elements = pieces.filter(|piece| !piece.is_empty()).map(|piece| {
+        if let Some(tag) = piece.strip_prefix('<').map(|tag| tag.trim_start_matches(['/', '!'])) {
+            tag_name = &tag[..tag.bytes().take_while(u8::is_ascii_alphanumeric).count()];
+        }
+        Value::Object(vec![(tag_name.into(), Value::String(collapse_whitespace(piece)))])
+    });
+    Value::Array(elements.collect())
 }
 
 /// Splits `body` at each repeat of its first line, which is the random boundary.

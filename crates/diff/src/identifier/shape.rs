@@ -142,5 +142,5 @@ pub(crate) fn are_independent(left: &str, right: &str) -> bool {
 
 /// Whether an object's key is data rather than the name of a field.
 pub(crate) fn is_identifier_key(key: &str) -> bool {
-    is_digits(key) || looks_random(key)
+    is_digits(key) || looks_random(key) || key.rfind('@').is_some_and(|index| index > 0)
 }

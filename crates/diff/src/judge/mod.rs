@@ -131,8 +131,14 @@ impl<'a> Judge<'a> {
                 _ => self.findings.masker.mask_text(term.actual) == term.reference,
             }
         };
-        align_terms(reference, actual, &mut is_equivalent)
-            .unwrap_or_else(|| if get_masked() == reference { Vec::new() } else { vec![whole] })
+        let terms = align_terms(reference, actual, &mut is_equivalent);
+        // A detector may have claimed several terms at once, and changed their lengths.
+        let is_time = |term: &Term| Time::parse(term.actual).is_some();
+        let is_unresolved = terms.as_ref().is_none_or(|terms| !terms.iter().all(is_time));
+        if is_unresolved && get_masked() == reference {
+            return Vec::new();
+        }
+        terms.unwrap_or_else(|| vec![whole])
     }
 
     fn judge_delta(

@@ -52,6 +52,19 @@ fn a_masked_credential_and_time_are_generated_and_the_credential_is_rewritten() 
 }
 
 #[test]
+fn a_difference_in_a_masked_page_is_named_after_its_tag() {
+    let sides = ["1.4", "1.4", "1.5"].map(|version| {
+        respond_ok(&format!(
+            "<h1>Hi</h1><link href='/a.css?v={version}'><path d='M5.142.75.75 0 1 1-1.498.07'/>"
+        ))
+    });
+    assert_eq!(
+        Session::with_policy(POLICY).describe("GET /me", sides),
+        "mismatch; body[].link changed"
+    );
+}
+
+#[test]
 fn what_the_candidate_invents_is_scrubbed_before_it_is_stored() {
     let leak = r#"{"ada@example.test":"card 4242424242424242"}"#;
     let candidate = respond_ok(leak)
