@@ -66,24 +66,28 @@ impl<'a> Value<'a> {
             .collect()
     }
 
-    /// Estimates the number of leaves that differ, without aligning arrays.
+    /// Estimates how much two values differ, without aligning arrays. Texts of one length are nearer
+    /// than others, because masking keeps lengths.
     pub(crate) fn estimate_distance(&self, other: &Self) -> usize {
         match (self, other) {
             (Self::Array(left), Self::Array(right)) => {
                 let pairs = left.iter().zip(right);
                 pairs.map(|(left, right)| left.estimate_distance(right)).sum::<usize>()
-                    + left.len().abs_diff(right.len())
+                    + 2 * left.len().abs_diff(right.len())
             }
             (Self::Object(left), Self::Object(right)) => {
                 let distances = left.iter().enumerate().map(|(index, (key, value))| {
                     // Members usually have the same order, so the search starts nearby.
                     let nearby = right.iter().skip(index).chain(right).take(64);
                     let counterpart = nearby.into_iter().find(|member| member.0 == *key);
-                    counterpart.map_or(1, |member| value.estimate_distance(&member.1))
+                    let counterpart = counterpart
+                        .or_else(|| right.get(index).filter(|member| member.0.len() == key.len()));
+                    counterpart.map_or(2, |member| value.estimate_distance(&member.1))
                 });
-                distances.sum::<usize>() + right.len().saturating_sub(left.len())
+                distances.sum::<usize>() + 2 * right.len().saturating_sub(left.len())
             }
-            _ => usize::from(self != other),
+            _ if self == other => 0,
+            _ => 2 - usize::from(self.as_text().map(str::len) == other.as_text().map(str::len)),
         }
     }
 }

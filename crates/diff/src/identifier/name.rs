@@ -11,6 +11,7 @@ const TIME_WORDS: &[&str] = &[
     "at",
     "created",
     "date",
+    "epoch",
     "exp",
     "expires",
     "expiry",
@@ -21,6 +22,7 @@ const TIME_WORDS: &[&str] = &[
     "time",
     "timestamp",
     "ts",
+    "unix",
     "until",
     "updated",
 ];

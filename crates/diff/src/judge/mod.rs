@@ -4,6 +4,7 @@ mod variation;
 
 use std::cell::OnceCell;
 
+use percent_encoding::percent_decode_str;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
@@ -135,7 +136,14 @@ impl<'a> Judge<'a> {
         // A detector may have claimed several terms at once, and changed their lengths.
         let is_time = |term: &Term| Time::parse(term.actual).is_some();
         let is_unresolved = terms.as_ref().is_none_or(|terms| !terms.iter().all(is_time));
-        if is_unresolved && get_masked() == reference {
+        // The masker removes percent-encoding from the text of a body.
+        let matches_decoded = || {
+            self.findings.masker.mask_text(&percent_decode_str(actual).decode_utf8_lossy())
+                == reference
+        };
+        if is_unresolved
+            && (get_masked() == reference || (actual.contains('%') && matches_decoded()))
+        {
             return Vec::new();
         }
         terms.unwrap_or_else(|| vec![whole])

@@ -78,12 +78,7 @@ impl<'a> Judge<'a> {
 
     /// Whether a rule or the field's role says that its value is generated.
     fn is_declared_generated(&self, delta: &Delta) -> bool {
-        let is_credential = delta.field.starts_with("cookies.")
-            && delta.field.ends_with(".value")
-            && delta.as_texts().is_some_and(|(reference, actual)| {
-                reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH
-            });
-        is_credential || self.is_always_generated(delta)
+        is_long_cookie(delta) || self.is_always_generated(delta)
     }
 
     /// Whether the value is generated even where the control happens to agree with production.
@@ -211,8 +206,8 @@ impl<'a> Judge<'a> {
         session.learn(mapping);
     }
 
-    /// Learns the whole of each credential that consists of several terms, such as a JWT, because
-    /// its constant terms may be masked in production's form.
+    /// Learns the whole of each cookie, and of each credential that consists of several terms, such
+    /// as a JWT. The client returns production's form, in which the constant terms are masked.
     pub(super) fn learn_compound_values(
         &self,
         session: &mut SessionState,
@@ -223,12 +218,13 @@ impl<'a> Judge<'a> {
         let is_part = |found: &&Variation| {
             !found.is_whole && found.is_conforming && found.generated == Some(Generated::Token)
         };
-        for witness in variations.iter().filter(is_part).map(|found| &witnesses[found.delta_index])
-        {
+        let compounds =
+            variations.iter().filter(is_part).map(|found| &witnesses[found.delta_index]);
+        for witness in compounds.chain(witnesses.iter().filter(|witness| is_long_cookie(witness))) {
             let candidate =
                 find_delta(deltas, &witness.position).and_then(|index| deltas[index].as_texts());
             if let Some(((production, control), (_, candidate))) = witness.as_texts().zip(candidate)
-                && is_opaque(control)
+                && (is_opaque(control) || is_long_cookie(witness))
             {
                 let (namespace, is_namespace_inferred) = (None, false);
                 session.learn(NewMapping {
@@ -241,6 +237,14 @@ impl<'a> Judge<'a> {
             }
         }
     }
+}
+
+fn is_long_cookie(delta: &Delta) -> bool {
+    delta.field.starts_with("cookies.")
+        && delta.field.ends_with(".value")
+        && delta.as_texts().is_some_and(|(reference, actual)| {
+            reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH
+        })
 }
 
 /// Whether `candidate` has the type prefix, such as `ord_`, that production and the control have.

@@ -65,6 +65,21 @@ fn a_difference_in_a_masked_page_is_named_after_its_tag() {
 }
 
 #[test]
+fn a_constant_cookie_is_returned_to_the_service_unmasked() {
+    let mut session = Session::with_policy(POLICY);
+    let sides = [(); 3].map(|()| {
+        respond_ok("<a href='/in?next=%2fuser'>").with_header("set-cookie", "flash=account-created")
+    });
+    assert_eq!(session.describe("POST /login", sides), "match");
+    let mut request = build_request("GET /me", "");
+    request.headers.push("cookie", b"flash=account-created");
+    assert_eq!(
+        session.rewrite(request).candidate.headers.get("cookie").unwrap(),
+        b"flash=account-created"
+    );
+}
+
+#[test]
 fn what_the_candidate_invents_is_scrubbed_before_it_is_stored() {
     let leak = r#"{"ada@example.test":"card 4242424242424242"}"#;
     let candidate = respond_ok(leak)
