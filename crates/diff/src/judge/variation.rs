@@ -119,7 +119,10 @@ impl<'a> Judge<'a> {
             let is_random = has_control
                 && term.reference.len() == term.actual.len()
                 && candidate.is_some_and(|candidate| are_independent(term.actual, candidate))
-                && (name.is_secret() || term.actual.contains(char::is_alphabetic));
+                && (name.is_secret()
+                    || [term.reference, term.actual, candidate.unwrap_or_default()]
+                        .iter()
+                        .any(|text| text.contains(char::is_alphabetic)));
             // Production's value is unknown, so the candidate must have the control's.
             let is_redacted =
                 self.findings.masker.is_redacted(term.reference) && candidate == Some(term.actual);

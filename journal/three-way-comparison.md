@@ -1,0 +1,55 @@
+# Telling regressions from noise
+
+**Problem.** A replay never equals production byte for byte: identifiers and times are generated,
+production's side is masked, and the snapshot is stale. A report with false differences is ignored,
+and a rule that hides too much misses a second charge.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ignore a field whose difference rate is close to the control's | Rejected without building. Diffy's floor of 0.03% is 120 requests a second at 400,000. |
+| Noise is any field where the control differs in this request | Rejected. A stale price would hide a wrong total and count as a match. |
+| Noise needs both the control's difference and a generated shape; anything else is inconclusive | Chosen. |
+
+The unit is a term, not a field. `Due 12:30, pay 9.50` has a generated time and an amount, and a
+wrong amount is still a mismatch. A generated time of the candidate must be within a minute of the
+control's, which is what finds the planted time zone bug; "both are timestamps" would not.
+
+## Identifiers
+
+Cart 7, menu item 7 and quantity 7 all occur in the first seconds of the example, so an integer is
+rewritten only after a word that names its entity. Names alone miss `author_id` for users, so the
+rewriter also counts, for each name, how often its value is an identifier of the session. Both sides
+are rewritten in one call: with two calls, the counts could change in between and send the candidate
+and the control different requests.
+
+The rewriter scans bytes and decodes nothing. One scanner then covers paths, cookies, JSON, forms, XML
+and multipart, and changes no formatting.
+
+## What the accuracy check and the demo found
+
+| Failure | Count | Fix |
+|---|---|---|
+| Cart 111 and order 1111 were not mapped, because those are also the redacted forms of a CVC | Failed the demo | Only `Redacted-0000` counts as redacted. Deciding by value was a wrong guess. |
+| Baskets of more than 200 rows were paired by position | 3 false mismatches in 3,845 | Large sets are paired by the values that occur on both sides, which leaves out generated ones. |
+| Two random tokens had `_` at the same index, and were split into words | 4 false mismatches in 5,856 | A term is split only if some word is shared. |
+| The drafted policy tokenized enums (`slot`, `packing`), so neither side took their branches | 89 regressions were a `match` in 3,845 | `policy suggest` keeps fields with few values, and the report lists tokenized inputs as untested. |
+| Without context, the sender's phone number is a literal in the sandbox and a token in the recording | 40% correct | Identifiers are also looked up in masked form. |
+| Swapping two array elements gave one group for each of their fields | 3 groups for 1 bug | The kind `reordered` |
+
+The fourth is the most dangerous, because the control cannot reveal it: a branch that masking disables
+is disabled on both sides.
+
+## Calibration
+
+The first ranking blamed any tokenized amount for a wrong amount, and proposed `loyalty_points` when
+the cause was a tokenized coupon code. A masked column spoils most requests that use it, while this
+spoiled 2%. So columns are now suspects only above 25%, and the route's own inputs come first. It is
+still a guess from names.
+
+## Not done
+
+A value that races between sessions can agree in the control and differ in the candidate by chance.
+Counting how often the control alone deviates would estimate that rate, but it would make a verdict
+depend on other requests. No service tested so far has such a field in a response.
