@@ -1,0 +1,26 @@
+# An agent on the gateway's cores
+
+## Problem
+
+The agent works in bursts of several milliseconds. On a core of its own it adds nothing measurable to
+p99. Pinned to the gateway's core at nice 10, it broke the 1 ms gate: a nice value bounds the share of
+a core, not the length of a turn.
+
+## Options
+
+p99 in ms at 4,000 requests/s, from `make bench-gateway` on a quiet machine. With copying off it is
+0.31 for the gateway and 0.68 for Envoy with two workers.
+
+| Policy | Gateway | Envoy module |
+|---|---|---|
+| Nice 10 (median of 3) | 2.18 | 8.36, with one worker |
+| Nice 10, `SCHED_BATCH`, 0.1 ms slice (median of 5); the default | 1.32 | 2.85 |
+| `SCHED_IDLE` (median of 5) | 0.29 | 1.04 |
+
+The short slice was expected to bound the delay near 0.1 ms, and did not. A likely cause, not
+verified, is that a slice ends only at a timer tick or a wake-up.
+
+Only `SCHED_IDLE` meets the gate, and it still saved every request. It is not the default because its
+weight is 3 against 1,024: on a machine whose cores are all busy, such as one that runs the whole demo
+or the tests, the agent would get almost no CPU. Production hosts should start the agent under it.
+Making it the default, with an opt-out for `up` and the tests, is the open step.

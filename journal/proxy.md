@@ -1,0 +1,37 @@
+# The built-in proxy's HTTP stack
+
+## Problem
+
+The gateway must be transparent, and with copying on must reach 4 times the saturation throughput of
+nginx or Envoy with mirroring on one core.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| hyper on both sides | A throwaway prototype reached 40,000 requests/s against nginx's 8,100, with buffered bodies. But `HeaderMap` regroups repeated names and `Uri` rewrites or rejects some raw targets. |
+| **`httparse` with our own framing, and `h2`** | Chosen for transparency. A head stays in wire form, and a head and a small body leave in one write. |
+
+The expectation was that dropping hyper would also be much faster. It was not: 44,300 requests/s
+without the tee (median of 3; nginx 31,600, Envoy 8,800) and 37,500 with it (nginx 7,400, Envoy
+5,400). The prototype was measured with another load generator, so the two are not a controlled
+comparison. Each exchange needs two reads and two writes on loopback TCP, which probably dominate; the
+proxy has not been profiled. The tee costs about 4 µs per request at saturation, more than its 1 µs in
+isolation.
+
+## Decisions
+
+- A successor receives the listening socket over a unix socket. `SO_REUSEPORT` resets the connections
+  that are queued on the old socket when it closes.
+- A client's FIN is passed upstream. The proxy cannot tell a half-close from an abort, and this way
+  the upstream decides as it would without a proxy.
+- A recorder closes the connection when a provider fails. A 502 would send production down another
+  code path than the candidate, which gets a reset on replay.
+
+## Measuring
+
+The load generator busy-polls, because a 1 ms send timer hides a difference of 0.1 ms. The first
+latency runs gave Envoy one worker, which was 80% busy at 4,000 requests/s. Identical runs then
+differed by up to 2.3 ms, and the module's added p99 ranged from -1.7 to 37 ms (medians: healthy 0.39,
+log paused 3.50). With two workers the control differs by 0.04 ms. The first case of a run was also an
+outlier, so the upstream is now warmed up first.

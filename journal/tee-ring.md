@@ -1,0 +1,41 @@
+# The tee's shared memory
+
+## Problem
+
+A copy must cost no lock or system call, an 8 MiB body must fit in 64 MiB whatever the thread count,
+and the counters must be exact after a crash of either process.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| One SPSC ring per thread, the original plan | With 16 threads, a ring has 4 MiB. A tower future also moves between threads. |
+| One MPSC byte ring of fragments | One slow stream pins the agent's cursor, and with it the whole ring. |
+| Buffer on the heap, copy at the end | It allocates, and an 8 MiB copy stalls the event loop at once. |
+| **A shared pool of 4 KiB chunks, and one descriptor queue** | Chosen. The agent commits one cursor. It costs about ten atomic operations on shared lines. |
+
+The tee reclaims released chunks itself. If the agent freed them, its crash could leak or double-free.
+`copied` is counted at the start, so a crash leaves the interrupted copies as a difference. A request
+that may create its cookie is counted at the response head, since it cannot be sampled earlier.
+
+## Measurements
+
+`cargo bench -p shadowtee-tee --bench copy`, 2.5 KB, on a quiet 32-vCPU EPYC virtual machine. The
+roofline, one copy of the bytes into a ring, is 0.4 µs at p50 and 0.9 to 1.9 µs at p99.
+
+| Case | p50 µs | p99 µs |
+|---|---|---|
+| 1 thread, 4,000/s | 1.47, 1.38, 1.48 | 4.25, 5.05, 5.10 |
+| Same, prefetching the next chunk for writing (kept) | 1.14, 0.85, 0.93 | 5.49, 4.87, 5.03 |
+| 8 threads, 500/s each | 2.51, 2.82, 3.04 | 7.26 to 29.45 in earlier runs |
+| Same, prefetching | 2.88, 3.26, 2.90 | 11.34, 12.42, 11.81 |
+| 1 thread, 50,000/s, no prefetch | 1.00, 1.61, 1.05 | 1.93, 12.19, 2.21 |
+
+The guess was that the tail came from writing lines that the agent's core had read. Prefetching them
+cut p50 by a third and left p99 alone, so the guess was wrong, and the 3 µs target is missed at
+4,000/s. The tail shrinks at 50,000/s. One copy in 80 follows a poll of the agent at 4,000/s, against
+one in 1,000, so the next suspect is the lines that a poll touches: the settings, the queue's tail and
+the descriptors. With several threads, per-thread counters and chunk caches should help. Neither has
+been tried.
