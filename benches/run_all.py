@@ -6,6 +6,7 @@ import sys
 
 COMMANDS = [
     ["cargo", "bench", "--locked", "--package", "shadowtee-tee", "--bench", "copy"],
+    ["cargo", "bench", "--locked", "--package", "shadowtee-tee", "--bench", "shedding"],
     ["make", "--silent", "bench-gateway"],
     ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "agent"],
     ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "log"],
