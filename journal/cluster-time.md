@@ -29,6 +29,24 @@ same host it is exact, and elsewhere it is as valid as any other point of the in
 The agent samples on a second thread. On the masking thread, a reply would wait behind up to 256
 captures, in one direction only, and so bias the midpoint exactly when the host is busy.
 
+## The bound held, and sessions were still reordered
+
+The fault test gives each host its own monotonic clock. After `kill -9` of the agents on a loaded
+machine, it found 7 of 6,700 requests reversed. They were 0.5 to 1.5 ms apart, and two restarted agents
+were 1 and 2 ms off. That was within their error bounds, so the bound was right and the point estimate
+was poor. The process test had missed it because it spaces a session's requests by twice the bound.
+There were four causes, fixed together, so their separate effects are not known:
+
+- A restarted agent began from nothing, and stamped its whole backlog with its first eight samples. It
+  now continues from a file that is valid within one boot.
+- A round had a fixed size. It now continues until the bound is under 75 µs or near its usual value,
+  for at most 24 samples, or 400 in the first round.
+- Scheduling delay is one-sided, so the midpoint of a wide interval is biased, and a few seconds of slow
+  samples displaced a good estimate. The older offset is now kept while it is likely the more precise
+  one and the interval contains it.
+- The sampling thread inherited nice 10 and `SCHED_BATCH`, which delay exactly its wake-up. Only the
+  masking thread has them now.
+
 ## Timelines
 
 When every log host reboots, nobody knows the offset, while agents still stamp with the old one. The

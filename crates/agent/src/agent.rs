@@ -106,9 +106,8 @@ impl Agent {
             (config.get_agent_socket(name), config.get_node_directory("agent", name));
         let listener =
             TeeListener::bind(&path).map_err(|error| AgentError::Path { path, error })?;
-        let cache_path = directory.join("settings.json");
         std::fs::create_dir_all(&directory)
-            .map_err(|error| AgentError::Path { path: directory, error })?;
+            .map_err(|error| AgentError::Path { path: directory.clone(), error })?;
         let create_transport =
             || Transport::new(Role::Agent, config.cluster.credentials_directory.as_deref());
         let control_transport = create_transport()?;
@@ -119,7 +118,7 @@ impl Agent {
             key,
             storage: config.storage.clone(),
             log: LogClient::new(&create_transport()?, config).with_timeout(APPEND_TIMEOUT),
-            control: Control::start(name, controller, time_source, cache_path)
+            control: Control::start(name, controller, time_source, &directory)
                 .map_err(AgentError::ControlThread)?,
             listener,
             producers: BTreeMap::new(),

@@ -3,7 +3,7 @@
 //! A clock sample is only as precise as its round trip, so it must not wait behind masking.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The estimate is saved after each of this many measurements, and then after every this many.
+const CLOCK_SAVE_INTERVAL: u64 = 5;
 const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Unchanged unclassified fields are sent again after this many heartbeats.
@@ -36,8 +38,9 @@ impl Control {
         name: &str,
         controller: ControllerClient,
         log: LogClient,
-        cache_path: PathBuf,
+        directory: &Path,
     ) -> io::Result<Self> {
+        let (cache_path, clock_path) = (directory.join("settings.json"), directory.join("clock"));
         let (settings_sender, settings) = watch::channel(None);
         let (clock_sender, clock) = watch::channel(None);
         let (heartbeat, heartbeat_receiver) =
@@ -51,7 +54,7 @@ impl Control {
                 );
                 tokio::select! {
                     _ = follow_settings => {}
-                    () = measure_clock(log.with_timeout(CLOCK_TIMEOUT), &clock_sender) => {}
+                    () = measure_clock(log.with_timeout(CLOCK_TIMEOUT), &clock_sender, &clock_path) => {}
                     () = clock_sender.closed() => {}
                 }
             });
@@ -60,12 +63,20 @@ impl Control {
     }
 }
 
-async fn measure_clock(log: LogClient, clock: &watch::Sender<Option<ClockEstimate>>) {
+/// A restarted agent continues from the estimate in `path`, so that the captures which waited in
+/// the rings are stamped like those before them.
+async fn measure_clock(log: LogClient, clock: &watch::Sender<Option<ClockEstimate>>, path: &Path) {
+    let (mut estimate, mut success_count) = (ClockEstimate::load(path), 0_u64);
     loop {
-        let previous = *clock.borrow();
-        match log.measure_clock(previous).await {
+        let result = log.measure_clock(estimate).await;
+        estimate = result.as_ref().ok().copied().or(estimate);
+        clock.send_replace(estimate);
+        match result {
             Ok(estimate) => {
-                clock.send_replace(Some(estimate));
+                if success_count < CLOCK_SAVE_INTERVAL || success_count % CLOCK_SAVE_INTERVAL == 0 {
+                    estimate.save(path).await;
+                }
+                success_count += 1;
                 sleep(CLOCK_INTERVAL).await;
             }
             Err(error) => {

@@ -10,16 +10,22 @@ use rustix::thread::{CapabilitySet, capabilities};
 const NICE_VALUE: i32 = 10;
 const OOM_SCORE_ADJUSTMENT: &str = "900";
 
-/// Lowers the process's priority and calls [`protect_memory`]. Call it before any other thread starts.
+/// Makes the process the first choice of the OOM killer, and calls [`protect_memory`].
 pub fn harden_process() -> io::Result<Option<String>> {
     if let Err(error) = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT) {
         tracing::warn!(%error, "cannot make the agent the first choice of the OOM killer");
     }
+    protect_memory("the agent")
+}
+
+/// Lowers the priority of the calling thread, and of those that it starts. Call it after
+/// [`Agent::start`](crate::Agent::start): a clock sample is only as precise as its thread's wake-up.
+pub fn lower_thread_priority() -> io::Result<()> {
     process::setpriority_process(None, process::getpriority_process(None)?.max(NICE_VALUE))?;
     if let Err(error) = crate::scheduling::shorten_time_slice() {
         tracing::warn!(%error, "the agent may delay a gateway on its core by one time slice");
     }
-    protect_memory("the agent")
+    Ok(())
 }
 
 /// Disables core dumps, locks the process's memory, and keeps panic messages, which can quote

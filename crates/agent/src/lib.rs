@@ -16,4 +16,4 @@ mod scheduling;
 mod sender;
 
 pub use crate::agent::{Agent, AgentError};
-pub use crate::hardening::{harden_process, protect_memory};
+pub use crate::hardening::{harden_process, lower_thread_priority, protect_memory};

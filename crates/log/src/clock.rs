@@ -4,24 +4,38 @@
 //! clock is read after the start of a *timeline*. A new timeline begins only when no log node has
 //! an estimate, as after a reboot of all of them.
 
+use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{MonotonicTime, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::command::{decode_versioned, encode_versioned};
 use crate::protocol::TimeSample;
 
 /// Two monotonic clocks are assumed to differ in rate by at most 1 part in this many (100 ppm).
 const DRIFT_DIVISOR: u64 = 10_000;
+/// The rate difference that is likely, rather than possible (10 ppm).
+const LIKELY_DRIFT_DIVISOR: u64 = 100_000;
 /// A correction is applied at 1 part in this many of elapsed time, so cluster time keeps increasing.
 const SLEW_DIVISOR: u64 = 100;
 /// A larger correction is applied at once, in nanoseconds. The estimate was unusable anyway.
 const MAX_SLEWED_CORRECTION: u64 = 50_000_000;
+/// Sampling stops at this error bound, in nanoseconds.
+const GOOD_PRECISION: u64 = 75_000;
+const FILE_VERSION: u8 = 1;
 
 /// Reads `CLOCK_MONOTONIC`.
 pub(crate) fn read_monotonic_clock() -> MonotonicTime {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     MonotonicTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+/// Identifies the origin of `CLOCK_MONOTONIC`: the boot, and the time namespace's offsets.
+fn read_clock_identity() -> Option<String> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(boot_id + &std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
 }
 
 /// Converts one host's monotonic clock to cluster time.
@@ -37,6 +51,8 @@ pub struct ClockEstimate {
     /// The offset in use moves from `start_offset`, at `measured_at`, to `target_offset`.
     start_offset: i64,
     target_offset: i64,
+    /// The likely error of `target_offset` at `measured_at`.
+    precision: u64,
 }
 
 impl ClockEstimate {
@@ -50,6 +66,7 @@ impl ClockEstimate {
             high: offset,
             start_offset: offset,
             target_offset: offset,
+            precision: 0,
         }
     }
 
@@ -86,7 +103,8 @@ impl ClockEstimate {
         let error = sample.error.saturating_add(round_trip_drift);
         let mut low = get_offset(received_at.0).saturating_sub_unsigned(error);
         let mut high = get_offset(sent_at.0).saturating_add_unsigned(error);
-        if let Some(previous) = previous.filter(|previous| previous.timeline == sample.timeline) {
+        let previous = previous.filter(|previous| previous.timeline == sample.timeline);
+        if let Some(previous) = previous {
             let drift = previous.get_drift(received_at) as i64;
             let intersection = (low.max(previous.low - drift), high.min(previous.high + drift));
             // An empty intersection means that the reference moved to another node.
@@ -94,11 +112,19 @@ impl ClockEstimate {
                 (low, high) = intersection;
             }
         }
+        // Scheduling delays are one-sided, so the midpoint of a wide interval is biased. An older
+        // and more precise offset is kept for as long as the interval allows it.
+        let kept = previous.map(|previous| {
+            let offset = previous.target_offset.clamp(low, high);
+            let drift = received_at.0.abs_diff(previous.measured_at) / LIKELY_DRIFT_DIVISOR;
+            (previous.precision + drift + offset.abs_diff(previous.target_offset), offset)
+        });
+        let midpoint = (low.abs_diff(high) / 2, low.midpoint(high));
+        let (precision, offset) = kept.map_or(midpoint, |kept| kept.min(midpoint));
         // On the sampled node's own host its offset is exact. On another host it is almost never
         // inside the interval, and is as valid as any other value if it is.
         let remote_offset = get_offset(sample.monotonic_time);
-        let offset =
-            if (low..=high).contains(&remote_offset) { remote_offset } else { low.midpoint(high) };
+        let offset = if (low..=high).contains(&remote_offset) { remote_offset } else { offset };
         Self {
             timeline: sample.timeline,
             measured_at: received_at.0,
@@ -106,6 +132,39 @@ impl ClockEstimate {
             high,
             start_offset: offset,
             target_offset: offset,
+            precision,
+        }
+    }
+
+    /// Whether the interval is so wide, compared with `previous`, that more samples would help.
+    pub(crate) fn needs_more_samples(&self, previous: Option<Self>) -> bool {
+        let previous = previous.filter(|previous| previous.timeline == self.timeline);
+        let usual_precision = previous.map_or(0, |previous| previous.precision);
+        self.low.abs_diff(self.high) / 2 > GOOD_PRECISION.max(usual_precision + usual_precision / 2)
+    }
+
+    /// Returns the estimate that [`ClockEstimate::save`] wrote to `path` during this boot.
+    pub fn load(path: &Path) -> Option<Self> {
+        let bytes = std::fs::read(path).ok()?;
+        let (content, checksum) = bytes.split_last_chunk()?;
+        let ((identity, estimate), _): ((String, _), _) =
+            decode_versioned(FILE_VERSION, content).ok()?;
+        let is_valid = xxh3_64(content).to_le_bytes() == *checksum;
+        (is_valid && Some(identity) == read_clock_identity()).then_some(estimate)
+    }
+
+    /// Writes the estimate to `path`, so that a restarted process continues from it.
+    pub async fn save(&self, path: &Path) {
+        let Some(identity) = read_clock_identity() else { return };
+        let mut bytes = encode_versioned(FILE_VERSION, &(identity, self), 8);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let temporary_path = path.with_extension("new");
+        let write = async {
+            tokio::fs::write(&temporary_path, bytes).await?;
+            tokio::fs::rename(&temporary_path, path).await
+        };
+        if let Err(error) = write.await {
+            tracing::warn!(path = %path.display(), %error, "cannot save the clock");
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shadowtee_capture::{DictionaryId, ShardId};
 use shadowtee_rpc::WithPayloads;
+use tokio::time::Instant;
 
 use super::{LogClient, LogError};
 use crate::clock::read_monotonic_clock;
@@ -15,8 +16,10 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An attempt gets additional time for its bytes at this rate per second.
 const MIN_THROUGHPUT: f64 = (1 << 20) as f64;
 /// The first sample of a round wakes both ends, so the others have shorter round trips.
-const SAMPLES_PER_ROUND: usize = 3;
-const SAMPLES_IN_FIRST_ROUND: usize = 8;
+const MIN_SAMPLE_COUNT: usize = 3;
+/// On a busy host few samples are fast. These limit the samples and the duration of a round.
+const ROUND_LIMITS: (usize, Duration) = (24, Duration::from_millis(100));
+const FIRST_ROUND_LIMITS: (usize, Duration) = (400, Duration::from_millis(400));
 
 impl LogClient {
     /// Appends `batch`, which [`encode_record`](crate::encode_record) built. After an error the
@@ -47,13 +50,20 @@ impl LogClient {
         previous: Option<ClockEstimate>,
     ) -> Result<ClockEstimate, LogError> {
         let reference = self.shared.leaders[0].with_attempt_timeout(ATTEMPT_TIMEOUT);
-        let mut samples = Vec::new();
-        for _ in 0..previous.map_or(SAMPLES_IN_FIRST_ROUND, |_| SAMPLES_PER_ROUND) {
+        let (max_count, max_duration) = previous.map_or(FIRST_ROUND_LIMITS, |_| ROUND_LIMITS);
+        let (mut samples, mut first_reply_at) = (Vec::new(), None);
+        loop {
             let sent_at = read_monotonic_clock();
             let result = reference.call(protocol::GET_REFERENCE_TIME, &(), self.timeout).await;
             let sample = result.map_err(|error| LogError::Call { shard: ShardId(0), error })?;
             samples.push((sample, sent_at, read_monotonic_clock()));
+            let estimate = ClockEstimate::refine(previous, &samples).expect("there is a sample");
+            let elapsed = first_reply_at.get_or_insert_with(Instant::now).elapsed();
+            let is_exhausted = samples.len() >= max_count || elapsed >= max_duration;
+            let is_done = is_exhausted || !estimate.needs_more_samples(previous);
+            if is_done && samples.len() >= MIN_SAMPLE_COUNT {
+                return Ok(estimate);
+            }
         }
-        Ok(ClockEstimate::refine(previous, &samples).expect("there is at least one sample"))
     }
 }

@@ -9,15 +9,12 @@ use parking_lot::Mutex;
 use shadowtee_capture::Timestamp;
 use shadowtee_rpc::{Client, Status};
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::shard::Shard;
 use crate::clock::read_monotonic_clock;
-use crate::command::{decode_versioned, encode_versioned};
 use crate::protocol::{self, TimeSample};
 use crate::{ClockEstimate, LogClient};
 
-const FILE_VERSION: u8 = 1;
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 const FIRST_SYNC_INTERVAL: Duration = Duration::from_millis(20);
 const SYNC_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,33 +29,9 @@ pub(super) struct NodeClock {
     estimate: Mutex<Option<ClockEstimate>>,
 }
 
-/// Identifies the origin of `CLOCK_MONOTONIC`: the boot, and the time namespace's offsets.
-fn read_clock_identity() -> Option<String> {
-    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(boot_id + &std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
-}
-
-fn decode_clock_file(bytes: &[u8]) -> Option<ClockEstimate> {
-    let (content, checksum) = bytes.split_last_chunk()?;
-    let ((identity, estimate), _): ((String, _), _) =
-        decode_versioned(FILE_VERSION, content).ok()?;
-    let is_valid = xxh3_64(content).to_le_bytes() == *checksum;
-    (is_valid && Some(identity) == read_clock_identity()).then_some(estimate)
-}
-
 impl NodeClock {
     pub fn load(path: PathBuf) -> Self {
-        let estimate = std::fs::read(&path).ok().and_then(|bytes| decode_clock_file(&bytes));
-        Self { path, estimate: Mutex::new(estimate) }
-    }
-
-    async fn save(&self, estimate: ClockEstimate) -> std::io::Result<()> {
-        let Some(identity) = read_clock_identity() else { return Ok(()) };
-        let mut bytes = encode_versioned(FILE_VERSION, &(identity, estimate), 8);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let temporary_path = self.path.with_extension("new");
-        tokio::fs::write(&temporary_path, bytes).await?;
-        tokio::fs::rename(&temporary_path, &self.path).await
+        Self { estimate: Mutex::new(ClockEstimate::load(&path)), path }
     }
 
     pub fn take_sample(&self) -> Result<TimeSample, Status> {
@@ -95,9 +68,7 @@ impl NodeClock {
                 timeline != estimate.timeline() || saved_at.elapsed() >= SAVE_INTERVAL
             }) {
                 last_save = Some((estimate.timeline(), Instant::now()));
-                if let Err(error) = self.save(estimate).await {
-                    tracing::warn!(path = %self.path.display(), %error, "cannot save the clock");
-                }
+                estimate.save(&self.path).await;
             }
             sleep(SYNC_INTERVAL).await;
         }

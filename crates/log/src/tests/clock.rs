@@ -84,3 +84,32 @@ fn follows_only_a_newer_timeline() {
         assert_eq!(refined.unwrap().convert(now), expected);
     }
 }
+
+#[test]
+fn slow_replies_do_not_displace_a_precise_estimate() {
+    let (host, mut time) = (HostClock { origin: 77, drift_ppm: 0 }, 0);
+    let mut estimate = measure(None, host, &mut time, 40_000, &mut StdRng::seed_from_u64(0));
+    for _ in 0..30 {
+        time += 1_000_000_000;
+        let now = REFERENCE.read(time);
+        let sample = ClockEstimate::define(1, Timestamp(START.0 + time), now).take_sample(now);
+        let samples = [(sample, host.read(time - 30_000), host.read(time + 4_000_000))];
+        estimate = ClockEstimate::refine(Some(estimate), &samples).unwrap();
+        let later = time + 900_000_000;
+        assert!(estimate.convert(host.read(later)).0.abs_diff(START.0 + later) < 100_000);
+    }
+}
+
+#[tokio::test]
+async fn a_saved_estimate_loads_only_while_it_is_intact() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, estimate) =
+        (directory.path().join("clock"), ClockEstimate::define(1, START, MonotonicTime(5)));
+    estimate.save(&path).await;
+    assert_eq!(ClockEstimate::load(&path), Some(estimate));
+    let mut bytes = std::fs::read(&path).unwrap();
+    let index = bytes.len() - 10;
+    bytes[index] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert_eq!(ClockEstimate::load(&path), None);
+}

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use shadowtee_agent::{Agent, harden_process};
+use shadowtee_agent::{Agent, harden_process, lower_thread_priority};
 
 use super::options::ConfigOption;
 use super::shutdown::listen_for_shutdown;
@@ -27,7 +27,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let host_warning = harden_process().context("cannot protect the agent's memory")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        Agent::start(&config, &arguments.name, host_warning)?.run(shutdown).await?;
+        let agent = Agent::start(&config, &arguments.name, host_warning)?;
+        lower_thread_priority().context("cannot lower the agent's priority")?;
+        agent.run(shutdown).await?;
         Ok(ExitCode::SUCCESS)
     })
 }
