@@ -223,3 +223,53 @@ impl<'a> Parser<'a> {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    /// Text made of the format's own syntax.
+    const AWKWARD_TEXT: &str = "(\"|'|\\]:|\\[| |\\.|: UPDATE:| new-tuple:|null|é|\n|a){0,6}";
+
+    fn format_fields(fields: &[(String, Option<String>)]) -> String {
+        let format_field = |(name, value): &(String, Option<String>)| {
+            let name = name.replace('"', "\"\"");
+            let value = value
+                .as_ref()
+                .map_or("null".into(), |text| format!("'{}'", text.replace('\'', "''")));
+            format!(" \"{name}\"[\"{name}\"[]]:{value}")
+        };
+        fields.iter().map(format_field).collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            cases: 2000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+        })]
+
+        #[test]
+        fn parses_any_names_and_values_and_survives_damage(
+            fields in prop::collection::vec((AWKWARD_TEXT, prop::option::of(AWKWARD_TEXT)), 0..4),
+            damage in (any::<prop::sample::Index>(), AWKWARD_TEXT),
+        ) {
+            let text = format!("table s.\"t\"\"\": UPDATE: old-key:{0} new-tuple:{0}", format_fields(&fields));
+            let Ok(Message::Row(row)) = parse_message(&text) else { panic!("{text}") };
+            prop_assert_eq!((&*row.table.name, row.old_fields.as_ref()), ("t\"", Some(&row.new_fields)));
+            let parsed_fields = row.new_fields.into_iter().map(|field| match field.value {
+                Value::Text(text) => (field.name.into(), Some(text.into())),
+                _ => (field.name.into(), None),
+            });
+            prop_assert_eq!(parsed_fields.collect::<Vec<_>>(), fields);
+
+            let (head, tail) = text.split_at(text.floor_char_boundary(damage.0.index(text.len())));
+            for damaged_text in [head.to_owned(), format!("{head}{}{tail}", damage.1)] {
+                if let Err(error) = parse_message(&damaged_text) {
+                    prop_assert!(error.to_string().contains("malformed test_decoding output at byte"));
+                }
+            }
+        }
+    }
+}

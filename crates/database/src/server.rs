@@ -34,6 +34,7 @@ pub const TEXT_FORMAT_OPTIONS: &str = "-c DateStyle=ISO,YMD -c IntervalStyle=pos
     -c xmloption=content -c standard_conforming_strings=on -c search_path=pg_catalog \
     -c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0";
 const ADMIN_OPTIONS: &str = "-c default_transaction_read_only=off -c synchronous_commit=on \
+    -c role=none \
     -c default_transaction_isolation=read\\ committed";
 
 /// The subdirectory of a data directory that holds the tables and indexes.

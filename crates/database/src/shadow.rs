@@ -96,6 +96,11 @@ impl DatabaseImage {
         self.0.relations.backend()
     }
 
+    /// The server parameters of the image's shadow databases.
+    pub fn settings(&self) -> &BTreeMap<String, String> {
+        &self.0.settings
+    }
+
     /// The release of PostgreSQL that runs the image.
     pub fn programs(&self) -> &Programs {
         &self.0.programs

@@ -123,14 +123,14 @@ impl Generator {
             follower.discard().await;
         }
         let directory = self.builder.store.get_follower_directory();
-        let has_slot = slot::drop_slot(&self.builder.config)
+        let may_have_slot = slot::drop_slot(&self.builder.config)
             .await
             .inspect_err(|error| tracing::warn!("{error}"))
             .is_err();
         shadowtee_database::run_blocking(move || {
             drop(shadowtee_overlay::OwnedDirectory::adopt(directory.clone()));
             // An empty directory tells the next start and `teardown` that a slot may remain.
-            if has_slot {
+            if may_have_slot {
                 let _ = std::fs::create_dir(directory);
             }
         })

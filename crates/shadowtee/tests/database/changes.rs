@@ -158,7 +158,7 @@ async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
     // A crashed backend ends the server, and the stream says so.
     let superuser = shadow.connect_as("postgres").await.unwrap();
     superuser.batch_execute("COPY (SELECT) TO PROGRAM 'kill -9 $PPID'").await.unwrap_err();
-    assert_contains(shadow.database.wait_for_exit().await, "terminated by signal 9");
+    assert_contains(&shadow.database.wait_for_exit().await.to_string(), "terminated by signal 9");
     stream.read_committed().await.unwrap_err();
 }
 
@@ -179,8 +179,10 @@ async fn accepts_productions_connection_url_with_tls() {
     };
     assert!(!run_psql(shadowtee_database::ADMIN_ROLE).await);
     assert!(run_psql("app").await);
-    let counts = wait_until(async || {
-        Some(shadow.database.take_connection_counts()).filter(|counts| !counts.is_empty()).ok_or(())
+    let counts = wait_until_ok(async || {
+        Some(shadow.database.take_connection_counts())
+            .filter(|counts| !counts.is_empty())
+            .ok_or("no connection".into())
     })
     .await;
     assert_eq!(counts, [ConnectionCount { role: "app".into(), database: "shop".into(), count: 1 }]);

@@ -15,7 +15,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::fixture::*;
-use crate::production::{Production, allocate_address};
+use crate::production::Production;
 
 const USER_ID: u32 = 4242;
 const SCHEMA: &str = "SET ROLE app; CREATE TABLE people (id serial PRIMARY KEY, name text);
@@ -108,10 +108,11 @@ impl Cluster {
     }
 
     async fn wait_for_generation(&self, id: u64) -> Generation {
-        wait_until(async || {
+        wait_until_ok(async || {
             let generation =
                 self.list_generations().await.into_iter().find(|generation| generation.id.0 >= id);
-            generation.ok_or_else(|| fs::read_to_string(self.directory.path().join("stderr")))
+            generation
+                .ok_or_else(|| fs::read_to_string(self.directory.path().join("stderr")).unwrap())
         })
         .await
     }
@@ -133,8 +134,8 @@ async fn creates_verifies_and_removes_generations_and_never_registers_an_interru
         query_text(&observer, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'reader'").await;
         let mut create = cluster.spawn_command("snapshot create");
         let query = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
-        wait_until(async || {
-            (query_text(&observer, query).await == "t").then_some(()).ok_or("not blocked")
+        wait_until_ok(async || {
+            (query_text(&observer, query).await == "t").then_some(()).ok_or("not blocked".into())
         })
         .await;
         assert_eq!(stop_process(&mut create, signal).await, expected_status);
@@ -153,18 +154,18 @@ async fn creates_verifies_and_removes_generations_and_never_registers_an_interru
     fs::write(cluster.list_generations().await[0].directory.join("data/PG_VERSION"), "99\n")
         .unwrap();
     assert_contains(
-        &cluster.read_json(1, "snapshot verify").await[0]["problem"],
+        &cluster.read_json(1, "snapshot verify").await[0]["problem"].to_string(),
         "PG_VERSION differs",
     );
 
-    assert_contains(cluster.read_error("snapshot remove 2").await, "there is no generation 2");
+    assert_contains(&cluster.read_error("snapshot remove 2").await, "there is no generation 2");
     cluster.read_json(0, "snapshot remove 1").await;
     assert_eq!((cluster.count_store_entries(), cluster.list_generations().await.len()), (0, 0));
 
     fs::remove_file(cluster.directory.path().join("masking.key")).unwrap();
     assert!(cluster.run_command("key generate masking.key").await.status.success());
     assert_contains(
-        cluster.read_error("snapshot create").await,
+        &cluster.read_error("snapshot create").await,
         "masking.key\" gives the fingerprint",
     );
 }
@@ -177,14 +178,14 @@ async fn serves_scheduled_generations_from_a_follower_until_teardown() {
     ))
     .await;
     assert_contains(
-        cluster.read_error("snapshot serve").await,
+        &cluster.read_error("snapshot serve").await,
         "max_slot_wal_keep_size is not set",
     );
     cluster.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
     let mut serve = cluster.spawn_command("snapshot serve");
     cluster.wait_for_generation(1).await;
     assert_contains(
-        cluster.read_error("snapshot serve").await,
+        &cluster.read_error("snapshot serve").await,
         "another `snapshot serve` holds it",
     );
 
@@ -222,12 +223,12 @@ async fn serves_scheduled_generations_from_a_follower_until_teardown() {
     // A stop during a cut drops the slot itself. A crash always leaves it to `teardown`.
     let (production, query) =
         (cluster.production.connect().await, "SELECT slot_name FROM pg_replication_slots");
-    assert_contains(cluster.read_error("teardown --yes").await, "stop them first");
+    assert_contains(&cluster.read_error("teardown --yes").await, "stop them first");
     stop_process(&mut serve, Signal::KILL).await;
     assert_eq!(stop_process(&mut cluster.up, Signal::TERM).await, Some(0));
     assert_eq!(query_text(&production, query).await, "shadowtee");
     let result = cluster.read_json(0, "teardown --yes").await;
-    assert_contains(&result, r#""production's replication slot""#);
+    assert_contains(&result.to_string(), r#""production's replication slot""#);
     assert_eq!(query_text(&production, query).await, "");
     assert!(!cluster.directory.path().join("data/snapshots").exists());
 }

@@ -9,7 +9,6 @@ use shadowtee_database::SnapshotStore;
 use shadowtee_rpc::{Role, Transport, write_credentials_directory};
 
 use crate::fixture::*;
-use crate::production::allocate_address;
 
 const SCHEMA: &str = "SET ROLE app; CREATE TABLE items AS SELECT id, repeat('x', 100) FROM generate_series(1, 50000) id";
 
@@ -48,7 +47,7 @@ async fn fetches_resumes_repairs_and_expires_a_copy() {
     flip_bit(&original_table, 1000);
     let server = start_server().await;
     assert_contains(
-        store.get_snapshot(&generation).await.unwrap_err(),
+        &store.get_snapshot(&generation).await.unwrap_err().to_string(),
         "does not match its checksum",
     );
     assert_eq!(store.find_directory(&generation), None);
@@ -95,7 +94,7 @@ async fn fetches_resumes_repairs_and_expires_a_copy() {
         (0, true)
     );
     assert_contains(
-        store.get_snapshot(&newer_generation).await.unwrap_err(),
+        &store.get_snapshot(&newer_generation).await.unwrap_err().to_string(),
         "cannot read \"29990101T000000Z-0/manifest.json\"",
     );
 }

@@ -1,9 +1,8 @@
 //! What the tests share.
 
-use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::{
@@ -12,6 +11,7 @@ use shadowtee_database::{
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use shadowtee_snapshot::SnapshotBuilder;
+pub use shadowtee_testing::{allocate_address, assert_contains, wait_until_ok};
 use tempfile::TempDir;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -22,19 +22,6 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_shadowtee");
 pub const DATABASE_ADDRESS: &str = "db.shop.test:6432";
 /// Keeps every column.
 pub const KEEP_ALL_POLICY: &str = "table.'*'.keep = ['*']";
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Polls `get_result` until it succeeds. After two minutes it panics with the last error.
-pub async fn wait_until<T, E: Debug>(mut get_result: impl AsyncFnMut() -> Result<T, E>) -> T {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    loop {
-        match get_result().await {
-            Ok(value) => return value,
-            Err(error) => assert!(Instant::now() < deadline, "timed out: {error:?}"),
-        }
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-}
 
 /// Returns the system's release of PostgreSQL.
 pub fn find_system_programs() -> Programs {
@@ -61,12 +48,6 @@ pub async fn query_text(client: &Client, query: &str) -> String {
         )
     });
     rows.collect::<Vec<_>>().join("\n")
-}
-
-#[track_caller]
-pub fn assert_contains(text: impl ToString, expected: &str) {
-    let text = text.to_string();
-    assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
 }
 
 /// Returns the files below `directory` that contain `needle`.

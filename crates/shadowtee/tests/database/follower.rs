@@ -138,9 +138,9 @@ async fn reloads_after_a_schema_change_a_rewrite_or_a_lost_slot() {
         )
         .await
         .unwrap();
-    wait_until(async || {
+    wait_until_ok(async || {
         generator.follow_during(tokio::task::yield_now()).await;
-        generator.has_diverged().then_some(()).ok_or("still following")
+        generator.has_diverged().then_some(()).ok_or("still following".into())
     })
     .await;
     assert_eq!(query_text(&production, SLOTS_QUERY).await, "");
@@ -161,7 +161,7 @@ async fn reloads_after_a_schema_change_a_rewrite_or_a_lost_slot() {
     // While the follower is stopped, production gives up the slot instead of keeping its WAL.
     generator.stop().await.unwrap();
     fixture.production.set_parameter("max_slot_wal_keep_size", "1MB").await;
-    wait_until(async || {
+    wait_until_ok(async || {
         query_text(
             &production,
             "INSERT INTO queue DEFAULT VALUES; SELECT pg_switch_wal(); CHECKPOINT",

@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 use futures::future::join_all;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_database::{DatabaseImage, Programs, ShadowDatabase, Snapshot};
+use shadowtee_testing::processes::{ProcessHandle, find_process, list_process_tree};
+use shadowtee_testing::wait_until;
 use tokio_postgres::Client;
 
 use crate::fixture::*;
@@ -156,22 +158,6 @@ async fn run_overlay_owner(snapshot_directory: &Path, programs: &Programs) {
     std::future::pending().await
 }
 
-/// Returns the process IDs and command lines of a process and its descendants.
-fn list_process_tree(pid: u32) -> Vec<(u32, String)> {
-    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let children: String = tasks
-        .filter_map(|task| std::fs::read_to_string(task.path().join("children")).ok())
-        .collect();
-    let own_entry =
-        (pid, std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default());
-    [own_entry]
-        .into_iter()
-        .chain(
-            children.split_whitespace().flat_map(|child| list_process_tree(child.parse().unwrap())),
-        )
-        .collect()
-}
-
 async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
     if let Some(snapshot_directory) = std::env::var_os(SNAPSHOT_VARIABLE) {
         return run_overlay_owner(snapshot_directory.as_ref(), programs).await;
@@ -192,16 +178,13 @@ async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
         let mut acknowledged_count = lines.by_ref().filter(is_commit).take(1000).count();
         assert_eq!(acknowledged_count, 1000);
         let processes = list_process_tree(owner.id());
-        let postgres_path = programs.get_path("postgres");
-        let is_postmaster =
-            |command_line: &str| command_line.starts_with(postgres_path.to_str().unwrap());
-        let postmaster = processes.iter().find(|process| is_postmaster(&process.1)).unwrap().0;
+        let postmaster =
+            find_process(owner.id(), programs.get_path("postgres").to_str().unwrap()).unwrap();
         let read_mounts = |pid| std::fs::read_to_string(format!("/proc/{pid}/mounts")).unwrap();
-        assert_contains(read_mounts(postmaster), "/postgresql/data/base fuse");
+        assert_contains(&read_mounts(postmaster.pid), "/postgresql/data/base fuse");
         assert!(!read_mounts(owner.id()).contains("shadowtee "));
         if kills_postgres_first {
-            let pid = rustix::process::Pid::from_raw(postmaster as i32).unwrap();
-            rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
+            postmaster.send_signal(rustix::process::Signal::KILL);
             acknowledged_count +=
                 lines.by_ref().take_while(|line| line != "disconnected").filter(is_commit).count();
         }
@@ -209,10 +192,9 @@ async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
         owner.wait().unwrap();
         acknowledged_count += lines.filter(is_commit).count();
         // The mount exists only in the namespaces of these processes.
-        let has_namespace = |process: &&(u32, String)| {
-            std::fs::read_link(format!("/proc/{}/ns/mnt", process.0)).is_ok()
-        };
-        wait_until(async || processes.iter().find(has_namespace).map_or(Ok(()), Err)).await;
+        wait_until("the sandbox has ended", || {
+            processes.iter().all(ProcessHandle::has_exited).then_some(())
+        });
 
         let shadow = start_in_directory(&snapshot, programs, true).await;
         let count = check_integrity(&shadow, programs).await;

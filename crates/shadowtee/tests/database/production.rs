@@ -1,17 +1,16 @@
 //! A PostgreSQL server on the host that plays production.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::unix::fs::chown;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 use shadowtee_database::{Programs, get_file_owner};
+use shadowtee_testing::{allocate_address, run_expecting, wait_until_ok};
 use tempfile::TempDir;
 use tokio_postgres::{Client, NoTls};
-
-use crate::fixture::wait_until;
 
 pub const PASSWORD: &str = "production-password";
 
@@ -22,13 +21,6 @@ pub struct Production {
     pub address: SocketAddr,
     process: Child,
     directory: TempDir,
-}
-
-/// Returns a free port on a random loopback address, which no outgoing connection takes.
-pub fn allocate_address() -> SocketAddr {
-    let host =
-        Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
 
 /// PostgreSQL refuses to run as root.
@@ -49,25 +41,22 @@ fn create_directory() -> TempDir {
     directory
 }
 
-#[track_caller]
-fn run_command(command: &mut Command) {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-}
-
 impl Production {
     pub async fn start(programs: &Programs) -> Self {
         let directory = create_directory();
         fs::write(directory.path().join("password"), PASSWORD).unwrap();
-        run_command(create_command(programs, "initdb", directory.path()).args([
-            "--pgdata=data",
-            "--username=postgres",
-            "--pwfile=password",
-            "--auth=scram-sha-256",
-            "--encoding=UTF8",
-            "--locale=C.UTF-8",
-            "--no-sync",
-        ]));
+        run_expecting(
+            0,
+            create_command(programs, "initdb", directory.path()).args([
+                "--pgdata=data",
+                "--username=postgres",
+                "--pwfile=password",
+                "--auth=scram-sha-256",
+                "--encoding=UTF8",
+                "--locale=C.UTF-8",
+                "--no-sync",
+            ]),
+        );
         let production = Self::spawn(programs, directory).await;
         let client = production.connect_to("postgres").await.unwrap();
         let roles = format!(
@@ -85,7 +74,7 @@ impl Production {
         let directory = create_directory();
         let mut command = create_command(&self.programs, "pg_basebackup", directory.path());
         command.args(["--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync"]);
-        run_command(command.arg("--dbname").arg(self.format_url("postgres")));
+        run_expecting(0, command.arg("--dbname").arg(self.format_url("postgres")));
         Self::spawn(&self.programs, directory).await
     }
 
@@ -110,7 +99,10 @@ impl Production {
             .spawn()
             .unwrap();
         let production = Self { programs: programs.clone(), address, process, directory };
-        wait_until(async || production.connect_to("postgres").await).await;
+        wait_until_ok(async || {
+            production.connect_to("postgres").await.map_err(|error| error.to_string())
+        })
+        .await;
         production
     }
 
@@ -143,7 +135,7 @@ impl Production {
     pub async fn set_parameter(&self, name: &str, value: &str) {
         self.execute(&format!("ALTER SYSTEM SET {name} = '{value}'")).await;
         self.execute("SELECT pg_reload_conf()").await;
-        wait_until(async || {
+        wait_until_ok(async || {
             let row = self.connect().await.query_one("SELECT current_setting($1)", &[&name]).await;
             let current_value: String = row.unwrap().get(0);
             (current_value == value).then_some(()).ok_or(current_value)

@@ -83,13 +83,13 @@ async fn refuses_what_would_make_it_wrong_and_leaves_nothing() {
     assert!(!error.contains("Scotland"));
 
     fixture.builder.config.snapshot.empty_tables = vec!["public.peple".into()];
-    assert_contains(get_snapshot_error(&fixture).await, "empty_tables has \"public.peple\"");
+    assert_contains(&get_snapshot_error(&fixture).await, "empty_tables has \"public.peple\"");
     fixture.builder.config.snapshot.empty_tables = vec!["people".into()];
     fixture.builder.config.snapshot.continued_sequences = vec!["public.*".into()];
     execute_during_snapshot(&mut fixture, "TRUNCATE audit; INSERT INTO audit VALUES ('truncated')")
         .await;
     assert_contains(
-        get_snapshot_error(&fixture).await,
+        &get_snapshot_error(&fixture).await,
         "cannot copy public.audit: production truncated",
     );
 
@@ -98,7 +98,7 @@ async fn refuses_what_would_make_it_wrong_and_leaves_nothing() {
         "ALTER ROLE reader NOBYPASSRLS; ALTER TABLE audit ENABLE ROW LEVEL SECURITY",
     )
     .await;
-    assert_contains(get_snapshot_error(&fixture).await, "would be affected by row-level security");
+    assert_contains(&get_snapshot_error(&fixture).await, "would be affected by row-level security");
 
     execute_during_snapshot(
         &mut fixture,
@@ -115,7 +115,7 @@ async fn cannot_write_to_production_even_as_its_superuser() {
     fixture.builder.config.source_url = Some(fixture.production.format_url("postgres"));
     let client = Source::new(&fixture.builder.config).unwrap().connect().await.unwrap();
     let error = client.batch_execute("DELETE FROM public.audit").await.unwrap_err();
-    assert_contains(format!("{error:?}"), "read-only transaction");
+    assert_contains(&format!("{error:?}"), "read-only transaction");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -146,17 +146,23 @@ async fn detects_every_kind_of_damage() {
     content[100] ^= 1;
     fs::write(&path, &content).unwrap();
     assert_contains(
-        open().unwrap().verify().unwrap_err(),
+        &open().unwrap().verify().unwrap_err().to_string(),
         "global/pg_control differs from its manifest",
     );
     fs::write(&path, &content[1..]).unwrap();
-    assert_contains(open().unwrap_err(), "global/pg_control differs from its manifest");
+    assert_contains(
+        &open().unwrap_err().to_string(),
+        "global/pg_control differs from its manifest",
+    );
     fs::remove_file(&path).unwrap();
-    assert_contains(open().unwrap_err(), "cannot read global/pg_control");
+    assert_contains(&open().unwrap_err().to_string(), "cannot read global/pg_control");
     let manifest_path = snapshot.directory().join("manifest.json");
     fs::write(&manifest_path, fs::read_to_string(&manifest_path).unwrap().replace("shop", "shoq"))
         .unwrap();
-    assert_contains(open().unwrap_err(), "its manifest does not match the checksum in its name");
+    assert_contains(
+        &open().unwrap_err().to_string(),
+        "its manifest does not match the checksum in its name",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -173,7 +179,10 @@ async fn verifies_productions_certificate_as_sslmode_says() {
         )
     };
     assert_eq!(connect("sslmode=prefer").await.unwrap(), "f");
-    assert_contains(connect("sslmode=require").await.unwrap_err(), "does not offer TLS");
+    assert_contains(
+        &connect("sslmode=require").await.unwrap_err().to_string(),
+        "does not offer TLS",
+    );
 
     let owner = shadowtee_database::get_file_owner();
     let install_certificate = |file_name: &str, host: String| {
@@ -196,15 +205,18 @@ async fn verifies_productions_certificate_as_sslmode_says() {
     assert_eq!(connect("sslmode=require").await.unwrap(), "t");
     assert_eq!(connect(&format!("sslmode=verify-ca&sslrootcert={misnamed}")).await.unwrap(), "t");
     assert_contains(
-        connect(&format!("sslmode=verify-full&sslrootcert={misnamed}")).await.unwrap_err(),
+        &connect(&format!("sslmode=verify-full&sslrootcert={misnamed}"))
+            .await
+            .unwrap_err()
+            .to_string(),
         "not valid for name",
     );
     assert_contains(
-        connect(&format!("sslmode=require&sslrootcert={correct}")).await.unwrap_err(),
+        &connect(&format!("sslmode=require&sslrootcert={correct}")).await.unwrap_err().to_string(),
         "invalid peer certificate",
     );
     assert_contains(
-        connect("sslmode=verify-full").await.unwrap_err(),
+        &connect("sslmode=verify-full").await.unwrap_err().to_string(),
         "needs the parameter sslrootcert",
     );
     use_certificate(&correct).await;

@@ -90,8 +90,9 @@ impl Globals {
         }
         let client = target.connector().connect("template1").await?;
         client.batch_execute(&self.role_statements).await.describe_sql("create the roles")?;
-        // `template1` is enough for maintenance, and production's database may have this name.
-        client.batch_execute("DROP DATABASE postgres").await.describe_sql("drop a database")?;
+        if target.database_name == "postgres" {
+            client.batch_execute("DROP DATABASE postgres").await.describe_sql("drop a database")?;
+        }
 
         let statement: &str = self.database.get("create_statement");
         let locale: &str = self.database.get("locale_clause");

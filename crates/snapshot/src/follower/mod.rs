@@ -55,6 +55,8 @@ pub(crate) struct Follower {
     state: State,
     statements: StatementBuilder,
     session: Option<Session>,
+    /// Whether the current outage has been logged.
+    is_disconnected: bool,
     schema_checked_at: Instant,
     target: Target,
     storage: OwnedDirectory,
@@ -154,6 +156,7 @@ impl Follower {
             state,
             statements,
             session: None,
+            is_disconnected: false,
             schema_checked_at,
             target,
             storage,
@@ -175,9 +178,14 @@ impl Follower {
                 result = self.check_schema(false).await;
             }
             match result {
-                Ok(()) | Err(SnapshotError::Diverged(_)) => return result,
+                Ok(()) | Err(SnapshotError::Diverged(_)) => {
+                    self.is_disconnected = false;
+                    return result;
+                }
+                Err(_) if self.is_disconnected => {}
                 Err(error) => tracing::warn!("the follower will reconnect: {error}"),
             }
+            self.is_disconnected = true;
             if stop.run_until_cancelled(tokio::time::sleep(RECONNECT_INTERVAL)).await.is_none() {
                 return Ok(());
             }
@@ -195,6 +203,9 @@ impl Follower {
     }
 
     async fn open_session(&self) -> Result<Session> {
+        if self.state.applied.is_uncertain {
+            return Err(SnapshotError::Diverged("a commit was interrupted".into()));
+        }
         let (slot_name, position) =
             (&self.builder.config.snapshot.slot_name, self.state.applied.position);
         let confirmed_position =

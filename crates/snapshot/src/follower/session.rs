@@ -32,6 +32,8 @@ pub(super) struct AppliedState {
     pub(super) position: Lsn,
     /// The tables that were truncated since their file nodes were recorded.
     pub(super) truncated_tables: BTreeSet<u32>,
+    /// A commit was cancelled or failed, so the cluster may be ahead of `position`.
+    pub(super) is_uncertain: bool,
 }
 
 /// Dropping it rolls back what it has not committed.
@@ -223,9 +225,10 @@ impl Session {
     async fn commit(&mut self, applied: &mut AppliedState) -> Result<()> {
         self.execute_batch().await?;
         if std::mem::take(&mut self.has_open_transaction) {
+            applied.is_uncertain = true;
             self.client.batch_execute("COMMIT").await.map_err(to_divergence)?;
         }
-        applied.position = self.received_position;
+        (applied.position, applied.is_uncertain) = (self.received_position, false);
         self.connection.queue_status(applied.position, true);
         Ok(self.connection.flush().await?)
     }

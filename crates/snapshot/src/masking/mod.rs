@@ -100,3 +100,71 @@ fn escape_field(value: &str, output: &mut String) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+    use shadowtee_masking::{ColumnType, Key, Policy};
+
+    use super::*;
+    use crate::schema::ValueType;
+
+    const SECRET: &str = "Zebediah";
+    /// The secret among the syntax of `COPY`, arrays, ranges and composite values.
+    const AWKWARD_TEXT: &str = r#"( Zebediah |NULL|empty|é|\\N|\\\\|\\t|[\t"{}()\[\],=]){0,12}"#;
+
+    fn create_row_masker(value_type: &ValueType) -> RowMasker {
+        let masker = Masker::new(&Key::from_bytes([1; 32]), &Policy::default());
+        let create_scalar = |column_type| masker.create_column_masker("s", "t", "c", column_type);
+        let columns = vec![ValueMasker::from_type(value_type, &create_scalar)];
+        RowMasker { columns, unescaped_value: String::new() }
+    }
+
+    fn generate_type() -> impl Strategy<Value = ValueType> {
+        Just(ValueType::Scalar(ColumnType::Text { max_length: None })).prop_recursive(
+            2,
+            4,
+            2,
+            |inner| {
+                prop_oneof![
+                    inner.clone().prop_map(|element| ValueType::Array {
+                        element: element.into(),
+                        delimiter: b','
+                    }),
+                    inner.clone().prop_map(|bound| ValueType::Range(bound.into())),
+                    prop::collection::vec(inner, 1..3).prop_map(ValueType::Composite),
+                ]
+            },
+        )
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            cases: 5000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+        })]
+
+        #[test]
+        fn malformed_values_never_leak_or_break_the_row(
+            value_type in generate_type(),
+            (opening, closing) in prop::sample::select(&[("{", "}"), ("(", ")"), ("[", ")"), ("", "")][..]),
+            text in AWKWARD_TEXT,
+        ) {
+            let mut output = String::new();
+            let row = format!("{opening}{text}{closing}\n");
+            match create_row_masker(&value_type).mask_row(row.as_bytes(), &mut output) {
+                Ok(()) => prop_assert_eq!(output.find(['\t', '\n']), Some(output.len() - 1)),
+                Err(error) => output = error,
+            }
+            prop_assert!(!output.contains(SECRET), "{row:?} became {output:?}");
+        }
+
+        #[test]
+        fn escaping_is_reversible(value in "[\\x00-\\x20\\\\a-zé]{0,12}") {
+            let (mut escaped, mut unescaped) = (String::new(), String::new());
+            escape_field(&value, &mut escaped);
+            unescape_field(&escaped, &mut unescaped);
+            prop_assert_eq!(unescaped, value);
+        }
+    }
+}

@@ -23,7 +23,7 @@ impl ValueMasker {
         })
     }
 
-    fn from_type(
+    pub(super) fn from_type(
         value_type: &ValueType,
         create_scalar: &impl Fn(shadowtee_masking::ColumnType) -> ColumnMasker,
     ) -> Self {
@@ -98,8 +98,11 @@ fn mask_array(
     output: &mut String,
 ) -> Result<(), String> {
     // Dimensions such as `[0:2]=` can precede the first brace.
-    let (dimensions, elements) = input.0.split_at(input.0.find('{').ok_or(MALFORMED_VALUE)?);
-    output.push_str(dimensions);
+    let elements = input.0.trim_start_matches(|character| "[-0123456789:]=".contains(character));
+    if !elements.starts_with('{') {
+        return Err(MALFORMED_VALUE.into());
+    }
+    output.push_str(&input.0[..input.0.len() - elements.len()]);
     input.0 = elements;
     while !input.0.is_empty() {
         if let Some(separator) = input.take_one_of(&['{', '}', delimiter]) {
