@@ -37,6 +37,9 @@ pub enum DatabaseError {
         /// The server's or client's message.
         cause: String,
     },
+    /// A statement failed because of the host, so the overlay may lack a write.
+    #[error("the shadow database's host made a statement fail: {0}")]
+    HostFailure(String),
     /// A replication connection failed.
     #[error("logical decoding failed: {0}")]
     Replication(String),

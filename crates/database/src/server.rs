@@ -20,7 +20,7 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::error::{DatabaseError, Result, SqlContext};
 use crate::replication::ReplicationConnection;
-use crate::server_log::ServerLog;
+use crate::server_log::{LINE_PREFIX, ServerLog};
 use crate::{ConnectionCount, Programs};
 
 /// The cluster's bootstrap superuser. It can connect only through the unix socket, which the
@@ -50,13 +50,16 @@ const STARTUP_TIMEOUT: Duration = Duration::from_mins(10);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// No setting can override these. A server that restarts by itself would hide the crash.
-const FIXED_SETTINGS: [(&str, &str); 9] = [
+const FIXED_SETTINGS: [(&str, &str); 12] = [
     ("archive_mode", "off"),
     ("hba_file", HBA_PATH),
     ("lc_messages", "C"),
-    ("log_line_prefix", ""),
+    ("log_destination", "stderr"),
+    ("log_error_verbosity", "terse"),
+    ("log_line_prefix", LINE_PREFIX),
     ("log_min_error_statement", "panic"),
-    ("log_min_messages", "log"),
+    ("log_min_messages", "error"),
+    ("logging_collector", "off"),
     ("max_logical_replication_workers", "0"),
     ("restart_after_crash", "off"),
     ("unix_socket_directories", SOCKET_PATH),
@@ -147,6 +150,10 @@ impl Server {
     /// Connects as the superuser.
     pub fn connector(&self) -> &Connector {
         &self.connector
+    }
+
+    pub(crate) fn log(&self) -> &ServerLog {
+        &self.log
     }
 
     /// Returns the connections of roles other than [`ADMIN_ROLE`] since the last call. It needs the

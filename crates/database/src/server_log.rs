@@ -5,19 +5,20 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+use tokio::sync::watch;
 
-use crate::ADMIN_ROLE;
+use crate::{ADMIN_ROLE, DatabaseError};
 
+/// Each line starts with its SQLSTATE and [`CODE_SEPARATOR`].
+pub(crate) const LINE_PREFIX: &str = "%e| ";
+const CODE_SEPARATOR: &str = "| ";
+/// Followed by the barrier's number.
+pub(crate) const BARRIER_MESSAGE: &str = "shadowtee barrier ";
+/// Lack of descriptors, disk or memory; an I/O error; a corrupt table or index.
+const HOST_FAILURE_CODES: [&str; 6] = ["53000", "53100", "53200", "58030", "XX001", "XX002"];
 const MAX_LINE_BYTES: u64 = 1024;
 const MAX_LINE_COUNT: usize = 12;
 const MAX_CLIENT_COUNT: usize = 256;
-const STORAGE_FAILURES: [&str; 5] = [
-    ": No space left on device",
-    ": Disk quota exceeded",
-    ": Input/output error",
-    ": Transport endpoint is not connected",
-    ": wrote only ",
-];
 
 /// How often one role connected to one database.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,30 +32,47 @@ pub struct ConnectionCount {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct ServerLog(Arc<Mutex<State>>);
+pub(crate) struct ServerLog {
+    state: Arc<Mutex<State>>,
+    /// The highest barrier that has been logged, or `u64::MAX` after the end of the log.
+    last_barrier: watch::Sender<u64>,
+}
 
 #[derive(Default)]
 struct State {
     last_lines: VecDeque<String>,
-    storage_failure: Option<String>,
     connection_counts: BTreeMap<(String, String), u64>,
+    first_host_failure: Option<String>,
 }
 
 impl ServerLog {
     /// Reads `output` to its end.
     pub(crate) async fn collect_output(self, output: Option<impl AsyncRead + Unpin>) {
         let Some(mut reader) = output.map(BufReader::new) else { return };
-        let mut line = Vec::new();
+        let (mut line, mut is_continuation) = (Vec::new(), false);
         while let Ok(1..) = (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {
-            self.add_line(String::from_utf8_lossy(&line).trim_end());
+            let text = String::from_utf8_lossy(&line);
+            // A long message of one process can be interrupted by a whole line of another.
+            match text
+                .rsplit_once(BARRIER_MESSAGE)
+                .and_then(|parts| parts.1.trim().parse::<u64>().ok())
+            {
+                Some(number) => self.last_barrier.send_modify(|last| *last = number.max(*last)),
+                None if is_continuation => {}
+                None => self.add_line(text.trim_end()),
+            }
+            is_continuation = !line.ends_with(b"\n");
             line.clear();
         }
+        self.last_barrier.send_replace(u64::MAX);
     }
 
     fn add_line(&self, line: &str) {
-        let mut state = self.0.lock();
-        if is_storage_failure(line) {
-            state.storage_failure.get_or_insert_with(|| line.into());
+        let (code, line) = line.split_once(CODE_SEPARATOR).unwrap_or(("", line));
+        let mut state = self.state.lock();
+        if HOST_FAILURE_CODES.contains(&code) || code.starts_with("58") && line.contains("\"base/")
+        {
+            state.first_host_failure.get_or_insert_with(|| line.into());
         }
         if let Some((role, database)) = parse_connection(line) {
             if role != ADMIN_ROLE && state.connection_counts.len() < MAX_CLIENT_COUNT {
@@ -68,27 +86,26 @@ impl ServerLog {
         }
     }
 
+    /// Waits until the barrier `number` is logged, and fails if the host has made any statement
+    /// fail. The server logs an error before it tells the client. Cancel safe.
+    pub(crate) async fn check_health(&self, number: u64) -> Result<(), DatabaseError> {
+        let _ = self.last_barrier.subscribe().wait_for(|&last| last >= number).await;
+        self.find_storage_failure()
+            .map_or(Ok(()), |message| Err(DatabaseError::HostFailure(message)))
+    }
+
     pub(crate) fn find_storage_failure(&self) -> Option<String> {
-        self.0.lock().storage_failure.clone()
+        self.state.lock().first_host_failure.clone()
     }
 
     pub(crate) fn get_last_lines(&self) -> String {
-        self.0.lock().last_lines.make_contiguous().join("\n")
+        self.state.lock().last_lines.make_contiguous().join("\n")
     }
 
     pub(crate) fn take_connection_counts(&self) -> Vec<ConnectionCount> {
-        let counts = std::mem::take(&mut self.0.lock().connection_counts).into_iter();
+        let counts = std::mem::take(&mut self.state.lock().connection_counts).into_iter();
         counts.map(|((role, database), count)| ConnectionCount { role, database, count }).collect()
     }
-}
-
-/// Whether `line` reports a statement or a session that failed because of the server's disk.
-fn is_storage_failure(line: &str) -> bool {
-    let message = line.strip_prefix("ERROR:  ").or(line.strip_prefix("FATAL:  "));
-    message.is_some_and(|message| {
-        message.starts_with("could not ")
-            && STORAGE_FAILURES.iter().any(|cause| message.contains(cause))
-    })
 }
 
 fn parse_connection(line: &str) -> Option<(&str, &str)> {
@@ -96,22 +113,4 @@ fn parse_connection(line: &str) -> Option<(&str, &str)> {
     let (role, rest) = fields.split_once(" database=")?;
     let end = [" application_name=", " SSL enabled"].iter().find_map(|field| rest.find(field));
     Some((role, &rest[..end.unwrap_or(rest.len())]))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn remembers_a_storage_failure_but_not_a_value_that_quotes_one() {
-        let log = ServerLog::default();
-        log.add_line(
-            "ERROR:  invalid input syntax for type integer: \": No space left on device\"",
-        );
-        assert_eq!(log.find_storage_failure(), None);
-        let line = "ERROR:  could not extend file \"base/5/16400\": No space left on device";
-        log.add_line(line);
-        (0..2 * MAX_LINE_COUNT).for_each(|_| log.add_line("LOG:  checkpoint complete"));
-        assert_eq!(log.find_storage_failure().as_deref(), Some(line));
-    }
 }

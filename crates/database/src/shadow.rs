@@ -207,7 +207,7 @@ impl ShadowDatabase {
     /// Starts reporting the transactions that commit from now on. It waits for open transactions
     /// to end, so call it before the service starts.
     pub async fn open_change_stream(&self) -> Result<ChangeStream> {
-        ChangeStream::open(self.server.connector(), &self.database_name).await
+        ChangeStream::open(&self.server, &self.database_name).await
     }
 
     /// Connects to the service's database as the superuser, with `search_path=pg_catalog`.

@@ -8,14 +8,15 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use shadowtee_capture::RowChange;
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::Client;
 
 use self::clock::ClockSamples;
 use self::tables::Tables;
-use crate::Connector;
+use crate::Server;
 use crate::decoding::{Message, parse_message};
 use crate::error::{Result, SqlContext};
 use crate::replication::{Lsn, ReplicationConnection, ReplicationEvent};
+use crate::server_log::{BARRIER_MESSAGE, ServerLog};
 
 const BARRIER_PREFIX: &str = "shadowtee_barrier";
 /// A batch ends after the transaction that reaches this size, and a transaction is truncated at it.
@@ -49,8 +50,7 @@ pub struct ChangeBatch {
 pub struct ChangeStream {
     connection: ReplicationConnection,
     client: Client,
-    barrier_statement: Statement,
-    barrier_count: u64,
+    log: ServerLog,
     tables: Tables,
     clock: ClockSamples,
     /// Received but not applied, because a read was cancelled.
@@ -68,28 +68,25 @@ struct OpenTransaction {
     byte_count: usize,
 }
 
+/// Returns a number above all that it has returned before.
+fn allocate_number() -> u64 {
+    static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
+    NEXT_NUMBER.fetch_add(1, Ordering::Relaxed)
+}
+
 impl ChangeStream {
-    pub(crate) async fn open(connector: &Connector, database: &str) -> Result<Self> {
-        static STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
-        let stream_index = STREAM_COUNT.fetch_add(1, Ordering::Relaxed);
-        let slot_name = format!("shadowtee_{stream_index}");
+    pub(crate) async fn open(server: &Server, database: &str) -> Result<Self> {
+        let (connector, slot_name) =
+            (server.connector(), format!("shadowtee_{}", allocate_number()));
         let clock = ClockSamples::new();
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position).await?;
         let client = connector.connect(database).await?;
-        // A transactional message is decoded in commit order, and its commit flushes the WAL even
-        // if the service turned synchronous_commit off.
-        let barrier_query =
-            format!("SELECT pg_logical_emit_message(true, '{BARRIER_PREFIX}', $1::text)");
-        let barrier_statement =
-            client.prepare(&barrier_query).await.describe_sql("prepare the barrier")?;
         Ok(Self {
             connection,
             client,
-            barrier_statement,
-            // Streams on one database must not mistake each other's barriers for their own.
-            barrier_count: stream_index << 40,
+            log: server.log().clone(),
             tables: Tables::default(),
             clock,
             pending_message: None,
@@ -101,13 +98,21 @@ impl ChangeStream {
     }
 
     /// Returns the transactions that committed before this call and have not been returned yet.
-    /// It fails once the server has ended. Cancel safe.
+    /// It fails once the server has ended, or once a full disk or another failure of the host has
+    /// made a statement fail, since a write may then be missing. Cancel safe.
     pub async fn read_committed(&mut self) -> Result<ChangeBatch> {
-        self.barrier_count += 1;
-        let barrier = self.barrier_count.to_string();
         let started_at = Instant::now();
-        let result = self.client.execute(&self.barrier_statement, &[&barrier]).await;
+        let number = allocate_number();
+        let barrier = number.to_string();
+        // A transactional message is decoded in commit order, and its commit flushes the WAL even
+        // if the service turned synchronous_commit off.
+        let statement = format!(
+            "DO $$ BEGIN PERFORM pg_logical_emit_message(true, '{BARRIER_PREFIX}', text '{barrier}'); \
+             RAISE LOG '{BARRIER_MESSAGE}{barrier}'; END $$"
+        );
+        let result = self.client.batch_execute(&statement).await;
         result.describe_sql("write a barrier to the shadow database")?;
+        self.log.check_health(number).await?;
         self.clock.take_sample();
         let mut is_caught_up = false;
         while !is_caught_up && self.batch_bytes < MAX_BATCH_BYTES {

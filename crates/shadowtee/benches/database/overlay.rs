@@ -37,6 +37,9 @@ pub struct Options {
     /// How many FUSE overlays read the same table in the page cache measurement.
     #[arg(long, default_value_t = 50)]
     overlay_count: usize,
+    /// A server parameter for every backend.
+    #[arg(long = "setting", value_name = "NAME=VALUE")]
+    settings: Vec<String>,
 }
 
 struct Bench {
@@ -129,7 +132,13 @@ impl Bench {
         snapshot: &Snapshot,
         backend: OverlayBackend,
     ) -> Result<DatabaseImage, DatabaseError> {
-        let config = DatabaseConfig { overlay_backend: Some(backend), ..DatabaseConfig::default() };
+        let settings = self.options.settings.iter().filter_map(|setting| setting.split_once('='));
+        let settings = settings.map(|(name, value)| (name.into(), value.into())).collect();
+        let config = DatabaseConfig {
+            overlay_backend: Some(backend),
+            settings,
+            ..DatabaseConfig::default()
+        };
         DatabaseImage::open(snapshot, &config, &self.directory).await
     }
 

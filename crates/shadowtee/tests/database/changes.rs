@@ -188,3 +188,29 @@ async fn accepts_productions_connection_url_with_tls() {
     assert_eq!(counts, [ConnectionCount { role: "app".into(), database: "shop".into(), count: 1 }]);
     assert_eq!(shadow.query("SELECT count(*) FROM carts").await, "0");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fails_after_the_host_has_made_a_statement_fail() {
+    let fixture = Fixture::create(SCHEMA, KEEP_ALL_POLICY).await;
+    let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    for (statement, expected) in [
+        ("COPY (SELECT repeat('x', 100000)) TO '/dev/full'", "No space left on device"),
+        ("INSERT INTO parts VALUES (1)", "file \"base/"),
+    ] {
+        let shadow = fixture.start_shadow_on(&snapshot).await;
+        let mut stream = shadow.database.open_change_stream().await.unwrap();
+        let client = shadow.connect_as("postgres").await.unwrap();
+        // The service's own errors say nothing about the host, whatever they quote.
+        for own_error in
+            ["INSERT INTO carts VALUES (1)", "SELECT (repeat('x', 5000) || E'\\n53100| a')::int"]
+        {
+            client.batch_execute(own_error).await.unwrap_err();
+        }
+        stream.read_committed().await.unwrap();
+        std::fs::remove_dir_all(shadow.directory.join("overlay")).unwrap();
+        client.batch_execute(statement).await.unwrap_err();
+        for _ in 0..2 {
+            assert_contains(&stream.read_committed().await.unwrap_err().to_string(), expected);
+        }
+    }
+}

@@ -4,13 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{SinkExt, TryStreamExt};
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shadowtee_database::{SqlContext, describe_sql_error};
+use shadowtee_database::{SqlContext, describe_sql_error, run_blocking};
 use shadowtee_masking::Masker;
 use shadowtee_overlay::check_free_space;
 use tokio::task::JoinSet;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, CopyOutStream};
 
 use super::{SourceView, Target, begin_transaction};
 use crate::error::{Result, SnapshotError};
@@ -23,7 +23,9 @@ use crate::{Progress, SnapshotBuilder};
 const CHUNK_PAGE_COUNT: u64 = 16_384;
 /// The first release that reads a range of pages without scanning the whole table.
 const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 256 << 10;
+/// Masking a row costs more than either server spends on it, so each stream masks on several cores.
+const CONCURRENT_BATCH_COUNT: usize = 6;
 
 /// A range of one table's pages.
 pub(super) struct Chunk {
@@ -131,40 +133,32 @@ impl CopyStream {
     async fn copy_chunk(&mut self, chunk: &Chunk) -> Result<(), String> {
         self.lock_table(&chunk.table).await?;
         let (source_statement, target_statement) = chunk.format_statements();
-        let mut row_masker = RowMasker::new(&self.masker, &chunk.table);
-        let mut rows = pin!(
-            self.source_client.copy_out(&source_statement).await.map_err(describe_source_error)?
-        );
-        let mut sink = pin!(
-            self.target_client.copy_in(&target_statement).await.map_err(describe_target_error)?
-        );
-        let mut is_finished = false;
-        while !is_finished {
-            let mut batch = String::with_capacity(2 * BATCH_BYTES);
-            let (mut row_count, mut byte_count) = (0, 0);
-            while !is_finished && batch.len() < BATCH_BYTES {
-                // The server sends each row as one message.
-                match rows.try_next().await.map_err(describe_source_error)? {
-                    Some(row) => {
-                        row_masker.mask_row(&row, &mut batch)?;
-                        (row_count, byte_count) = (row_count + 1, byte_count + row.len() as u64);
-                    }
-                    None => is_finished = true,
-                }
+        let rows =
+            self.source_client.copy_out(&source_statement).await.map_err(describe_source_error)?;
+        let sink =
+            self.target_client.copy_in(&target_statement).await.map_err(describe_target_error)?;
+        let mut sink = pin!(sink);
+        let idle_maskers = Arc::new(Mutex::new(Vec::new()));
+        let batches = collect_batches(rows).map_ok(|rows| {
+            let row_masker = idle_maskers.lock().pop();
+            let row_masker =
+                row_masker.unwrap_or_else(|| RowMasker::new(&self.masker, &chunk.table));
+            let (idle_maskers, progress) = (idle_maskers.clone(), self.progress.clone());
+            run_blocking(move || {
+                let mut row_masker = row_masker;
+                let batch = mask_batch(&mut row_masker, &rows, &progress);
+                idle_maskers.lock().push(row_masker);
+                batch
+            })
+        });
+        let mut batches = pin!(batches.try_buffered(CONCURRENT_BATCH_COUNT));
+        while let Some(batch) = batches.try_next().await? {
+            if let Err(error) = sink.feed(batch).await {
+                // Only `finish` returns the server's reason.
+                return Err(describe_target_error(sink.finish().await.err().unwrap_or(error)));
             }
-            if sink.feed(Bytes::from(batch)).await.is_err() {
-                break;
-            }
-            self.progress.update(|report| {
-                report.row_count += row_count;
-                report.byte_count += byte_count;
-            });
         }
-        // After a failed `feed`, this returns the server's reason.
         sink.finish().await.map_err(describe_target_error)?;
-        if !is_finished {
-            return Err("the snapshot's server stopped reading".into());
-        }
         self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
         self.source_client.batch_execute("COMMIT").await.map_err(describe_source_error)
     }
@@ -189,6 +183,35 @@ impl CopyStream {
         }
         Ok(())
     }
+}
+
+/// Groups `rows`, which the server sends one to a message, into batches of about [`BATCH_BYTES`].
+fn collect_batches(rows: CopyOutStream) -> impl Stream<Item = Result<Vec<Bytes>, String>> {
+    stream::try_unfold(Box::pin(rows.fuse()), |mut rows| async move {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < BATCH_BYTES
+            && let Some(row) = rows.try_next().await.map_err(describe_source_error)?
+        {
+            byte_count += row.len() + size_of::<Bytes>();
+            batch.push(row);
+        }
+        Ok((!batch.is_empty()).then_some((batch, rows)))
+    })
+}
+
+fn mask_batch(
+    row_masker: &mut RowMasker,
+    rows: &[Bytes],
+    progress: &Progress,
+) -> Result<Bytes, String> {
+    let byte_count: usize = rows.iter().map(Bytes::len).sum();
+    let mut output = String::with_capacity(byte_count + byte_count / 8);
+    rows.iter().try_for_each(|row| row_masker.mask_row(row, &mut output))?;
+    progress.update(|report| {
+        report.row_count += rows.len() as u64;
+        report.byte_count += byte_count as u64;
+    });
+    Ok(output.into())
 }
 
 impl Chunk {
