@@ -172,5 +172,7 @@ impl Environment {
 }
 
 fn get_replay_time(capture: &Capture) -> ReplayTime {
-    ReplayTime { captured_at: capture.header.timestamp, wall_clock: SystemTime::now().into() }
+    // Production checked a token when the request arrived, and it may have expired by the response.
+    let captured_at = capture.header.timestamp - capture.latency;
+    ReplayTime { captured_at, wall_clock: SystemTime::now().into() }
 }
