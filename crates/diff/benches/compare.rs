@@ -15,22 +15,6 @@ const ROUND_COUNT: usize = 7;
 /// An order's identifier in production, the control and the candidate.
 const ORDER_IDS: [u64; 3] = [1001, 1_000_000_001, 1_000_000_002];
 
-struct KeyedMasker(Masker);
-
-impl TextMasker for KeyedMasker {
-    fn mask_text(&self, text: &str) -> String {
-        self.0.tokenize_text(text)
-    }
-
-    fn scrub_text(&self, text: &str) -> String {
-        self.0.scrub_text(text)
-    }
-
-    fn is_redacted(&self, _text: &str) -> bool {
-        false
-    }
-}
-
 /// Builds a response of about 1 KB.
 fn build_outcome(order_id: u64, second: usize, total: u64) -> Outcome {
     let items = (0..10).map(|index| {
@@ -75,7 +59,7 @@ fn build_capture(outcome: Outcome) -> Capture {
 
 /// Prints the least and the greatest time per request over the rounds.
 fn measure(name: &str, [production, control, candidate]: [Outcome; 3], expected: VerdictKind) {
-    let masker = KeyedMasker(Masker::new(&Key::from_bytes([7; 32]), &Policy::default()));
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::default());
     let comparator = Comparator::new(&CompareConfig::default(), Arc::new(masker));
     let (capture, effects) = (build_capture(production), Effects::default());
     let (mut session, mut summary) = (SessionState::default(), RunSummary::default());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shadowtee_capture::{Capture, Outcome, Request, RowChange};
+use shadowtee_masking::{Masker, REDACTED_TEXT};
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
 pub trait TextMasker: Send + Sync {
@@ -13,6 +14,20 @@ pub trait TextMasker: Send + Sync {
     /// Whether `text` can only be the result of the action `redact`. A constant that is also a
     /// plausible value, such as `1111`, does not count.
     fn is_redacted(&self, text: &str) -> bool;
+}
+
+impl TextMasker for Masker {
+    fn mask_text(&self, text: &str) -> String {
+        self.tokenize_text(text)
+    }
+
+    fn scrub_text(&self, text: &str) -> String {
+        Masker::scrub_text(self, text)
+    }
+
+    fn is_redacted(&self, text: &str) -> bool {
+        text == REDACTED_TEXT
+    }
 }
 
 /// The masker for data that was never masked.

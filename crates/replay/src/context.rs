@@ -9,9 +9,9 @@ use shadowtee_capture::{
     Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run};
-use shadowtee_diff::{Comparator, Production, TextMasker};
+use shadowtee_diff::{Comparator, Production};
 use shadowtee_interceptor::SharedRecordings;
-use shadowtee_masking::{Masker, Policy, REDACTED_TEXT};
+use shadowtee_masking::{Masker, Policy};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
@@ -19,23 +19,6 @@ use crate::credentials::TokenSigner;
 use crate::intake::RecordedRequest;
 use crate::stall::{StallDetector, TICK_INTERVAL};
 use crate::{Host, ReplayError};
-
-struct ComparisonMasker(Masker);
-
-impl TextMasker for ComparisonMasker {
-    fn mask_text(&self, text: &str) -> String {
-        self.0.tokenize_text(text)
-    }
-
-    fn scrub_text(&self, text: &str) -> String {
-        self.0.scrub_text(text)
-    }
-
-    fn is_redacted(&self, text: &str) -> bool {
-        // A redacted CVC is `111`, which may as well be an identifier or an amount.
-        text == REDACTED_TEXT
-    }
-}
 
 pub(crate) struct RunContext {
     pub host: Arc<Host>,
@@ -77,8 +60,7 @@ impl RunContext {
                 expected: run.policy.fingerprint,
             });
         }
-        let comparator =
-            Comparator::new(&run.spec.compare, Arc::new(ComparisonMasker(masker.clone())));
+        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()));
         Ok(Rc::new(Self {
             name: name.into(),
             decoder: RefCell::new(host.log.create_decoder()?),

@@ -37,6 +37,17 @@ pub(crate) struct NewMapping<'a> {
     pub(crate) is_namespace_inferred: bool,
 }
 
+impl<'a> NewMapping<'a> {
+    /// A value that is unique by itself.
+    pub(crate) fn without_namespace(
+        production: &'a str,
+        control: &'a str,
+        candidate: &'a str,
+    ) -> Self {
+        Self { production, control, candidate, namespace: None, is_namespace_inferred: false }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Mapping {
     /// Production's, the control's and the candidate's value, concatenated.

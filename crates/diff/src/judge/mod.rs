@@ -186,14 +186,7 @@ impl<'a> Judge<'a> {
             }
             if self.is_always_generated(delta) {
                 if production.len() >= MIN_CREDENTIAL_LENGTH {
-                    let (control, namespace, is_namespace_inferred) = ("", None, false);
-                    session.learn(NewMapping {
-                        production,
-                        control,
-                        candidate,
-                        namespace,
-                        is_namespace_inferred,
-                    });
+                    session.learn(NewMapping::without_namespace(production, "", candidate));
                 }
                 return self.findings.add_noise(self.channel, &delta.field);
             }

@@ -229,14 +229,7 @@ impl<'a> Judge<'a> {
             if let Some(((production, control), (_, candidate))) = witness.as_texts().zip(candidate)
                 && (is_opaque(control) || is_long_cookie(witness))
             {
-                let (namespace, is_namespace_inferred) = (None, false);
-                session.learn(NewMapping {
-                    production,
-                    control,
-                    candidate,
-                    namespace,
-                    is_namespace_inferred,
-                });
+                session.learn(NewMapping::without_namespace(production, control, candidate));
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shadowtee_capture::*;
 use shadowtee_config::CompareConfig;
 use shadowtee_diff::*;
-use shadowtee_masking::{Direction, Key, Masker, Policy, REDACTED_TEXT};
+use shadowtee_masking::{Direction, Key, Masker, Policy};
 use shadowtee_verdict::{Comparison, Disposition, VerdictKind};
 
 /// What one side did.
@@ -142,22 +142,6 @@ impl Behavior {
     }
 }
 
-struct KeyedMasker(Masker);
-
-impl TextMasker for KeyedMasker {
-    fn mask_text(&self, text: &str) -> String {
-        self.0.tokenize_text(text)
-    }
-
-    fn scrub_text(&self, text: &str) -> String {
-        self.0.scrub_text(text)
-    }
-
-    fn is_redacted(&self, text: &str) -> bool {
-        text == REDACTED_TEXT
-    }
-}
-
 pub struct Session {
     comparator: Comparator,
     pub state: SessionState,
@@ -187,8 +171,7 @@ impl Session {
     /// Production's side is masked under `policy`.
     pub fn with_policy(policy: &str) -> Self {
         let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap());
-        let comparator =
-            Comparator::new(&CompareConfig::default(), Arc::new(KeyedMasker(masker.clone())));
+        let comparator = Comparator::new(&CompareConfig::default(), Arc::new(masker.clone()));
         Self { comparator, masker: Some(masker), ..Self::new() }
     }
 
