@@ -14,13 +14,17 @@ p99 in ms at 4,000 requests/s, from `make bench-gateway` on a quiet machine. Wit
 | Policy | Gateway | Envoy module |
 |---|---|---|
 | Nice 10 (median of 3) | 2.18 | 8.36, with one worker |
-| Nice 10, `SCHED_BATCH`, 0.1 ms slice (median of 5); the default | 1.32 | 2.85 |
+| Nice 10, `SCHED_BATCH`, 0.1 ms slice (median of 5) | 1.32 | 2.85 |
 | `SCHED_IDLE` (median of 5) | 0.29 | 1.04 |
 
 The short slice was expected to bound the delay near 0.1 ms, and did not. A likely cause, not
 verified, is that a slice ends only at a timer tick or a wake-up.
 
-Only `SCHED_IDLE` meets the gate, and it still saved every request. It is not the default because its
-weight is 3 against 1,024: on a machine whose cores are all busy, such as one that runs the whole demo
-or the tests, the agent would get almost no CPU. Production hosts should start the agent under it.
-Making it the default, with an opt-out for `up` and the tests, is the open step.
+Only `SCHED_IDLE` meets the gate, and it still saved every request. Its weight is 3 against 1,024, so on a
+machine whose cores are all busy the agent gets almost no CPU. That kept it from being the default at
+first. But P1 is a gate and lost copies are counted, so it is the default now, and the demo and the tests
+set `idle_priority = false`.
+
+The figures above have the whole process under the policy. The default applies it to the masking thread
+only, because the clock's precision depends on the other thread's wake-ups (see `cluster-time.md`). That
+thread sends a few small requests per second. Its effect on p99 has not been measured.

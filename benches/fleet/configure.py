@@ -41,6 +41,7 @@ port = {SERVICE_PORT}
         text += f'[worker."{host}"]\n'
     for host in arguments.gateway:
         text += f"""[agent."{host}"]
+idle_priority = false
 [gateway."{host}"]
 listen = "127.0.0.1:{GATEWAY_PORT}"
 upstream = "http://127.0.0.1:{SERVICE_PORT}"

@@ -6,7 +6,6 @@ TEE_PROXIES = ["gateway", "module", "recorder"]
 TEE_STATES = [
     "healthy",
     "shared_core",
-    "shared_idle",
     "agent_paused",
     "agent_killed",
     "log_paused",
@@ -24,7 +23,7 @@ class Case:
     """gateway, recorder, module (Envoy with the tee), envoy, nginx, or direct (no proxy)."""
     state: str
     """`off` and its control `off_again` copy nothing. In `shared_core` the agent runs on the
-    proxy's cores, and in `shared_idle` it does so under `SCHED_IDLE`."""
+    proxy's cores."""
     rate: int | None = BURST_RATE
     """None is saturation."""
     body_bytes: int = KIB

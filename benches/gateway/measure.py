@@ -79,8 +79,7 @@ class Bench:
     def start_agent(self, stack: ExitStack, case: Case, port: int) -> Process:
         is_shared = case.state.startswith("shared")
         cores = self.cores.proxy[: case.worker_count] if is_shared else self.cores.agent
-        policy: Command = ["chrt", "--idle", 0] if case.state == "shared_idle" else []
-        command = [*policy, *self.cluster.build_command("agent", "--name", "local")]
+        command = self.cluster.build_command("agent", "--name", "local")
         agent = self.start_process(stack, command, cores)
         if case.proxy == "recorder":
             time.sleep(1)  # Calls need no lease, so nothing in the ledger shows readiness.

@@ -54,7 +54,7 @@ def build_config(service: Service) -> dict[str, Any]:
     return service.config | {
         "gateway": {name: describe_proxy(find_free_port(), service.port, name) for name in edges},
         "recorder": recorders,
-        "agent": {name: {} for name in [*edges, "service"]},
+        "agent": {name: {"idle_priority": False} for name in [*edges, "service"]},
         "egress": {"origins": [f"http://{recorder['listen']}" for recorder in recorders.values()]},
         "log": describe_nodes("log", 3),
         "controller": describe_nodes("controller", 1),

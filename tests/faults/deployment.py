@@ -92,7 +92,8 @@ def build_config(database_url: str, rate: int, sandboxes_per_shard: int) -> dict
         "service": {role: describe_service(role) for role in ("candidate", "control")},
         "gateway": gateways,
         "recorder": {RECORDER_NAME: recorder},
-        **{role: {name: {} for name in list_hosts(role)} for role in ("agent", "worker")},
+        "agent": {name: {"idle_priority": False} for name in list_hosts("agent")},
+        "worker": {name: {} for name in list_hosts("worker")},
         **{
             role: {name: {"address": f"{ADDRESSES[name]}:7400"} for name in list_hosts(role)}
             for role in ("log", "controller")

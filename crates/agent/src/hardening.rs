@@ -20,9 +20,9 @@ pub fn harden_process() -> io::Result<Option<String>> {
 
 /// Lowers the priority of the calling thread, and of those that it starts. Call it after
 /// [`Agent::start`](crate::Agent::start): a clock sample is only as precise as its thread's wake-up.
-pub fn lower_thread_priority() -> io::Result<()> {
+pub fn lower_thread_priority(is_idle: bool) -> io::Result<()> {
     process::setpriority_process(None, process::getpriority_process(None)?.max(NICE_VALUE))?;
-    if let Err(error) = crate::scheduling::shorten_time_slice() {
+    if let Err(error) = crate::scheduling::set_background_policy(is_idle) {
         tracing::warn!(%error, "the agent may delay a gateway on its core by one time slice");
     }
     Ok(())

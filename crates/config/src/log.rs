@@ -20,11 +20,20 @@ pub struct LogNodeConfig {
 }
 
 /// `[agent.NAME]`
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct AgentConfig {
     /// The unix socket on which the agent accepts tees. Default: `tee.sock` in its data directory.
     pub socket: Option<PathBuf>,
+    /// Masks under `SCHED_IDLE`, only when a core has nothing else to run. Without it, an agent on
+    /// a gateway's cores can add over 1 ms to p99. With it, a host without idle time drops copies.
+    pub idle_priority: bool,
+}
+
+impl Default for AgentConfig {
+    fn default() -> Self {
+        Self { socket: None, idle_priority: true }
+    }
 }
 
 /// `[storage]`

@@ -28,7 +28,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let agent = Agent::start(&config, &arguments.name, host_warning)?;
-        lower_thread_priority().context("cannot lower the agent's priority")?;
+        lower_thread_priority(config.agents[&arguments.name].idle_priority)
+            .context("cannot lower the agent's priority")?;
         agent.run(shutdown).await?;
         Ok(ExitCode::SUCCESS)
     })

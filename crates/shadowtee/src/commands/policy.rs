@@ -118,7 +118,7 @@ impl Sources {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // This process holds unmasked samples.
     shadowtee_agent::harden_process()?;
-    shadowtee_agent::lower_thread_priority()?;
+    shadowtee_agent::lower_thread_priority(false)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let config = &arguments.config;
     match arguments.command {

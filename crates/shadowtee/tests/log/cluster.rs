@@ -45,7 +45,7 @@ impl Cluster {
         text.extend(
             LOG_NODES.map(|name| format!("log.{name}.address = '{}'\n", allocate_address())),
         );
-        text.extend(AGENTS.map(|name| format!("agent.{name} = {{}}\n")));
+        text.extend(AGENTS.map(|name| format!("agent.{name}.idle_priority = false\n")));
         text += &format!("[cluster]\ncredentials_directory = 'credentials'\n{settings}");
         let path = directory.path();
         std::fs::write(path.join("shadowtee.toml"), text).unwrap();
@@ -80,6 +80,12 @@ impl Cluster {
 
     pub fn path(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// Changes `shadowtee.toml` for the processes that start later.
+    pub fn edit_config(&self, edit: impl FnOnce(String) -> String) {
+        let path = self.path().join("shadowtee.toml");
+        std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
     }
 
     /// Starts the node `ROLE-NUMBER`.

@@ -132,14 +132,27 @@ async fn an_overloaded_agent_sheds_sessions_and_counts_every_request() {
     cluster.wait_for_ledger(|ledger| ledger.cluster.dropped.get(DropReason::SessionShed) > 0).await;
     let ledger = cluster.wait_for_requests(traffic.stop()).await.cluster;
     assert!(ledger.saved > 0);
+}
 
-    let read_process_file = |name: &str| {
-        std::fs::read_to_string(format!("/proc/{}/{name}", cluster.get_process_id("agent-1")))
-            .unwrap()
-    };
-    let limits = read_process_file("limits");
-    let core_limit = limits.lines().find(|line| line.starts_with("Max core file size")).unwrap();
-    assert!(core_limit.split_whitespace().skip(4).eq(["0", "0", "bytes"]), "{core_limit}");
-    let nice_value: i32 = read_process_file("stat").split(' ').nth(18).unwrap().parse().unwrap();
-    assert!(nice_value >= 10);
+#[tokio::test]
+async fn an_agent_masks_at_idle_priority_by_default_and_cannot_dump_core() {
+    const SCHED_BATCH: &str = "3";
+    const SCHED_IDLE: &str = "5";
+    let mut cluster = Cluster::create("", POLICY);
+    cluster.edit_config(|text| text.replace("agent-1.idle_priority = false", "agent-1 = {}"));
+    for (name, expected_policy) in [("agent-1", SCHED_IDLE), ("agent-2", SCHED_BATCH)] {
+        cluster.spawn(name);
+        let process_id = cluster.get_process_id(name);
+        let read_file =
+            |file| std::fs::read_to_string(format!("/proc/{process_id}/{file}")).unwrap();
+        wait_until_ok(async || {
+            let stat = read_file("stat");
+            (stat.split(' ').nth(40) == Some(expected_policy)).then_some(()).ok_or(stat)
+        })
+        .await;
+        let limits = read_file("limits");
+        let core_limit =
+            limits.lines().find(|line| line.starts_with("Max core file size")).unwrap();
+        assert!(core_limit.split_whitespace().skip(4).eq(["0", "0", "bytes"]), "{core_limit}");
+    }
 }

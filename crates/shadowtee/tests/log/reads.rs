@@ -7,16 +7,13 @@ use shadowtee_rpc::{CallError, Role, Status};
 use shadowtee_testing::wait_until_ok;
 use shadowtee_verdict::{Verdict, VerdictKind};
 
-use crate::cluster::{Cluster, create_client};
+use crate::cluster::{Cluster, LOG_NODES, create_client};
 use crate::traffic::*;
 
 #[tokio::test]
 async fn reads_sessions_calls_and_exports_only_masked_data() {
     let mut cluster = Cluster::create("[storage]\nclosing_lag = '5s'", POLICY);
-    let config_path = cluster.path().join("shadowtee.toml");
-    let text = std::fs::read_to_string(&config_path).unwrap();
-    std::fs::write(config_path, format!("capture.context_free_routes = ['POST /token']\n{text}"))
-        .unwrap();
+    cluster.edit_config(|text| format!("capture.context_free_routes = ['POST /token']\n{text}"));
     cluster.start().await;
     let tees = [cluster.start_host("agent-1").await, cluster.start_host("agent-2").await];
     (0..3).for_each(|_| copy_call(&tees[0], "/token", b""));
@@ -73,7 +70,7 @@ async fn agents_adopt_the_dictionary_and_a_new_client_decodes_with_it() {
 
 #[tokio::test]
 async fn saves_an_exchange_with_the_largest_bodies() {
-    let mut cluster = start_cluster("[storage]\nclosing_lag = '12s'").await;
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '1h'").await;
     let tee = cluster.start_host("agent-1").await;
     let mut body = String::from("[0");
     while body.len() + 40 < cluster.config.capture.max_body_bytes.as_u64() as usize {
@@ -81,6 +78,13 @@ async fn saves_an_exchange_with_the_largest_bodies() {
     }
     body.push(']');
     copy_exchange(&tee, &body, &body);
+    // Masking may take long on a busy machine, so nothing closes until the capture is saved.
+    cluster.wait_for_requests(1).await;
+    cluster.edit_config(|text| text.replace("'1h'", "'1s'"));
+    for name in LOG_NODES {
+        cluster.stop(name, rustix::process::Signal::TERM);
+        cluster.spawn(name);
+    }
     let captures = assert_all_saved(&cluster, 1).await;
     assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
 }

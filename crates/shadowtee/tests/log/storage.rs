@@ -110,9 +110,7 @@ async fn a_full_disk_gives_counted_drops_and_loses_nothing_saved() {
 async fn a_node_refuses_to_start_with_another_shard_count() {
     let mut cluster = start_cluster("shard_count = 2").await;
     cluster.stop("log-1", Signal::TERM);
-    let path = cluster.path().join("shadowtee.toml");
-    let text = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(path, text.replace("shard_count = 2", "shard_count = 3")).unwrap();
+    cluster.edit_config(|text| text.replace("shard_count = 2", "shard_count = 3"));
     let output = cluster.run(&["log", "--name", "log-1"]).await;
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(message.contains("2 shards, but cluster.shard_count is 3"), "{message}");

@@ -63,7 +63,7 @@ impl Cluster {
             "gateway.edge = {{ listen = '{gateway}', upstream = 'http://{service}', agent = 'host' }}
              recorder.out = {{ listen = '{recorder}', upstream = 'http://{provider}', agent = 'host' }}
              egress.origins = ['http://{recorder}']
-             agent.host = {{}}
+             agent.host.idle_priority = false
              log.only.address = '{}'
              controller.only.address = '{}'
              {settings}",
