@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::hash::{Hash, Hasher};
 
 use shadowtee_capture::{Headers, Request, Response, RowChange};
+use shadowtee_masking::REDACTED_TEXT;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::credentials::decode_jwt_claims;
@@ -15,6 +16,7 @@ const MAX_TEXT_BYTES: usize = 16 << 10;
 /// The limit for key tokens, and the limit for other tokens.
 const MAX_EFFECT_TOKEN_COUNT: usize = 32;
 const MIN_IDENTIFIER_LENGTH: usize = 4;
+const MIN_REQUEST_ID_PART_LENGTH: usize = 8;
 const MAX_IDENTIFIER_COUNT: usize = 32;
 const MAX_WEIGHTED_LENGTH: usize = 10;
 const KEY_WEIGHT_PER_BYTE: u32 = 3;
@@ -93,6 +95,12 @@ impl RequestTokens {
                     self.add_text(decode_jwt_claims(value).as_deref().unwrap_or(value))
                 }
                 "baggage" | "date" | "traceparent" | "user-agent" => {}
+                // A short part of such a value equals another session's key by chance.
+                "x-request-id" | "x-correlation-id" => {
+                    let long_tokens = split_tokens(value)
+                        .filter(|token| token.len() >= MIN_REQUEST_ID_PART_LENGTH);
+                    long_tokens.for_each(|token| self.add_text(token));
+                }
                 _ if name.starts_with("accept") || name.starts_with("content-") => {}
                 _ => self.add_text(value),
             }
@@ -132,7 +140,9 @@ pub(super) fn extract_row_tokens(changes: &[RowChange]) -> Vec<EffectToken> {
         let texts = values
             .filter(|(column, _)| is_key == (column.is_key || column.is_foreign_key))
             .filter(|(column, _)| !column.type_name.starts_with("time"))
-            .filter_map(|(_, value)| value.as_deref());
+            .filter_map(|(_, value)| value.as_deref())
+            // Every request with a password contains this constant.
+            .filter(|text| *text != REDACTED_TEXT);
         add_distinct_tokens(
             &mut tokens,
             texts.flat_map(|text| split_tokens(text.as_bytes())),
