@@ -20,7 +20,7 @@ const SOCKET_DIRECTORY: &str = "socket";
 
 /// `database.settings` can override these. An overlay is recomputed after a crash, so it is not
 /// flushed to disk.
-const DEFAULT_SETTINGS: [(&str, &str); 7] = [
+const DEFAULT_SETTINGS: [(&str, &str); 9] = [
     ("fsync", "off"),
     ("full_page_writes", "off"),
     ("log_checkpoints", "off"),
@@ -28,6 +28,9 @@ const DEFAULT_SETTINGS: [(&str, &str); 7] = [
     ("max_connections", "500"),
     ("max_wal_size", "512MB"),
     ("shared_buffers", "256MB"),
+    // Recycled segments of a migration would be copied for every overlay of its image.
+    ("wal_init_zero", "off"),
+    ("wal_recycle", "off"),
 ];
 /// The change stream depends on these.
 const REQUIRED_SETTINGS: [(&str, &str); 4] = [

@@ -1,0 +1,69 @@
+# Overlays are copy-on-write blocks under a stock PostgreSQL
+
+## The problem
+
+Each sandbox needs a writable database that starts as a 1 TB snapshot. There is one for each
+partition, side and live generation, and a failover needs a new one within seconds. The candidate is
+unmodified, so every statement must behave as it does in production.
+
+## Options that a prototype ruled out
+
+These figures are from a throwaway prototype on a 3 GB pgbench database.
+
+| Option | Result |
+|---|---|
+| Row-level overlay: views, delta tables, triggers | 16 of 19 probing statements differed from a table. `FOR UPDATE` took no lock, and 1,000 increments gave 456 |
+| overlayfs | One read-only lookup copied the whole table and index up: 2,993 MiB, 2 to 11 s |
+| `LD_PRELOAD` in the server | As fast as a copy, but a table silently had 0 rows under `io_method=io_uring` and after `CREATE DATABASE ... FILE_COPY` |
+| FUSE with the kernel's page cache | As fast as a copy when warm, but 3 overlays that scanned 2.5 GiB cached 10 GiB |
+| FUSE with direct I/O | 81% of a copy's tpcb-like rate, and one shared cache |
+
+## What was built
+
+FUSE with direct I/O, reflink and plain copy, behind one trait and one property test.
+
+- **One journal instead of mapped bitmaps.** Names, truncations and copied blocks are all appended
+  records, and the state is in memory. Creation touches no file of the snapshot, no `unsafe` is
+  needed, and a frozen overlay is the lower layer of the next, which is how a migration runs once.
+  It costs one small write for the first change of a block.
+- **Only `base/` is overlaid.** The WAL is written at every commit and never shared.
+- **The sandbox mounts it.** The first plan was a detached mount that the worker passes in. Mounting
+  in the server's own namespace and passing the device out is simpler, and no mount can outlive it.
+
+## Measurements
+
+The machine's load average was 70 to 170. Rates are tpcb-like transactions per second, alternating.
+
+| Snapshot, setting | FUSE | Reflink | Plain directory |
+|---|---|---|---|
+| 1 GB | 8,640; 7,387; 8,154 | | 10,155; 9,724; 9,980 |
+| 1 GB, eager background writer | 5,504; 8,600; 8,453 | | 12,557; 13,858; 13,495 |
+| 1 GB, 8 server threads instead of 4 | 7,154; 7,841; 9,299 | | 13,156; 12,858; 13,045 |
+| 2 GB on XFS | 7,103; 5,287; 9,267 | 6,956; 9,046; 7,174 | 8,713; 17,487; 17,629 |
+| 20 GB | 6,876; 6,140; 6,261 | | 13,847; 12,663; 15,735 |
+
+- The target of 80% is missed. The first row is at 76 to 85% only because its plain runs were slow.
+  FUSE stays near 8,000 while the plain rate moves with the load.
+- Wrong guess: that evictions on the commit path were the cost. A background writer with a 10 ms
+  delay changed nothing, and neither did more threads. Both were dropped.
+- What remains is latency. At 20 GB a select takes 360 µs against 105 µs, with about two misses, so a
+  round trip costs over 100 µs here. It needs two wakeups on a machine with no idle core.
+  Not tried: FUSE over io_uring, which answers on the caller's core but needs a kernel parameter, and
+  passthrough, which cannot switch an open file from the snapshot to its copy.
+- Wrong guess: that reflink would win and should come first. A new clone has a cold cache of its
+  own, and over 5 s it was no faster than FUSE. It should reach the plain rate once warm; that was
+  not measured. FUSE comes first, for its shared cache: 49 overlays read 35 MiB after the first had
+  read 256 MiB.
+- The comparison used pgbench only, whose uniform keys are the worst case for a cache.
+
+## What went wrong
+
+- A full disk broke read-your-writes. PostgreSQL survives a failed table write, and the worker went
+  on comparing. Searching the server's log for the message could not work at first, because errors
+  were not logged, and it raced with the verdicts. Now the barrier is also written to the log, and
+  the stream fails on any earlier line whose SQLSTATE blames the host.
+- Reflink's size first showed 38 MiB for a 6 MiB write. XFS preallocates past the end of a file.
+- An overlay of a database that had been under load started at 64 MiB of recycled WAL. Shadow
+  databases no longer recycle segments.
+- `fuser` allocates 16 MiB for each thread, which glibc kept resident. The worker fixes glibc's
+  `mmap` threshold for that.

@@ -1,0 +1,63 @@
+# Snapshots: decoding without a publication, and a follower that reloads
+
+## Reading changes
+
+Both the comparison and the follower need logical decoding. These options were weighed by reasoning.
+
+1. **`pgoutput`** needs a publication. Publishing a table without a replica identity makes its
+   updates fail. In the shadow that would be blamed on the candidate, and in production it would be
+   an outage.
+2. **`test_decoding`** needs only a slot, so it cannot change what a statement does. Its text format
+   takes a 200-line parser and a catalog query for keys. Chosen.
+
+To know that a stream has caught up, waiting for the flush position is unreliable: that position can
+be inside a record of an open transaction. A transactional logical message is decoded in commit
+order, so shadow databases use one as the barrier. Production is read-only, so there the follower
+waits for the position, or for two seconds without progress.
+
+## Locks in production
+
+Locking every table for the whole copy, as `pg_dump` does, would queue a production `ALTER TABLE` for
+hours, and every query behind it. Each 128 MiB part takes its own lock instead. `TRUNCATE` and
+rewrites ignore snapshots, so each part checks that the table's file node is unchanged.
+
+## The follower does not repair itself
+
+Applying DDL, or resuming after a crash with `fsync=off`, would each need a proof that the result
+equals a fresh copy. The follower instead checks what it can (row counts of statements, column names,
+a digest of the schema dump, file nodes) and is loaded again on any doubt. The tests compare its
+generations with fresh copies. Rereading the code found one hole: a shutdown during `COMMIT` saved
+the old position beside the new rows. That state now counts as diverged.
+
+## The rate of a stream
+
+Rows of 390 bytes with `jsonb`, one stream, alternating, at a load average of 70 to 170:
+
+| Version | MB/s |
+|---|---|
+| Masking inline | 25; 33; 30 |
+| Masking up to 6 batches at once, in order | 24; 43; 42 |
+| Roofline: `COPY TO` a file | 109; 87; 100 |
+| Roofline: `COPY FROM` a file | 50; 49; 46 |
+
+- Wrong guess: that 100 MB/s was within reach, since a prototype moved 121 MB/s of plain text rows.
+  Masking takes a core for each 50 MB/s, and parsing these rows holds PostgreSQL to the same rate.
+- With everything tokenized, parallel masking raised 16 MB/s (one run) to 39 and 23.
+- Not built: several loading connections for one stream. It would reorder the rows of every table,
+  which changes unordered results, and `stream_count` gives the same rate.
+
+## Stale data
+
+`make soak` with generations alone lost 95 of 45,339 verdicts to stale data (0.21%), with 1% of
+restaurants changing a price and 1% new customers each day. That is above the 0.1% at which applying
+other services' changes to live overlays is worth comparing. It is not built. The follower's masked
+statements are the input that it would need; what is missing is storing them with cluster
+timestamps and telling which tables the candidate does not own.
+
+## A schema from elsewhere
+
+Pagila, on PostgreSQL 18 with pgvector, has 70 tables and partitions, 122,209 rows and a virtual
+generated column. With the policy that `policy suggest` drafted, the row counts were equal, the
+schema dumps differed only by the replica identities and their event trigger, and none of its 999
+email addresses was in the snapshot's files. With an empty policy, a domain's check constraint
+refused a tokenized year, and the error named it.
