@@ -2,8 +2,7 @@
 //!
 //! A record is a tag from 0 to 3 (its kind), then in little-endian order: timestamp (8 bytes), ID
 //! (16), slot (2), call slot (2), session or parent (16), payload length (4), and the payload. A
-//! refusal is a tag from 4 to 6 (its class) and the reason's index. Each record is decoded seven
-//! times across the replicas, which is why this is not postcard; see `journal/log-cpu.md`.
+//! refusal is a tag from 4 to 6 (its class) and the reason's index.
 
 use shadowtee_capture::{
     CaptureId, CaptureKind, DropReason, Record, RecordHeader, SessionId, Slot, Timestamp,

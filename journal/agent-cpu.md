@@ -1,0 +1,41 @@
+# The agent's CPU per capture
+
+## Problem
+
+The roofline is 17 µs. At 1,333 requests/s, a wake-up for each capture would cost more than that, in
+system calls and cold caches.
+
+## Design
+
+Nothing waits for a capture before the closing lag has passed, so the agent polls every 100 ms and sends
+every 500 ms. Reports ride on those appends. The poll interval halves while a poll finds a ring more than
+a sixteenth full. The first version switched between two fixed intervals, which would alternate: the
+short poll finds an empty ring and selects the long one again.
+
+The price is that a lost host takes up to 600 ms of copies with it.
+
+## Measurements
+
+`capture_path` benchmark, µs per capture, on a machine with a load average of 50 to 170.
+
+| Version | 1,333 requests/s | 4,000 requests/s | The masker alone, same runs |
+|---|---|---|---|
+| Poll 50 ms, flush 250 ms, first masker | 59, 64 | 52 | not measured |
+| Poll 100 ms, flush 500 ms, faster masker | 46.8, 46.9 | 37.5, 37.8 | 32 to 36 |
+
+The two changes were not measured apart. The guess that wake-ups would dominate at 1,333 requests/s was
+wrong even for the first version: the kernel and the control thread were 8% of its profile, and masking
+and compression most of the rest. The agent now adds 2 to 6 µs to the masker at 4,000 requests/s, and 11
+to 14 µs at 1,333. That difference is a fixed cost of about 1.2% of a core.
+
+The target is missed. The masker's fastest batches take 22 µs, so reaching 17 µs needs a cheaper masker
+first.
+
+## The dictionary
+
+Per-agent training would put 300 dictionaries in the log and run the trainer on production hosts. One
+dictionary per shard would make each agent cycle through eight compression tables. So shard 0's leader
+trains one for the cluster, from saved records. On the process tests' traffic it shrank 400 held-out
+records from 174 KB to 91 KB. A second training 16 s later gained 2% and was discarded. The benchmark's
+2.5 KB captures take 490 bytes with their header and index; they have one route, so real traffic will
+take more.
