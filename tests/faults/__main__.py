@@ -7,6 +7,7 @@ to show anything.
 import argparse
 import dataclasses
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -24,24 +25,31 @@ from host import Host, show_progress
 
 from faults import observation, workload
 from faults.checker import Checker
+from faults.clients import count_answers
 from faults.deployment import Deployment, wait_until
 from faults.injection import AgentInjector, ControllerInjector, Fault, LogInjector, WorkerInjector
 from faults.machines import enter_namespaces
 
 # Dropping every copy would keep all five promises.
 MIN_COMPARED_RATIO = 0.25
+MAX_TRAFFIC_SECONDS = 930
 
 
 @dataclasses.dataclass(frozen=True)
 class Size:
+    """Traffic continues until both counts are reached, or for `MAX_TRAFFIC_SECONDS`."""
+
     rate: int
-    seconds: int
-    min_fault_count: int
+    request_count: int
+    fault_count: int
     # How often a log leader and a worker are killed with no other fault, to time the recovery.
     measurement_count: int
 
 
-SIZES = {"full": Size(3000, 360, 100, 3), "short": Size(200, 25, 10, 0)}
+SIZES = {
+    "full": Size(3000 if len(os.sched_getaffinity(0)) >= 12 else 1200, 1_000_000, 100, 3),
+    "short": Size(200, 5000, 10, 0),
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,7 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, help="requests per second, instead of the size's")
-    parser.add_argument("--seconds", type=int, help="of traffic, instead of the size's")
+    parser.add_argument("--request-count", type=int, help="instead of the size's")
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passes")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check kept records")
     return parser.parse_args()
@@ -105,13 +113,15 @@ class Scenario:
 
     def inject_faults(self) -> None:
         clients = self.deployment.start_clients()
-        deadline = time.monotonic() + self.size.seconds
+        deadline = time.monotonic() + MAX_TRAFFIC_SECONDS
         time.sleep(2)
         self.run_step(self.measure_recovery)
 
         def is_finished() -> bool:
-            has_enough_faults = len(self.faults) >= self.size.min_fault_count
-            return self.has_stalled or (has_enough_faults and time.monotonic() > deadline)
+            if self.has_stalled or time.monotonic() > deadline:
+                return True
+            has_enough_faults = len(self.faults) >= self.size.fault_count
+            return has_enough_faults and count_answers(self.directory) >= self.size.request_count
 
         injectors = [
             self.log,
@@ -182,11 +192,14 @@ class Scenario:
         self.save_records()
 
 
-def report_result(directory: Path, timings: dict[str, Any]) -> int:
+def report_result(directory: Path, size: Size, timings: dict[str, Any]) -> int:
     result = Checker(directory).check_promises() | timings
     print(json.dumps(result))
     if any(result["violations"].values()):
         return 1
+    if result["request_count"] < size.request_count or result["fault_count"] < size.fault_count:
+        show_progress(f"this machine did not reach {size} in {MAX_TRAFFIC_SECONDS} s")
+        return 2
     if result["compared_count"] < MIN_COMPARED_RATIO * result["request_count"]:
         show_progress(f"fewer than {MIN_COMPARED_RATIO:.0%} of the requests were compared")
         return 2
@@ -198,14 +211,16 @@ def report_result(directory: Path, timings: dict[str, Any]) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
+    size = SIZES[arguments.size]
+    size = dataclasses.replace(
+        size,
+        rate=arguments.rate or size.rate,
+        request_count=arguments.request_count or size.request_count,
+    )
     if arguments.check:
-        return report_result(arguments.check, {})
+        return report_result(arguments.check, size, {})
     enter_namespaces()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    size = SIZES[arguments.size]
-    if arguments.rate or arguments.seconds:
-        rate, seconds = arguments.rate or size.rate, arguments.seconds or size.seconds
-        size = dataclasses.replace(size, rate=rate, seconds=seconds, min_fault_count=0)
     directory = Path(tempfile.mkdtemp(prefix="fault-test-"))
     directory.chmod(0o755)
     show_progress(f"seed {arguments.seed}; records and logs are in {directory}")
@@ -213,7 +228,7 @@ def main() -> int:
         deployment = Deployment(host, arguments.program.resolve(), size.rate, arguments.seed)
         scenario = Scenario(deployment, size)
         scenario.run()
-    status = report_result(directory, scenario.timings)
+    status = report_result(directory, size, scenario.timings)
     if status == 0 and not arguments.keep:
         shutil.rmtree(directory)
     return status

@@ -54,6 +54,8 @@ class Checker:
         self.requests: dict[str, Request] = {}
         self.saved_ids: set[str] = set()
         self.compared_ids: set[str] = set()
+        self.control_ids: set[str] = set()
+        self.call_counts: Counter[str] = Counter()
 
     def read_lines(self, file_name: str) -> Iterator[str]:
         if (path := self.directory / file_name).exists():
@@ -147,6 +149,7 @@ class Checker:
             self.require(not find_sensitive_values(line), "P3", "a capture is not masked", line)
             capture = json.loads(line)
             if capture["kind"] != "inbound":
+                self.call_counts[capture["kind"]] += 1
                 continue
             request_id = dict(capture["request"]["headers"])["x-request-id"]
             session, step = split_request_id(request_id)
@@ -258,6 +261,12 @@ class Checker:
             self.require(
                 actual == expected, promise, f"{term} is wrong", f"{actual}, not {expected}"
             )
+        # A call without a parent is stored in every shard, but only shard 0 counts it.
+        is_in_range = (
+            self.call_counts["call"] <= cluster["calls"]["saved"] <= self.call_counts.total()
+        )
+        evidence = f"{cluster['calls']}, but the export has {self.call_counts}"
+        self.require(is_in_range, "P3", "the calls' saved is wrong", evidence)
         has_valid_reasons = run["dropped"].keys() <= DROP_REASONS_AFTER_SAVING
         self.require(has_valid_reasons, "P5", "a run has a wrong drop reason", run)
         for gateway in workload.GATEWAY_NAMES:

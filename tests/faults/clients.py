@@ -47,6 +47,12 @@ def read_requests(directory: Path) -> Iterator[Request]:
                 yield Request(request_id, *names, *map(float, times))
 
 
+def count_answers(directory: Path) -> int:
+    """Returns how many correct responses the gateways have returned so far."""
+    journals = (path.read_bytes() for path in directory.glob("client-*.journal"))
+    return sum(text.count(b" ok ") for text in journals if b" edge-" in text[:100])
+
+
 def format_customer(session: str) -> str:
     return f"customer{session}"
 
@@ -128,7 +134,7 @@ def main(index: int, seed: int, rate: int) -> None:
     gateway_lists = [workload.GATEWAY_NAMES] * (rate // USER_RATE) + [[workload.NO_GATEWAY]]
 
     def run_user(name: str, gateways: list[str]) -> None:
-        with Path(f"client-{name}.journal").open("w") as journal:
+        with Path(f"client-{name}.journal").open("w", buffering=1) as journal:
             User(name, seed, gateways, journal).send_traffic(stop_event)
 
     threads = [
