@@ -171,9 +171,9 @@ class Scenario:
         with (self.directory / "unmasked-files.txt").open("w") as output:
             command = ["grep", "-rlFs", "--devices=skip", *patterns, "data", *map(str, logs)]
             subprocess.run(command, cwd=self.directory, stdout=output, check=False)
-        # The exports must come from replicas that have lost their disks.
-        self.run_step(wait_until, self.log.is_caught_up, "every log replica to catch up")
-        self.log.spared_node.stop()
+        # Two replicas must suffice, whatever happened to their disks.
+        self.run_step(self.log.wait_for_replicas)
+        self.log.nodes[-1].stop()
         exports = {"captures.jsonl": "capture export", "verdicts.jsonl": "report --format jsonl"}
         with ThreadPoolExecutor() as pool:
             list(

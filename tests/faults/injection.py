@@ -17,6 +17,7 @@ from faults.deployment import (
     CLOSING_LAG_SECONDS,
     MAX_UPTIME_OFFSET_SECONDS,
     PRODUCER_TIMEOUT_SECONDS,
+    SHARD_COUNT,
     Deployment,
     list_hosts,
     wait_until,
@@ -25,7 +26,6 @@ from faults.machines import Node, clear_directory
 
 # Exceeds the timeouts after which a producer is fenced and a worker's partitions move.
 LONG_SECONDS = CLOSING_LAG_SECONDS + PRODUCER_TIMEOUT_SECONDS + 2
-MAX_CAUGHT_UP_LAG_ENTRIES = 100
 CLOCK_STEPS_SECONDS = [-86_400, -3600, -30, 30, 3600, 86_400]
 
 
@@ -235,11 +235,6 @@ class ControllerInjector(ReplicaInjector):
 
 
 class LogInjector(ReplicaInjector):
-    @property
-    def spared_node(self) -> Node:
-        """The node that never loses data, because `status` does not say when a backfill ends."""
-        return self.nodes[-1]
-
     def read_shards(self) -> list[dict[str, Any]]:
         def read_complete_list() -> list[dict[str, Any]]:
             shards = self.deployment.query("status")["shards"]
@@ -251,16 +246,20 @@ class LogInjector(ReplicaInjector):
         return self.deployment.nodes["log"][self.random.choice(self.read_shards())["leader"]]
 
     def is_caught_up(self) -> bool:
-        return all(
-            replica["lag_entry_count"] in range(MAX_CAUGHT_UP_LAG_ENTRIES)
-            for shard in self.read_shards()
-            for replica in shard["replicas"]
+        listing = self.deployment.query("shard list")
+        replicas = list(itertools.chain.from_iterable(listing["replicas"].values()))
+        return len(replicas) == SHARD_COUNT * len(self.nodes) and all(
+            replica["phase"] == "active" and replica["missing_entry_count"] == 0
+            for replica in replicas
         )
 
-    def choose_node_to_erase(self) -> Node:
+    def wait_for_replicas(self) -> None:
+        """P3 tolerates the loss of one replica's data at a time."""
         wait_until(self.is_caught_up, "every log replica to catch up")
-        node = self.choose_node()
-        return self.nodes[0] if node is self.spared_node else node
+
+    def choose_node_to_erase(self) -> Node:
+        self.wait_for_replicas()
+        return self.choose_node()
 
     def corrupt_disk(self) -> None:
         node = self.choose_node_to_erase()
@@ -277,7 +276,7 @@ class LogInjector(ReplicaInjector):
         One follower misses the entries. The other acknowledges them and returns with an empty disk.
         The two are a majority, and must not elect a leader.
         """
-        wait_until(self.is_caught_up, "every log replica to catch up")
+        self.wait_for_replicas()
         leader = self.find_leader()
         erased, lagging = [node for node in self.nodes if node is not leader]
         with self.record_fault("erase_acknowledger", erased):

@@ -65,7 +65,7 @@ def measure_leader_loss(injector: LogInjector) -> tuple[float, float]:
     shard first answered again, and the share of copies that were dropped.
     """
     deployment = injector.deployment
-    wait_until(injector.is_caught_up, "every log replica to catch up")
+    injector.wait_for_replicas()
     leader = injector.find_leader()
     copied_before, dropped_before = count_copies(deployment.query("ledger"))
     with injector.stop_nodes("kill", leader):
