@@ -1,0 +1,71 @@
+# Fault test
+
+## Problem
+
+Each crate tests its own failure handling with its own types, on one clock and one disk. Nothing checked
+the promises from the outside, with all roles failing at once. This test was written from the list of
+promises and the public commands, by an author who wrote none of the product.
+
+## What is promised, and what is checked
+
+| Promise | Source | Checked against |
+|---|---|---|
+| Mirroring never fails or blocks a user | P1 | Every client's journal. A control user bypasses the gateways and shows when the machine is slow. |
+| It adds at most 1 ms at p99 | P1 | Not here. The machine's noise was 100 times that. |
+| No shadow call or write reaches production | P2 | The provider's journal, the service's journal and production's rows. Workers have a route to all of them. |
+| A saved capture survives | P3 | Exports of closed ranges during the faults, the final export, every verdict's request, and `saved` in each ledger sample |
+| Captures replay in session order | P3 | The export's order, and what the shadows read |
+| Nothing stored is unmasked | P3 | Four planted values in bodies, a header, a query, the provider's answer and a snapshot row |
+| A session reads its own writes, once each, after a failover too | P4 | What the shadows read |
+| Totals are exact after a crash of the agent or the gateway | P5, `docs/log.md` | The clients' count for each gateway. `edge-1` is never killed, so it must be equal. |
+| `gateway_lost` is an upper bound, and a late report replaces it | `docs/log.md` | `copied` is at least the answered requests. A gateway that was only fenced ends with none. |
+| A worker that wakes up commits nothing | `docs/replay.md` | No request has two verdicts, and `compared` equals their number. |
+| A failed database restarts its partition | `docs/replay.md` | P4, after a full disk and after killing PostgreSQL |
+| A wall clock step reorders nothing | `docs/log.md` | The order rules |
+| Our failures are not blamed on the candidate | `docs/replay.md` | Reported as `verdicts.wrong`, not asserted |
+| Appends resume in 2 s, slots move in 15 s, a dead log node costs no copy | Targets | Reported |
+
+## Method
+
+- **Getting the candidate's record out.** The sandbox has no way out, and the service's log is scrubbed
+  and rotated. Trusting `match` would let a broken comparison hide a broken overlay. So at three of twelve
+  steps the candidate repeats what it read in a field that production lacks, and the verdict has to carry
+  it as a difference. The row is cumulative, so each of these covers the earlier steps.
+- **A service of its own**, not the example checkout. A missing cart item shows up only in some totals. A
+  row of letters distinguishes a missing, a doubled and a reordered write.
+- **A time namespace for each machine.** On one host the product's clock offset is exact, so no test on
+  loopback can reorder a session. This is what found the first violation.
+- **Concurrent schedules.** One fault at a time gives about 50 in six minutes and never overlaps two. The
+  recovery times are measured first, with nothing else failing.
+- A wrong guess: the ledger's saved calls would equal the exported calls. They differed by 5 of 8,040,
+  because a call without a parent goes to every shard, only shard 0 counts it, and shard 0 was full.
+
+## Violations found
+
+| Promise | Evidence | Cause | Fix |
+|---|---|---|---|
+| P3, order | 7 of 6,692 requests in the first short run, and 16 of 1,112,035 in the first full run, were saved and replayed before their predecessor, 0.3 to 1.5 ms earlier | A restarted agent stamped its backlog with a first clock estimate that was up to 2 ms off | See [cluster time](cluster-time.md) |
+| P4 | 596 reads in the first full run lacked a write, and about 750 verdicts blamed the candidate | On a worker's full disk, transactions failed but PostgreSQL stayed up, so replay went on | A disk error in the server's log restarts the partition |
+| None, but a wrong verdict | 2 of 83,929, and 22 of 921,256 | A call whose recording was missing got another customer's uncorrelated recording | Not offered where production propagates context |
+
+Breaking the product also showed that a node stayed up, useless, after its Raft task had panicked. It now
+aborts.
+
+## Can the checker fail?
+
+One build had these defects, each behind an environment variable. Each ran once, at the short size with
+seed 1. With none enabled, the same build had no violation.
+
+| Defect | Result |
+|---|---|
+| The tee waits while its ring is full | P1: 8 requests blocked for 10 s, one for each user |
+| The worker also sends each intercepted call to the test's provider | P2: 438 |
+| One field is not masked | P3: 6,186 captures, 2,304 verdicts and 6 files |
+| An empty replica rejoins after hearing from one peer | P3: a closed range changed. P5: 24, among them a decrease of `compared`. |
+| The leader counts a silent follower as an acknowledgement | P5: 37, as the ledger stopped balancing and a replica never recovered. **Not reported as P3**: an acknowledgement is not visible from outside, so a lost capture shows only as a gap in the ledger. |
+| No session rebuild | P4: 198 missing writes |
+| The rebuild runs twice | P4: 212 doubled writes |
+| The agent discards 1 request in 1,000 without counting it | P5: 34 samples did not balance |
+
+All eight failed the test. Not tried: a shadow write to production's database, and a tee that
+undercounts `copied`. A missing `fsync` cannot be caught here.
