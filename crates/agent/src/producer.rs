@@ -17,7 +17,6 @@ const MAX_DRAIN_COUNT: usize = 256;
 const MAX_DRAIN_BYTES: usize = 512 << 10;
 /// A queue with this many bytes is sent without waiting for the next flush.
 const FULL_BATCH_BYTES: usize = 128 << 10;
-const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// An append to start.
 pub(crate) struct Append {
@@ -152,7 +151,7 @@ impl Producer {
             return None;
         }
         sender.is_in_flight = true;
-        let batch = self.outbox.read_batch(shard_index, MAX_BATCH_BYTES);
+        let batch = self.outbox.read_batch(shard_index, sender.get_max_batch_bytes());
         let header = AppendHeader {
             producer: self.reader.producer(),
             stamp: batch.stamp,
