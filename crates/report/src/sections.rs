@@ -97,7 +97,10 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
         .map(|(index, cause)| Block::Group(index + 1, &cause.group, &cause.follow_on))
         .collect();
     if causes.is_empty() {
-        causes.push(Block::Paragraph("None found.".into()));
+        let is_empty = report.verdicts.conclusive() == 0;
+        let text =
+            if is_empty { "No request has a conclusive verdict yet." } else { "None found." };
+        causes.push(Block::Paragraph(text.into()));
     }
     add_section(&mut blocks, "Differences, by first cause", causes);
     let accepted = report.accepted_differences.iter().map(|accepted| {

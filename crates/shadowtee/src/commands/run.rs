@@ -113,6 +113,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             controller
                 .change_run(id, if cancel { RunChange::Cancel } else { RunChange::Stop })
                 .await?;
+            if !wait && !cancel {
+                eprintln!(
+                    "Run {id} continues until its range is replayed. `--cancel` ends it at once."
+                );
+            }
             (id, wait)
         }
         Command::Delete { id } => {
