@@ -34,7 +34,7 @@ bench-gateway: build
 	PYTHONPATH=benches python3 -m gateway $(ARGUMENTS)
 
 accuracy: build test-dependencies
-	@.tools/python/bin/python tests/accuracy/run.py
+	@.tools/python/bin/python tests/accuracy/run.py $(ARGUMENTS)
 
 soak: build test-dependencies
 	@PYTHONPATH=tests/accuracy .tools/python/bin/python tests/soak/run.py $(ARGUMENTS)

@@ -41,6 +41,26 @@ and multipart, and changes no formatting.
 The fourth is the most dangerous, because the control cannot reveal it: a branch that masking disables
 is disabled on both sides.
 
+## Successive runs of the Python service
+
+Each has the same 23,518 requests (seed 1), so the last is not a result on new data.
+
+| Change before the run | Correct | False mismatches | Lowest recall | Misses |
+|---|---|---|---|---|
+| The fixes above | 99.838% | 0 | 23 of 25 | 20 `ambiguous_rows`, 18 `control_differs` after a 403 |
+| Expiry is shifted from a request's start, and tied requests get one row each | 99.949% | 4 | 24 of 25 | 8 `ambiguous_rows` |
+| Fragments of a request ID and the redaction constant are no evidence for a row | 99.987% | 0 | 6 of 7 | 3 `ambiguous_rows` |
+
+The 403s were taken to be 8-second tokens that expired while a stalled production was answering. They
+did not recur, but no run isolated that cause. Nearly all remaining misses come from attributing rows to
+concurrent requests, and one ambiguous row makes all of a request's row differences inconclusive.
+Marking single rows would raise recall.
+
+Without context, 84.0% of 5,854 requests were correct, with 97 false mismatches, measured before the last
+change. A code sent by text message is attributed too late to rewrite the request that uses it. The false
+mismatches were not analysed. A likely cause is that a candidate's second charge consumes the recording
+of the customer's next order.
+
 ## Calibration
 
 The first ranking blamed any tokenized amount for a wrong amount, and proposed `loyalty_points` when
