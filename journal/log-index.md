@@ -37,3 +37,9 @@ has moved into those ranges meanwhile.
   A record is now charged to the span that has its row.
 - A refused record first kept its 49-byte header. At 150,000 captures/s that would consume a full disk's
   256 MiB reserve in 36 s. It is now 2 bytes.
+- A node's heap kept growing after its entry caches (32 MiB per shard) had filled. With 2 shards at about
+  16,000 saved captures/s, the largest node went from 106 MiB at 12 s to 179 MiB at 156 s. The index holds
+  far less than that, so the suspect was glibc, which raises its mmap threshold after the first large
+  `free` and then keeps each span's write buffers in whichever thread's arena ran the write. With the
+  thresholds fixed at 2 and 8 MiB, through `GLIBC_TUNABLES`, it went from 109 to 143 MiB (one run each).
+  The node now sets them itself. The remaining growth, about 20 MiB in the last 100 s, is not explained.

@@ -1,5 +1,6 @@
 //! A log node: one replica of each shard that it is a member of, behind one RPC server.
 
+mod allocator;
 mod dictionary;
 mod indexer;
 mod leader;
@@ -91,6 +92,7 @@ impl LogServer {
         name: &str,
         should_trust_disk: bool,
     ) -> Result<Self, ServerError> {
+        allocator::fix_allocator_thresholds();
         let node_config =
             config.log_nodes.get(name).ok_or_else(|| ServerError::UnknownNode(name.into()))?;
         let transport = Transport::new(Role::Log, config.cluster.credentials_directory.as_deref())?;
