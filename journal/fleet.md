@@ -23,9 +23,9 @@ The load generator's default skew gives one customer 5% of all requests. At this
 
 The rehearsal cost 80 µs of worker CPU per request, so a partition's one thread should manage
 12,000/s, and 96 should have had threefold headroom. They compared 335,000/s in all, or 3,500 each,
-while the workers' own CPU was under 30 of 192 cores. After the pause the same partitions briefly
-caught up much faster, so CPU is not the limit. The likely cause is `reorder_window`, which slides at
-the recorded pace while a request waits. It has not been confirmed.
+while the workers' own CPU was under 30 of 192 cores, so their CPU is not the limit. One suspect is `reorder_window`, which slides at
+the recorded pace while a request waits. Another is that each commit and read waits for a round trip.
+Neither has been confirmed.
 
 ## Retry collapse
 

@@ -24,7 +24,9 @@ pub enum ControllerError {
     #[error("{0}")]
     Refused(String),
     /// No leader answered in time. The request may have taken effect.
-    #[error("the controller is unavailable: {0}")]
+    #[error(
+        "the controller is unavailable; is `shadowtee up` or `shadowtee controller` running? {0}"
+    )]
     Unavailable(CallError),
 }
 
