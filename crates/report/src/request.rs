@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::json;
 use shadowtee_capture::Request;
 use shadowtee_verdict::{
-    Comparison, Difference, Disposition, MessageView, SideView, Verdict, VerdictKind,
+    Channel, Comparison, Difference, Disposition, MessageView, SideView, Verdict, VerdictKind,
 };
 
 use crate::text::Lines;
@@ -56,7 +56,8 @@ pub fn render_differences(differences: &[Difference]) -> String {
         let control =
             Some(&difference.control).filter(|&control| *control != difference.production);
         let values = [
-            ("production", Some(&difference.production)),
+            // Production's rows are not captured.
+            ("production", (difference.channel != Channel::Rows).then_some(&difference.production)),
             ("control", control),
             ("candidate", Some(&difference.candidate)),
         ];
