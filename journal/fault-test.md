@@ -45,7 +45,7 @@ promises and the public commands, by an author who wrote none of the product.
 | Promise | Evidence | Cause | Fix |
 |---|---|---|---|
 | P3, order | 7 of 6,692 requests in the first short run, and 16 of 1,112,035 in the first full run, were saved and replayed before their predecessor, 0.3 to 1.5 ms earlier | A restarted agent stamped its backlog with a first clock estimate that was up to 2 ms off | See [cluster time](cluster-time.md) |
-| P4 | 596 reads in the first full run lacked a write, and about 750 verdicts blamed the candidate | On a worker's full disk, transactions failed but PostgreSQL stayed up, so replay went on | A disk error in the server's log restarts the partition |
+| P4 | 596 reads in the first full run lacked a write, and about 750 verdicts blamed the candidate | On a worker's full disk, transactions failed but PostgreSQL stayed up, so replay went on | A disk error in the server's log restarts the partition. The first fix never fired, because `ERROR` lines were not logged: the next full run had 1,745. |
 | None, but a wrong verdict | 2 of 83,929, and 22 of 921,256 | A call whose recording was missing got another customer's uncorrelated recording | Not offered where production propagates context |
 
 Breaking the product also showed that a node stayed up, useless, after its Raft task had panicked. It now
@@ -69,3 +69,33 @@ seed 1. With none enabled, the same build had no violation.
 
 All eight failed the test. Not tried: a shadow write to production's database, and a tee that
 undercounts `copied`. A missing `fsync` cannot be caught here.
+
+## Every run of the unbroken product
+
+All on one shared 32-core machine with a load average of 50 to 210. The first two used a release build
+and the rest development builds.
+
+| Build | Seed | Requests | Faults | Violations | Wrong verdicts |
+|---|---|---|---|---|---|
+| Before any fix | 1, short | 6,692 | 15 | P3 7, P4 14 | 0 |
+| Before any fix | 2 | 103,810 | 107 | P3 2, P4 100 | 2 |
+| Before any fix | 1 | 1,112,035 | 204 | P3 80, P4 610 | 781 |
+| Before any fix | 1, short | 5,845 | 16 | None | 0 |
+| First disk fix | 1, short, on 2 cores | 6,609 | 16 | None | 0 |
+| Clock fix | 3 | 371,503 | 100 | P4 2,178 | 2,699 |
+| Clock fix, first disk fix | 4 | 338,875 | 209 | P4 349 | 28 |
+| Clock fix, first disk fix | 1 | 1,017,986 | 203 | P4 1,745 | 642 |
+| All fixes | 3 | 393,768 | 100 | None | 331 |
+| All fixes, worker's clock not stepped | 3 | 371,265 | 100 | None | 0 |
+| All fixes | 1 | 1,017,842 | 210 | None | 1 |
+
+A reordered request also counts under P4, because its session then reads a write too early or too late.
+
+The 331 wrong verdicts were rows attributed to the session's next request. They looked like a product bug
+under load, but began at a step of a worker's clock. libfaketime moved the worker an hour back and not its
+sandboxed PostgreSQL, whose commit times the worker converts. A real step moves both. Without that one
+step, the same seed had none.
+
+Two observations remain. A session that lost a copy before it was saved is inconclusive as
+`control_differs`, not `session_gap`, because the log has no trace of that copy; that was 11% of the
+requests of the last run. And a reboot of all log hosts drops the copies in flight as `clock_unsynced`.
