@@ -88,6 +88,7 @@ and the rest development builds.
 | All fixes | 3 | 393,768 | 100 | None | 331 |
 | All fixes, worker's clock not stepped | 3 | 371,265 | 100 | None | 0 |
 | All fixes | 1 | 1,017,842 | 210 | None | 1 |
+| All fixes | 2 | 1,048,640 | 209 | None | 919, not examined |
 
 A reordered request also counts under P4, because its session then reads a write too early or too late.
 
@@ -97,5 +98,5 @@ sandboxed PostgreSQL, whose commit times the worker converts. A real step moves 
 step, the same seed had none.
 
 Two observations remain. A session that lost a copy before it was saved is inconclusive as
-`control_differs`, not `session_gap`, because the log has no trace of that copy; that was 11% of the
-requests of the last run. And a reboot of all log hosts drops the copies in flight as `clock_unsynced`.
+`control_differs`, not `session_gap`, because the log has no trace of that copy; that was 11% and 14% of the
+requests of the last two runs. And a reboot of all log hosts drops the copies in flight as `clock_unsynced`.
