@@ -313,6 +313,7 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
     let is_state_wrong = caveats.session_gap || caveats.stale_state;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
+            _ if caveats.unequal_answers => true,
             Channel::Rows if caveats.ambiguous_rows => true,
             Channel::Calls if caveats.ambiguous_calls => true,
             // A control would have suffered in the same way as the candidate.
@@ -353,7 +354,7 @@ fn decide_verdict(
             caveats.ambiguous_rows && first.channel == Channel::Rows,
             InconclusiveReason::AmbiguousRows,
         ),
-        (caveats.ambiguous_calls, InconclusiveReason::AmbiguousCall),
+        (caveats.ambiguous_calls || caveats.unequal_answers, InconclusiveReason::AmbiguousCall),
         (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
         (caveats.session_gap, InconclusiveReason::SessionGap),
         (caveats.stale_state, InconclusiveReason::StaleState),

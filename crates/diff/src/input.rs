@@ -132,6 +132,9 @@ pub struct Caveats {
     pub incomplete_recording: bool,
     /// A call without context could belong to another request.
     pub ambiguous_calls: bool,
+    /// For this request or an earlier one of its session, the candidate and the control were given
+    /// different recordings for calls without context. Any difference may follow from that.
+    pub unequal_answers: bool,
     /// A row change could belong to another request.
     pub ambiguous_rows: bool,
 }

@@ -21,6 +21,8 @@ pub(crate) struct Session {
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not replayed.
     pub has_gap: Cell<bool>,
+    /// Whether the sides have been given different recordings for calls without context.
+    pub has_unequal_answers: Cell<bool>,
     /// Whether it began before its generation's snapshot.
     predates_snapshot: bool,
 }
@@ -33,6 +35,7 @@ impl Session {
             write_history: WriteHistory::default(),
             drop_reason: Cell::new(None),
             has_gap: Cell::new(false),
+            has_unequal_answers: Cell::new(false),
             predates_snapshot,
         }
     }

@@ -85,6 +85,27 @@ fn an_added_column_is_a_note_and_no_mismatch() {
 }
 
 #[test]
+fn nothing_is_blamed_on_the_candidate_after_the_sides_got_different_answers() {
+    let sides = |payment| ["id=1,payment=pi_a", payment].map(|row| write(&[("orders", "", row)]));
+    let mut session = Session::new();
+    session.caveats.unequal_answers = true;
+    for (payment, expected) in
+        [("id=1,payment=pi_a", "match"), ("id=1,payment=pi_b", "inconclusive")]
+    {
+        let [control, candidate] = sides(payment);
+        assert_eq!(
+            session.compare("POST /a", [write(&[]), control, candidate]).verdict.kind.as_str(),
+            expected
+        );
+    }
+    let [control, candidate] = sides("id=1,payment=pi_b");
+    assert_eq!(
+        Session::new().compare("POST /a", [write(&[]), control, candidate]).verdict.kind.as_str(),
+        "mismatch"
+    );
+}
+
+#[test]
 fn rows_are_not_blamed_on_the_candidate_if_they_are_ambiguous_or_the_control_failed() {
     let row = || write(&[("orders", "", "id=1")]);
     let mut session = Session::new();

@@ -1,5 +1,6 @@
 //! Turns answered requests into verdicts once their call windows have closed.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
@@ -109,6 +110,16 @@ impl Environment {
                 open_request.effects[side as usize].rows = has_database.then_some(rows);
             }
         }
+        let list_recordings = |side: Side| -> BTreeSet<_> {
+            let calls = open_request.correlated_calls.iter().filter(|call| call.0 == side);
+            calls.map(|(.., recording)| recording.header.id).collect()
+        };
+        if self.context.run.spec.control.is_some()
+            && list_recordings(Side::Candidate) != list_recordings(Side::Control)
+        {
+            open_request.session.has_unequal_answers.set(true);
+        }
+        request.caveats.unequal_answers = open_request.session.has_unequal_answers.get();
         let Some(pending) = &mut request.pending else { return };
         // Production made the uncorrelated calls whose recordings either side used.
         let mut correlated_calls = std::mem::take(&mut open_request.correlated_calls);
