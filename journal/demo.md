@@ -26,3 +26,9 @@ The first run, 911 requests, found all three regressions and nothing else, and s
 - **The provider's key in the controller's log.** This one was real, and the demo's own fault: it
   gave the sandboxes production's whole environment, and a run stores its services' configuration.
   A sandbox needs no real secret, so it now gets none.
+
+A later run reported one of 522 wrong totals as a `match`. Its key was not kept, so the cause is
+inferred, and a unit test reproduces it. The candidate's value counted as equal if its token equalled
+production's value, which for a four-digit amount happens by chance once in 9,000 times. That rule is
+now skipped where the control has production's value literally. A run without a control still has
+the chance.

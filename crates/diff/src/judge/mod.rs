@@ -105,6 +105,13 @@ impl<'a> Judge<'a> {
             })
     }
 
+    /// Whether the control has exactly production's value at the position of `delta`.
+    fn is_confirmed_by_control(&self, delta: &Delta) -> bool {
+        let Control::Deltas(deltas) = self.control else { return false };
+        (0..=delta.position.len())
+            .all(|length| find_delta(deltas, &delta.position[..length]).is_none())
+    }
+
     /// Returns the terms of `delta` that are neither masked nor mapped forms of production's.
     fn resolve(&self, session: &SessionState, delta: &'a Delta<'a>, side: Side) -> Vec<Term<'a>> {
         let Some((reference, actual)) = delta.as_texts() else {
@@ -113,6 +120,12 @@ impl<'a> Judge<'a> {
         let whole = Term::from_whole(reference, actual);
         if self.is_mapped(session, &whole, side) {
             return Vec::new();
+        }
+        // The control produced production's text itself, so it is not a masked literal. A wrong
+        // four-digit amount has production's as its token once in 9,000 times.
+        if self.is_confirmed_by_control(delta) {
+            let mut is_mapped = |term: &Term| self.is_mapped(session, term, side);
+            return align_terms(reference, actual, &mut is_mapped).unwrap_or_else(|| vec![whole]);
         }
         let masked = OnceCell::new();
         let get_masked = || masked.get_or_init(|| self.findings.masker.mask_text(actual));

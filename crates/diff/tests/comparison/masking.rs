@@ -92,3 +92,15 @@ fn what_the_candidate_invents_is_scrubbed_before_it_is_stored() {
     assert!(comparison.evidence.is_some() && comparison.verdict.differences.len() == 4, "{stored}");
     assert!(!stored.contains("ada@") && !stored.contains("4242424242424242"), "{stored}");
 }
+
+#[test]
+fn a_wrong_amount_whose_token_is_the_right_amount_is_a_mismatch() {
+    let mut session = Session::with_policy(
+        r#"[inbound."GET /me"]
+        keep = ["response.total"]"#,
+    );
+    let right_total = session.masker.as_ref().unwrap().tokenize_text("9445");
+    let sides = [right_total.as_str(), &right_total, "9445"]
+        .map(|total| respond_ok(&format!(r#"{{"total":{total}}}"#)));
+    assert_eq!(session.describe("GET /me", sides), "mismatch; body.total changed");
+}
