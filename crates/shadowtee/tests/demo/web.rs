@@ -99,6 +99,9 @@ fn record_order_with_markup(demo: &Demo, config: &Config) -> String {
     let payment = r#"{"card_number":"4242424242424242","cvc":"737","tip_cents":1000,"delivery_address":"1 Road"}"#;
     post(&format!("/carts/{cart_id}/checkout"), payment);
     demo.read_json(&["run", "stop", &run, "--wait"]);
+    let report = demo.read_json(&["report", "--run", &run]);
+    let causes = ["ledger", "verdicts", "inconclusive_reasons"].map(|key| report[key].to_string());
+    assert_eq!(report["verdicts"]["mismatch"], 1, "{causes:?}");
     run
 }
 
