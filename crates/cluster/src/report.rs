@@ -1,5 +1,7 @@
 //! The results of a run.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Timestamp};
 use shadowtee_log::{ClusterLedger, RunLedger};
@@ -25,6 +27,14 @@ pub struct RunReport {
     /// The fields that agents have seen under the run's policy, and that no rule selects.
     #[serde(default)]
     pub unclassified_fields: Vec<String>,
+}
+
+impl RunReport {
+    /// Returns how far the run's cursor trails the part of its range that has passed.
+    pub fn get_lag(&self) -> Duration {
+        let range_end = self.run.end.unwrap_or(Timestamp::MAX).min(self.created_at);
+        range_end.duration_since(self.replayed_until)
+    }
 }
 
 /// The two ledgers joined for one run: `copied = compared + dropped + pending + in_flight`.

@@ -10,8 +10,23 @@ use crate::sections::{
 };
 use crate::{Group, Report};
 
-/// The style sheet of the markup.
-pub const STYLE: &str = include_str!("report.css");
+/// Returns a complete document with the report's style sheet. `head` follows that style sheet.
+pub fn render_document(title: &str, head: Markup, body: Markup) -> String {
+    let document = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) }
+                style { (PreEscaped(include_str!("report.css"))) }
+                (head)
+            }
+            body { (body) }
+        }
+    };
+    document.into_string()
+}
 
 /// Returns the report as a complete HTML document.
 pub fn render_html(report: &Report) -> String {
@@ -20,26 +35,17 @@ pub fn render_html(report: &Report) -> String {
     blocks.extend(build_noise(report));
     blocks
         .extend([Block::Heading("Masking policy".into()), Block::Code(report.run.policy.clone())]);
-    let document = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                title { (title) }
-                style { (PreEscaped(STYLE)) }
-            }
-            body {
-                h1 { (title) }
-                section.gate.passed[report.gate.passed] {
-                    @for block in &build_gate(report) { (render_block(block)) }
-                }
-                @for block in &blocks { (render_block(block)) }
-            }
-        }
+    let head = html! {
+        meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
     };
-    document.into_string()
+    let body = html! {
+        h1 { (title) }
+        section.gate.passed[report.gate.passed] {
+            @for block in &build_gate(report) { (render_block(block)) }
+        }
+        @for block in &blocks { (render_block(block)) }
+    };
+    render_document(&title, head, body)
 }
 
 /// Returns the sections of the report that have one of `titles`, for use in another page.

@@ -16,7 +16,7 @@ mod text;
 pub use calibration::{MaskedField, Proposal};
 pub use causes::{AcceptedGroup, FirstCause, Group};
 pub use gate::{Check, Gate};
-pub use html::{STYLE, render_evidence, render_html, render_sections};
+pub use html::{render_document, render_evidence, render_html, render_sections};
 pub use junit::render_junit;
 pub use model::*;
 pub use request::{render_comparison, render_differences, render_verdict_line};

@@ -1,7 +1,8 @@
 //! The frame that every page shares.
 
 use axum::response::{Html, IntoResponse, Response};
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, PreEscaped, html};
+use shadowtee_report::render_document;
 
 const REFRESH_SECONDS: u32 = 10;
 
@@ -24,29 +25,21 @@ impl Page {
 
 impl IntoResponse for Page {
     fn into_response(self) -> Response {
-        let document = html! {
-            (DOCTYPE)
-            html lang="en" {
-                head {
-                    meta charset="utf-8";
-                    meta name="viewport" content="width=device-width, initial-scale=1";
-                    @if self.is_live { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
-                    title { (self.title) " · shadowtee" }
-                    style { (PreEscaped(shadowtee_report::STYLE)) (PreEscaped(include_str!("ui.css"))) }
-                }
-                body {
-                    nav {
-                        strong { "shadowtee" }
-                        a href="/" { "Runs" }
-                        a href="/nodes" { "Nodes" }
-                        a href="/audit" { "Audit log" }
-                        form method="post" action="/logout" { button { "Sign out" } }
-                    }
-                    main { h1 { (self.title) } (self.content) }
-                }
-            }
+        let head = html! {
+            @if self.is_live { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
+            style { (PreEscaped(include_str!("ui.css"))) }
         };
-        Html(document.into_string()).into_response()
+        let body = html! {
+            nav {
+                strong { "shadowtee" }
+                a href="/" { "Runs" }
+                a href="/nodes" { "Nodes" }
+                a href="/audit" { "Audit log" }
+                form method="post" action="/logout" { button { "Sign out" } }
+            }
+            main { h1 { (self.title) } (self.content) }
+        };
+        Html(render_document(&format!("{} · shadowtee", self.title), head, body)).into_response()
     }
 }
 

@@ -13,7 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use prometheus::TextEncoder;
 use prometheus::proto::{Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType};
-use shadowtee_capture::{DropCounts, DropReason, Timestamp};
+use shadowtee_capture::{DropCounts, DropReason};
 use shadowtee_cluster::{ClusterStatus, RunReport};
 use shadowtee_log::ClusterLedger;
 use shadowtee_verdict::Side;
@@ -223,8 +223,6 @@ impl Metrics {
     fn add_run(&mut self, results: &RunReport, is_balanced: bool) {
         let RunReport { run, ledger, summary, .. } = results;
         let id = ("run", &*run.id.to_string());
-        let range_end = run.end.unwrap_or(Timestamp::MAX).min(results.created_at);
-        let lag = range_end.duration_since(results.replayed_until);
         self.add(
             "run_running",
             "Whether workers are replaying the run.",
@@ -235,7 +233,7 @@ impl Metrics {
             "run_lag_seconds",
             "How far the run's cursor trails its range.",
             &[id],
-            lag.as_secs_f64(),
+            results.get_lag().as_secs_f64(),
         );
         self.add(
             "run_saved_total",

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::extract::{Path, State};
 use axum::response::Html;
 use maud::{Markup, html};
-use shadowtee_capture::{RunId, Timestamp};
+use shadowtee_capture::RunId;
 use shadowtee_cluster::{ReportLedger, Run, RunReport};
 use shadowtee_report::{
     Group, Report, describe_group, format_count, format_ratio, render_sections,
@@ -82,7 +82,6 @@ fn render_description(run: &Run, access: Access) -> Markup {
 
 fn render_tiles(results: &RunReport, report: &Report) -> Markup {
     let verdicts = report.verdicts;
-    let range_end = results.run.end.unwrap_or(Timestamp::MAX).min(results.created_at);
     let counts = [
         ("match", verdicts.matches),
         ("mismatch", verdicts.mismatches),
@@ -99,7 +98,7 @@ fn render_tiles(results: &RunReport, report: &Report) -> Markup {
                     (name) ", " (format_ratio(count as f64 / verdicts.total().max(1) as f64))
                 }
             }
-            div.tile { strong { (range_end.duration_since(results.replayed_until).as_secs()) " s" } "lag" }
+            div.tile { strong { (results.get_lag().as_secs()) " s" } "lag" }
         }
     }
 }
