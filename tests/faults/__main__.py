@@ -1,7 +1,7 @@
 """Injects faults into a cluster under load, and checks promises P1 to P5. It needs root.
 
-The last line of stdout is JSON. The exit status is 1 on a violation, and 2 if the run was too small
-to show anything.
+The last line of stdout is JSON. The exit status is 1 on a violation or a wrong verdict, and 2 if
+the run was too small to show anything.
 """
 
 import argparse
@@ -13,20 +13,18 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from host import Host, show_progress
 
-from faults import observation, workload
-from faults.checker import Checker
+from faults import observation, records, workload
+from faults.checker import Checker, has_failed
 from faults.clients import count_answers
-from faults.deployment import Deployment, wait_until
+from faults.deployment import Deployment
 from faults.injection import AgentInjector, ControllerInjector, Fault, LogInjector, WorkerInjector
 from faults.machines import enter_namespaces
 
@@ -71,17 +69,7 @@ class Scenario:
         self.log = LogInjector(deployment, "log", self.faults)
         self.worker = WorkerInjector(deployment, "worker", self.faults)
         self.timings: dict[str, list[float]] = {}
-        self.has_stalled = False
-
-    def run_step(self, step: Callable[..., object], *arguments: object) -> None:
-        """Runs `step`, and records a timeout as a stall, so that the records are still checked."""
-        try:
-            step(*arguments)
-        except TimeoutError as error:
-            self.has_stalled = True
-            status = self.deployment.run_command("status --json", timeout=10)
-            with (self.directory / "stalls.txt").open("a") as file:
-                print(error, json.loads(status or "{}").get("problems"), file=file)
+        self.run_step = partial(records.run_step, deployment)
 
     def measure_recovery(self) -> None:
         for _ in range(self.size.measurement_count):
@@ -94,31 +82,13 @@ class Scenario:
             ]:
                 self.timings.setdefault(name, []).append(round(value, 4))
 
-    @contextmanager
-    def observe_cluster(self) -> Iterator[None]:
-        stop_event = threading.Event()
-        observers = [
-            observation.sample_ledgers,
-            observation.sample_captures,
-            observation.restart_exited_nodes,
-        ]
-        with ThreadPoolExecutor(len(observers)) as pool:
-            futures = [pool.submit(observe, self.deployment, stop_event) for observe in observers]
-            try:
-                yield
-            finally:
-                stop_event.set()
-        for future in futures:
-            future.result()
-
     def inject_faults(self) -> None:
-        clients = self.deployment.start_clients()
         deadline = time.monotonic() + MAX_TRAFFIC_SECONDS
         time.sleep(2)
         self.run_step(self.measure_recovery)
 
         def is_finished() -> bool:
-            if self.has_stalled or time.monotonic() > deadline:
+            if (self.directory / records.STALLS_FILE_NAME).exists() or time.monotonic() > deadline:
                 return True
             has_enough_faults = len(self.faults) >= self.size.fault_count
             return has_enough_faults and count_answers(self.directory) >= self.size.request_count
@@ -131,41 +101,12 @@ class Scenario:
         ]
         with ThreadPoolExecutor(len(injectors)) as pool:
             list(pool.map(lambda item: self.run_step(item.run_schedule, is_finished), injectors))
-        for client in clients:
-            client.terminate()
-        if any(client.wait() != 0 for client in clients):
-            raise RuntimeError(f"a client failed: see {self.directory}/clients.log")
-
-    def settle_ledger(self) -> None:
-        def is_settled() -> bool:
-            before = self.deployment.query("ledger")
-            time.sleep(2)
-            after = self.deployment.query("ledger")
-            active_count = sum(item["state"] == "active" for item in after["producers"].values())
-            is_unchanged = before["cluster"] == after["cluster"]
-            has_no_copies = after["cluster"]["in_flight"] == 0
-            return (
-                is_unchanged
-                and has_no_copies
-                and active_count == len(self.deployment.nodes["agent"])
-            )
-
-        wait_until(is_settled, "the copies in flight to be settled")
-        wait_until(lambda: self.deployment.run_command("run stop") is not None, "`run stop`")
-        # The timeout applies to each step of progress, because a slow machine has a long backlog.
-        while count := self.count_pending():
-            wait_until(lambda: self.count_pending() != count, f"{count} pending captures", 1)
-
-    def count_pending(self) -> int:
-        return int(self.deployment.query("ledger")["runs"]["1"]["pending"])
 
     def save_records(self) -> None:
         deployment = self.deployment
         for fault in self.faults:
-            observation.append_line(deployment, "faults.jsonl", dataclasses.asdict(fault))
-        rows = deployment.run_sql("SELECT customer, history, writer FROM histories")
-        (self.directory / "rows.txt").write_text(rows)
-        (self.directory / "ledger.json").write_text(json.dumps(deployment.query("ledger")))
+            records.append_line(deployment, "faults.jsonl", dataclasses.asdict(fault))
+        records.save_totals(deployment)
         patterns = [f"--regexp={value}" for value in workload.SENSITIVE_VALUES.values()]
         logs = [path for role in deployment.nodes for path in self.directory.glob(f"{role}.*.log")]
         with (self.directory / "unmasked-files.txt").open("w") as output:
@@ -174,20 +115,16 @@ class Scenario:
         # Two replicas must suffice, whatever happened to their disks.
         self.run_step(self.log.wait_for_replicas)
         self.log.nodes[-1].stop()
-        exports = {"captures.jsonl": "capture export", "verdicts.jsonl": "report --format jsonl"}
-        with ThreadPoolExecutor() as pool:
-            list(
-                pool.map(
-                    lambda name: self.run_step(deployment.save_output, exports[name], name), exports
-                )
-            )
+        records.save_exports(deployment)
 
     def run(self) -> None:
         self.deployment.start()
-        with self.observe_cluster():
-            self.inject_faults()
+        restart_nodes = partial(observation.restart_exited_nodes, self.deployment)
+        with records.observe_cluster(self.deployment, restart_nodes):
+            with self.deployment.run_clients():
+                self.inject_faults()
             show_progress(f"{time.strftime('%T')} waiting for the last verdicts")
-            self.run_step(self.settle_ledger)
+            self.run_step(records.settle_ledger, self.deployment)
         show_progress(f"{time.strftime('%T')} exporting")
         self.save_records()
 
@@ -195,7 +132,7 @@ class Scenario:
 def report_result(directory: Path, size: Size, timings: dict[str, Any]) -> int:
     result = Checker(directory).check_promises() | timings
     print(json.dumps(result))
-    if any(result["violations"].values()):
+    if has_failed(result):
         return 1
     if result["request_count"] < size.request_count or result["fault_count"] < size.fault_count:
         show_progress(f"this machine did not reach {size} in {MAX_TRAFFIC_SECONDS} s")

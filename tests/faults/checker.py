@@ -12,6 +12,8 @@ from faults.clients import Request, format_customer, read_requests
 from faults.injection import Fault
 
 PROMISES = ["P1", "P2", "P3", "P4", "P5"]
+# In place of a promise: a fault may make a verdict inconclusive, but never wrong.
+VERDICTS = "Verdicts"
 # A slower request was blocked, unless the control's requests were slow at the same time.
 BLOCKED_SECONDS = 3
 SLOW_CONTROL_SECONDS = 1
@@ -19,6 +21,10 @@ SLOW_CONTROL_SECONDS = 1
 PROXY_STARTUP_SECONDS = 10
 MAX_EXAMPLE_COUNT = 3
 DROP_REASONS_AFTER_SAVING = {"retention_expired", "shadow_lag", "overlay_lost", "unreplayable"}
+
+
+def has_failed(result: dict[str, Any]) -> bool:
+    return any(result["violations"].values()) or bool(result["wrong_verdict_count"])
 
 
 def split_request_id(request_id: str) -> tuple[str, str]:
@@ -37,10 +43,10 @@ def get_shadow_history(verdict: dict[str, Any], step: str, side: str) -> str | N
     is_disclosed = side == "candidate" and step in workload.DISCLOSING_STEPS
     if difference := differences.get("body.disclosed" if is_disclosed else "body.history"):
         return None if difference[side] is None else str(json.loads(difference[side]))
-    has_failed = verdict["reason"] in ("control_failed", "sandbox_failed") or any(
+    has_no_answer = verdict["reason"] in ("control_failed", "sandbox_failed") or any(
         not field.startswith("body.") for field in differences
     )
-    return None if is_disclosed or has_failed else workload.list_writes(step)
+    return None if is_disclosed or has_no_answer else workload.list_writes(step)
 
 
 class Checker:
@@ -199,12 +205,13 @@ class Checker:
             }
             if verdict["verdict"] == "inconclusive":
                 kinds[f"inconclusive_{verdict['reason']}"] += 1
-            elif regressions == (
-                {"body.disclosed"} if step in workload.DISCLOSING_STEPS else set()
-            ):
-                kinds["correct"] += 1
-            else:
-                kinds["wrong"] += 1
+                continue
+            is_disclosing = step in workload.DISCLOSING_STEPS
+            expected = ("mismatch", {"body.disclosed"}) if is_disclosing else ("match", set())
+            is_correct = (verdict["verdict"], regressions) == expected
+            kinds["correct" if is_correct else "wrong"] += 1
+            evidence = f"{request_id} at {verdict['time']}: {verdict['differences']}"
+            self.require(is_correct, VERDICTS, f"a {verdict['verdict']} is wrong", evidence)
         self.statistics["disclosed_read_count"] = kinds.pop("disclosed", 0)
         self.statistics["verdicts"] = dict(kinds)
         for request_id, side, history in observations:
@@ -308,7 +315,7 @@ class Checker:
         self.check_totals()
         for line in self.read_lines("stalls.txt"):
             self.require(False, "P5", "the cluster did not recover", line)
-        counts = dict.fromkeys(PROMISES, 0)
+        counts = dict.fromkeys([*PROMISES, VERDICTS], 0)
         for (promise, rule), examples in sorted(self.violations.items()):
             counts[promise] += len(examples)
             print(f"{promise}: {rule} ({len(examples)} times)")
@@ -316,7 +323,8 @@ class Checker:
         return {
             "request_count": len(self.requests),
             "fault_count": len(self.faults),
-            "violations": counts,
+            "violations": {promise: counts[promise] for promise in PROMISES},
+            "wrong_verdict_count": counts[VERDICTS],
             "compared_count": len(self.compared_ids),
             "unplanned_exits": Counter(
                 item["node"] for item in self.read_json_lines("exits.jsonl")

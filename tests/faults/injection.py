@@ -13,14 +13,12 @@ from typing import Any
 from host import show_progress
 
 from faults import workload
+from faults.cluster import SHARD_COUNT, list_hosts, wait_until
 from faults.deployment import (
     CLOSING_LAG_SECONDS,
     MAX_UPTIME_OFFSET_SECONDS,
     PRODUCER_TIMEOUT_SECONDS,
-    SHARD_COUNT,
     Deployment,
-    list_hosts,
-    wait_until,
 )
 from faults.machines import Node, clear_directory
 
@@ -363,7 +361,7 @@ class WorkerInjector(Injector):
             node.kill_descendant("postgres", self.random)
 
     def list_first_faults(self) -> list[Callable[[], None]]:
-        return [self.pause_node_for_long]
+        return [self.pause_node_for_long, self.step_clock]
 
     def list_faults(self) -> list[Callable[[], None]]:
         return [

@@ -1,45 +1,18 @@
-"""What the test reads from the cluster while faults are injected."""
+"""Watches the simulated nodes, and times their recovery."""
 
-import json
 import threading
 import time
-from datetime import UTC, datetime
 from typing import Any
 
 from host import show_progress
 
-from faults.deployment import Deployment, wait_until
+from faults.cluster import wait_until
+from faults.deployment import Deployment
 from faults.injection import LogInjector, WorkerInjector
+from faults.records import SAMPLE_INTERVAL_SECONDS, append_line
 
-SAMPLE_INTERVAL_SECONDS = 1
-EXPORT_INTERVAL_SECONDS = 3
 # The gateways with the default ring size.
 MEASURED_TEES = ("edge-2", "edge-3")
-
-
-def append_line(deployment: Deployment, file_name: str, value: Any) -> None:
-    with (deployment.host.directory / file_name).open("a") as file:
-        file.write(json.dumps(value) + "\n")
-
-
-def sample_ledgers(deployment: Deployment, stop_event: threading.Event) -> None:
-    while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
-        if output := deployment.run_command("ledger --json", timeout=10):
-            append_line(deployment, "ledgers.jsonl", json.loads(output))
-
-
-def sample_captures(deployment: Deployment, stop_event: threading.Event) -> None:
-    """Exports the newest closed second, again and again. Its content must never change."""
-    while not stop_event.wait(EXPORT_INTERVAL_SECONDS):
-        shards = json.loads(deployment.run_command("status --json", 10) or "{}").get("shards")
-        if not shards or not all(shards):
-            continue
-        end = min(shard["closed"] for shard in shards) // 10**9
-        after, through = (f"{datetime.fromtimestamp(s, UTC):%FT%TZ}" for s in (end - 1, end))
-        command = f"capture export --inbound-only --from {after} --to {through}"
-        if (output := deployment.run_command(command, timeout=10)) is not None:
-            ids = [json.loads(line)["id"] for line in output.splitlines()]
-            append_line(deployment, "exports.jsonl", {"end_second": end, "capture_ids": ids})
 
 
 def restart_exited_nodes(deployment: Deployment, stop_event: threading.Event) -> None:

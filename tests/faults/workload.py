@@ -1,12 +1,21 @@
 """The addresses and the requests that the clients, the service and the checker agree on."""
 
-PRODUCTION_ADDRESS = "192.0.2.1"
+import json
+import os
+
 DATABASE_PORT, SERVICE_PORT, PROVIDER_PORT, PROXY_PORT = 5432, 3000, 4000, 8080
 HOST_NAMES = [
     *(f"{role}-{number}" for role in ("log", "controller", "edge") for number in (1, 2, 3)),
     *("egress", "worker-1", "worker-2"),
 ]
-ADDRESSES = {name: f"192.0.2.{10 + index}" for index, name in enumerate(HOST_NAMES)}
+# For separate machines: a JSON object with the IP address of `production` and of each host name.
+ADDRESSES_VARIABLE = "FAULT_TEST_ADDRESSES"
+ALL_ADDRESSES: dict[str, str] = json.loads(os.environ.get(ADDRESSES_VARIABLE, "null")) or {
+    "production": "192.0.2.1",
+    **{name: f"192.0.2.{10 + index}" for index, name in enumerate(HOST_NAMES)},
+}
+PRODUCTION_ADDRESS = ALL_ADDRESSES["production"]
+ADDRESSES = {name: ALL_ADDRESSES[name] for name in HOST_NAMES}
 GATEWAY_NAMES = ["edge-1", "edge-2", "edge-3"]
 RECORDER_NAME = "egress"
 # In place of a gateway's name: the client connects to the service itself.

@@ -17,7 +17,7 @@ mod server_log;
 mod shadow;
 mod store;
 
-pub use crate::changes::{ChangeBatch, ChangeStream, Transaction};
+pub use crate::changes::{ChangeBatch, ChangeStream, ClockReading, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{

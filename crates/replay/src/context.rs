@@ -9,6 +9,7 @@ use shadowtee_capture::{
     Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run};
+use shadowtee_database::ClockReading;
 use shadowtee_diff::{Comparator, Production};
 use shadowtee_interceptor::SharedRecordings;
 use shadowtee_masking::{Masker, Policy};
@@ -39,6 +40,8 @@ pub(crate) struct RunContext {
     /// What was observed outside any request since the last commit.
     pub summary: RefCell<RunSummary>,
     pub stalls: RefCell<StallDetector>,
+    /// Precedes every sandbox and every request.
+    initial_clock: ClockReading,
     decoder: RefCell<PayloadDecoder>,
     failure: RefCell<Option<ReplayError>>,
     failure_signal: Notify,
@@ -78,6 +81,7 @@ impl RunContext {
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),
             stalls: RefCell::new(StallDetector::new(Instant::now())),
+            initial_clock: ClockReading::take(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
             run,
@@ -140,6 +144,12 @@ impl RunContext {
                 tokio::time::sleep(TICK_INTERVAL).await;
             }
         });
+    }
+
+    /// Fails if the wall clock has been stepped since this context was created.
+    pub fn check_wall_clock(&self) -> Result<(), ReplayError> {
+        let step = self.initial_clock.find_step(&ClockReading::take());
+        step.map_or(Ok(()), |step| Err(ReplayError::ClockStepped(step)))
     }
 
     /// Makes text that a sandboxed process chose safe to store.

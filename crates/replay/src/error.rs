@@ -1,6 +1,7 @@
 //! The crate's error type.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use shadowtee_capture::{Epoch, Fingerprint, FormatError, RunId, Timestamp};
 use shadowtee_config::ConfigError;
@@ -109,6 +110,10 @@ pub enum ReplayError {
         /// The database's message.
         cause: String,
     },
+    /// The wall clock was stepped by this much, so commit times, expiries and timestamps from before
+    /// and after the step cannot be compared.
+    #[error("the wall clock was stepped by {0:?}; let this host's time service slew it instead")]
+    ClockStepped(Duration),
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -122,7 +127,8 @@ impl ReplayError {
 
     /// Whether to start the partition again at once, on new overlays.
     pub(crate) fn is_recoverable(&self) -> bool {
-        self.is_environment_failure() || matches!(self, Self::CursorMoved(_) | Self::Storage { .. })
+        self.is_environment_failure()
+            || matches!(self, Self::CursorMoved(_) | Self::Storage { .. } | Self::ClockStepped(_))
     }
 }
 

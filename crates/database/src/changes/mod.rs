@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shadowtee_capture::RowChange;
 use tokio_postgres::Client;
 
-use self::clock::ClockSamples;
+pub use self::clock::ClockReading;
 use self::tables::Tables;
 use crate::Server;
 use crate::decoding::{Message, parse_message};
@@ -27,7 +27,8 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 pub struct Transaction {
     /// PostgreSQL's transaction ID.
     pub id: u32,
-    /// When it committed: after the service sent `COMMIT`, and before it got the answer.
+    /// When it committed: after the service sent `COMMIT`, and before it got the answer. It is
+    /// wrong if the wall clock was stepped since the stream opened: see [`ClockReading::find_step`].
     pub committed_at: Instant,
     /// Its changes, in order.
     pub changes: Vec<RowChange>,
@@ -52,7 +53,7 @@ pub struct ChangeStream {
     client: Client,
     log: ServerLog,
     tables: Tables,
-    clock: ClockSamples,
+    clock: ClockReading,
     /// Received but not applied, because a read was cancelled.
     pending_message: Option<(Lsn, Bytes)>,
     open_transaction: OpenTransaction,
@@ -78,11 +79,16 @@ impl ChangeStream {
     pub(crate) async fn open(server: &Server, database: &str) -> Result<Self> {
         let (connector, slot_name) =
             (server.connector(), format!("shadowtee_{}", allocate_number()));
-        let clock = ClockSamples::new();
+        let client = connector.connect(database).await?;
+        let query_time = || async {
+            let row = client.query_typed_one("SELECT pg_catalog.clock_timestamp()", &[]).await;
+            row?.try_get(0)
+        };
+        let clock = ClockReading::take_from_server(query_time).await;
+        let clock = clock.describe_sql("read the shadow database's clock")?;
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position).await?;
-        let client = connector.connect(database).await?;
         Ok(Self {
             connection,
             client,
@@ -113,7 +119,6 @@ impl ChangeStream {
         let result = self.client.batch_execute(&statement).await;
         result.describe_sql("write a barrier to the shadow database")?;
         self.log.check_health(number).await?;
-        self.clock.take_sample();
         let mut is_caught_up = false;
         while !is_caught_up && self.batch_bytes < MAX_BATCH_BYTES {
             let (position, content) = self.peek_message().await?;
@@ -122,9 +127,6 @@ impl ChangeStream {
             is_caught_up = message == Message::Marker { prefix: BARRIER_PREFIX, content: &barrier };
             self.apply_message(message, position, content.len()).await?;
             self.pending_message = None;
-        }
-        if is_caught_up {
-            self.clock.discard_older_sample();
         }
         self.connection.queue_status(self.committed_position, false);
         self.batch_bytes = 0;

@@ -211,14 +211,17 @@ impl Instance {
         Ok(None)
     }
 
-    /// Returns the transactions since the last call.
+    /// Returns the transactions since the last call. Success also proves that the wall clock has not
+    /// been stepped.
     pub(super) async fn read_committed(&self) -> Result<ChangeBatch, ReplayError> {
-        let Some(database) = &self.database else {
-            return Ok(ChangeBatch {
-                transactions: Vec::new(),
-                caught_up_at: Some(Instant::now()),
-            });
+        let batch = match &self.database {
+            Some(database) => self.read_database(database).await?,
+            None => ChangeBatch { transactions: Vec::new(), caught_up_at: Some(Instant::now()) },
         };
+        self.context.check_wall_clock().map(|()| batch)
+    }
+
+    async fn read_database(&self, database: &InstanceDatabase) -> Result<ChangeBatch, ReplayError> {
         let to_error = |cause: &dyn Display| to_environment_error(&self.context, self.side, cause);
         let started_at = Instant::now();
         let result = timeout(DATABASE_TIMEOUT, database.read_committed()).await.map_err(|_| {

@@ -103,6 +103,23 @@ impl Cluster {
         self.spawn(name, build_command(program).args(arguments).current_dir(directory)).id()
     }
 
+    /// Starts a worker whose wall clock [`Self::set_clock_offset`] steps.
+    pub fn start_worker_with_own_clock(&mut self, name: &str) {
+        self.set_clock_offset("+0");
+        let mut command = self.build_own_command(&["worker", "--config", "workers.toml"]);
+        // The dynamic loader expands `$LIB`.
+        command.args(["--name", name]).env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+        command.env("FAKETIME_TIMESTAMP_FILE", self.path().join("clock"));
+        command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        self.spawn(name, &mut command);
+    }
+
+    /// `offset` is in seconds, with a sign.
+    pub fn set_clock_offset(&self, offset: &str) {
+        std::fs::write(self.path().join("clock.new"), offset).unwrap();
+        std::fs::rename(self.path().join("clock.new"), self.path().join("clock")).unwrap();
+    }
+
     pub fn get_process_id(&self, name: &str) -> u32 {
         self.processes[name].id()
     }
