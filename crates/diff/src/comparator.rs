@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shadowtee_capture::{Capture, CaptureKind, Exchange, Outcome, Request, SessionId};
+use shadowtee_capture::{Capture, CaptureKind, Exchange, Outcome, Request, SessionId, Timestamp};
 use shadowtee_config::CompareConfig;
 use shadowtee_verdict::{
     Channel, Comparison, Difference, Disposition, GroupKey, InconclusiveReason, MAX_EXAMPLE_COUNT,
@@ -18,8 +18,12 @@ use crate::channel::{RowComparison, compare_calls, compare_responses};
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
 use crate::findings::{Finding, FindingList, Findings};
 use crate::identifier::{AliasStatistics, Rewriter, SessionState};
-use crate::input::{Caveats, Effects, Production, Reply, Sides, TextMasker, format_route};
+use crate::input::{
+    Caveats, Effects, Production, Reply, Sides, TextMasker, format_route, is_safe_method,
+};
+use crate::replay_delay::ReplayDelays;
 use crate::rules::Rules;
+use crate::timestamp::to_unix_seconds;
 
 const MAX_EXAMPLE_GROUP_COUNT: usize = 4096;
 
@@ -31,6 +35,7 @@ pub struct Comparator {
     aliases: AliasStatistics,
     /// The lowest key that a shadow sequence has produced.
     lowest_serial: AtomicU64,
+    replay_delays: ReplayDelays,
     /// How often evidence was built for each group. `None` if every request gets evidence.
     example_counts: Option<Mutex<HashMap<GroupKey, usize>>>,
 }
@@ -124,6 +129,7 @@ impl Comparator {
             tolerance_seconds: config.clock_tolerance.as_secs(),
             aliases: AliasStatistics::default(),
             lowest_serial: AtomicU64::new(u64::MAX),
+            replay_delays: ReplayDelays::default(),
             example_counts: Some(Mutex::default()),
         }
     }
@@ -131,6 +137,12 @@ impl Comparator {
     /// Makes the comparator build evidence for every request.
     pub fn with_full_evidence(self) -> Self {
         Self { example_counts: None, ..self }
+    }
+
+    /// Records that a request from `captured_at` is sent at `wall_clock`. A deadline that a side
+    /// computes must be later than production's by a delay that the run has had.
+    pub fn record_replay_time(&self, captured_at: Timestamp, wall_clock: Timestamp) {
+        self.replay_delays.record(to_unix_seconds(wall_clock) - to_unix_seconds(captured_at));
     }
 
     /// Returns the request of `capture` with each side's own identifiers. `Content-Length` is not
@@ -210,10 +222,18 @@ impl Comparator {
         caveats: Caveats,
     ) -> Comparison {
         let mut list = self.compare_effects(session, &mut pending, candidate, control);
+        let has_unverified_rows = control.is_some_and(|control| {
+            track_divergence(session, &pending, &list.findings, [candidate, control])
+        });
         apply_caveats(&mut list.findings, &pending, caveats);
         assign_causes(session, &pending.route, &mut list.findings);
         let differences: Vec<_> = list.findings.into_iter().map(|found| found.difference).collect();
-        let kind = decide_verdict(&differences, &pending, caveats);
+        let kind = match decide_verdict(&differences, &pending, caveats) {
+            VerdictKind::Match if has_unverified_rows => {
+                VerdictKind::Inconclusive(InconclusiveReason::UnverifiedRows)
+            }
+            kind => kind,
+        };
         let evidence = self.needs_evidence(&pending.route, &differences).then(|| {
             let control = pending.control.as_ref().map(|side| &side.outcome).zip(control);
             let candidate = (&pending.candidate.outcome, candidate);
@@ -231,6 +251,7 @@ impl Comparator {
             candidate: Some(pending.candidate.measurement),
             control: pending.control.map(|side| side.measurement),
             noise: list.noise,
+            unconfirmed_fields: list.unconfirmed_fields,
             used_rules: list.used_rules,
             schema_changes: list.schema_changes,
             evidence,
@@ -246,6 +267,7 @@ impl Comparator {
             tolerance_seconds,
             rules: &self.rules,
             has_shadow_sequences,
+            replay_delays: Some(&self.replay_delays),
             list: list.into(),
         }
     }
@@ -308,9 +330,42 @@ impl Comparator {
     }
 }
 
+/// Remembers a write that the control did not reproduce. Returns whether the request may write
+/// rows, and the control's are no reference for them.
+fn track_divergence(
+    session: &mut SessionState,
+    pending: &PendingComparison,
+    findings: &[Finding],
+    sides: [&Effects; 2],
+) -> bool {
+    let capture = &pending.production.capture;
+    let [Some(candidate_rows), Some(control_rows)] = sides.map(|side| side.rows.as_deref()) else {
+        return false;
+    };
+    let request = &capture.exchange.request;
+    if is_safe_method(&request.method) && candidate_rows.is_empty() && control_rows.is_empty() {
+        return false;
+    }
+    let control_status = pending.control.as_ref().and_then(|side| get_status(&side.outcome));
+    let has_diverged = control_status != get_status(&capture.exchange.outcome)
+        || findings.iter().any(|Finding { difference, .. }| {
+            difference.channel != Channel::Rows
+                && matches!(difference.disposition, Disposition::Unattributed(_))
+        });
+    if !has_diverged && session.data().is_none() {
+        return false;
+    }
+    let diverged_writes = &mut session.data_mut().diverged_writes;
+    diverged_writes.remove(request.path());
+    if has_diverged {
+        diverged_writes.insert(capture);
+    }
+    diverged_writes.affects(request.path())
+}
+
 /// Stops blaming the candidate for what an imperfect replay can explain.
 fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats: Caveats) {
-    let is_state_wrong = caveats.session_gap || caveats.stale_state;
+    let is_state_wrong = caveats.session_gap || caveats.stale_state || caveats.assumed_signature;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
             _ if caveats.unequal_answers => true,
@@ -356,6 +411,7 @@ fn decide_verdict(
         ),
         (caveats.ambiguous_calls || caveats.unequal_answers, InconclusiveReason::AmbiguousCall),
         (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
+        (caveats.assumed_signature, InconclusiveReason::UnknownSignature),
         (caveats.session_gap, InconclusiveReason::SessionGap),
         (caveats.stale_state, InconclusiveReason::StaleState),
     ];

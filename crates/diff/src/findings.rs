@@ -9,13 +9,14 @@ use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition};
 
 use crate::cause::Signature;
 use crate::input::{NoMasking, TextMasker};
+use crate::replay_delay::ReplayDelays;
 use crate::rules::{Rule, Rules};
 use crate::value::{Decimal, Value};
 use crate::walk::Delta;
 
 /// The limit for each disposition, so that other differences cannot displace a regression.
 const MAX_DIFFERENCE_COUNT: usize = 24;
-const MAX_NOISE_COUNT: usize = 32;
+const MAX_FIELD_COUNT: usize = 32;
 const MAX_VALUE_BYTES: usize = 240;
 const MAX_FIELD_BYTES: usize = 200;
 /// Text is cut this far past its limit before it is scrubbed, so that a sensitive value that
@@ -34,6 +35,7 @@ pub(crate) struct Finding {
 pub(crate) struct FindingList {
     pub(crate) findings: Vec<Finding>,
     pub(crate) noise: Vec<(Channel, String)>,
+    pub(crate) unconfirmed_fields: Vec<(Channel, String)>,
     pub(crate) used_rules: Vec<Arc<str>>,
     pub(crate) schema_changes: Vec<String>,
 }
@@ -55,6 +57,8 @@ pub(crate) struct Findings<'a> {
     pub(crate) rules: &'a Rules,
     /// Whether the run's database has generated a key in the shadow range.
     pub(crate) has_shadow_sequences: bool,
+    /// `None` outside a run.
+    pub(crate) replay_delays: Option<&'a ReplayDelays>,
     pub(crate) list: RefCell<FindingList>,
 }
 
@@ -67,6 +71,15 @@ pub(crate) fn scrub_and_truncate(masker: &dyn TextMasker, text: &str, max_bytes:
         scrubbed.push('…');
     }
     scrubbed
+}
+
+fn insert_field(fields: &mut Vec<(Channel, String)>, channel: Channel, field: &str) {
+    if fields.len() < MAX_FIELD_COUNT
+        && field.len() <= MAX_FIELD_BYTES
+        && !fields.iter().any(|known| known.0 == channel && known.1 == field)
+    {
+        fields.push((channel, field.into()));
+    }
 }
 
 /// A writer that fails once it is full, which ends the formatting of a large value.
@@ -90,8 +103,15 @@ impl<'a> Findings<'a> {
         route: &'a str,
         tolerance_seconds: u64,
     ) -> Self {
-        let (masker, has_shadow_sequences, list) = (&NoMasking, true, RefCell::default());
-        Self { masker, route, tolerance_seconds, rules, has_shadow_sequences, list }
+        Self {
+            masker: &NoMasking,
+            route,
+            tolerance_seconds,
+            rules,
+            has_shadow_sequences: true,
+            replay_delays: None,
+            list: RefCell::default(),
+        }
     }
 
     /// Returns the rule with `action` for `field`, and records that it was used.
@@ -107,13 +127,12 @@ impl<'a> Findings<'a> {
     }
 
     pub(crate) fn add_noise(&self, channel: Channel, field: &str) {
-        let noise = &mut self.list.borrow_mut().noise;
-        if noise.len() < MAX_NOISE_COUNT
-            && field.len() <= MAX_FIELD_BYTES
-            && !noise.iter().any(|known| known.0 == channel && known.1 == field)
-        {
-            noise.push((channel, field.into()));
-        }
+        insert_field(&mut self.list.borrow_mut().noise, channel, field);
+    }
+
+    /// Records that `field` equals the control's, and that the control's is not production's.
+    pub(crate) fn add_unconfirmed_field(&self, channel: Channel, field: &str) {
+        insert_field(&mut self.list.borrow_mut().unconfirmed_fields, channel, field);
     }
 
     pub(crate) fn add_schema_change(&self, change: String) {

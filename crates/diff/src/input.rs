@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shadowtee_capture::{Capture, Outcome, Request, RowChange};
-use shadowtee_masking::{Masker, REDACTED_TEXT};
+use shadowtee_masking::{Direction, Masker, REDACTED_TEXT};
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
 pub trait TextMasker: Send + Sync {
@@ -14,6 +14,8 @@ pub trait TextMasker: Send + Sync {
     /// Whether `text` can only be the result of the action `redact`. A constant that is also a
     /// plausible value, such as `1111`, does not count.
     fn is_redacted(&self, text: &str) -> bool;
+    /// Whether the policy keeps the field at `keys` of an exchange that starts with `request`.
+    fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool;
 }
 
 impl TextMasker for Masker {
@@ -27,6 +29,10 @@ impl TextMasker for Masker {
 
     fn is_redacted(&self, text: &str) -> bool {
         text == REDACTED_TEXT
+    }
+
+    fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool {
+        self.policy().is_kept(direction, request, keys)
     }
 }
 
@@ -44,6 +50,10 @@ impl TextMasker for NoMasking {
 
     fn is_redacted(&self, _text: &str) -> bool {
         false
+    }
+
+    fn is_kept(&self, _direction: Direction, _request: &Request, _keys: &[&str]) -> bool {
+        true
     }
 }
 
@@ -135,6 +145,9 @@ pub struct Caveats {
     /// For this request or an earlier one of its session, the candidate and the control were given
     /// different recordings for calls without context. Any difference may follow from that.
     pub unequal_answers: bool,
+    /// Production refused a request of the session that had a JSON Web Token, and the replay had to
+    /// assume whether its signature was the reason.
+    pub assumed_signature: bool,
     /// A row change could belong to another request.
     pub ambiguous_rows: bool,
 }
@@ -142,4 +155,9 @@ pub struct Caveats {
 /// Returns `METHOD template`, the route of a verdict.
 pub fn format_route(capture: &Capture) -> String {
     [&capture.exchange.request.method, " ", &capture.route].concat()
+}
+
+/// Whether a request with `method` should write nothing.
+pub fn is_safe_method(method: &str) -> bool {
+    matches!(method, "GET" | "HEAD" | "OPTIONS")
 }

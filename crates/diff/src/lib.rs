@@ -14,6 +14,7 @@ mod body;
 mod cause;
 mod channel;
 mod comparator;
+mod divergence;
 mod document;
 mod evidence;
 mod findings;
@@ -21,7 +22,9 @@ mod identifier;
 mod input;
 mod judge;
 mod pairing;
+mod replay_delay;
 mod rules;
+mod selector;
 mod text;
 mod timestamp;
 mod value;
@@ -34,6 +37,7 @@ pub use document::{Document, compare_documents};
 pub use identifier::{SessionState, echo_generated_values, is_quantity_name, split_name};
 pub use input::{
     CallAnswer, Caveats, Effects, NoMasking, ObservedCall, Production, Reply, Sides, TextMasker,
-    format_route,
+    format_route, is_safe_method,
 };
 pub use rules::{matches_pattern, rule_applies};
+pub use timestamp::to_unix_seconds;

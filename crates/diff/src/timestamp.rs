@@ -55,6 +55,12 @@ impl Time {
         self.notation == other.notation && distance <= tolerance_seconds
     }
 
+    /// Returns the Unix time, if the notation has a time of day and a time zone.
+    pub(crate) fn get_unix_seconds(self) -> Option<i64> {
+        matches!(self.notation, Notation::DateTime { has_offset: true, .. } | Notation::HttpDate)
+            .then_some(self.seconds)
+    }
+
     /// Returns the time from `self` to `other`, rounded to minutes.
     pub(crate) fn get_minutes_until(self, other: Self) -> i64 {
         (other.seconds - self.seconds + 30).div_euclid(60)
@@ -62,9 +68,14 @@ impl Time {
 
     /// Whether the time is after the day before `timestamp`, as a session's generated times are.
     pub(crate) fn is_recent_at(self, timestamp: Timestamp) -> bool {
-        let seconds = timestamp.duration_since(Timestamp(0)).as_secs() as i64;
-        self.notation == Notation::TimeOfDay || self.seconds >= seconds - SECONDS_PER_DAY
+        self.notation == Notation::TimeOfDay
+            || self.seconds >= to_unix_seconds(timestamp) - SECONDS_PER_DAY
     }
+}
+
+/// Returns the whole seconds from the Unix epoch to `timestamp`.
+pub fn to_unix_seconds(timestamp: Timestamp) -> i64 {
+    timestamp.duration_since(Timestamp(0)).as_secs() as i64
 }
 
 struct Cursor<'a>(&'a [u8]);

@@ -111,7 +111,7 @@ pub(crate) fn propose_changes(
     groups.map(propose).collect()
 }
 
-fn quote(text: &str) -> String {
+pub(crate) fn quote(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 
@@ -172,7 +172,9 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
             Suspect::State,
             "The value depends on a column that the policy does not list, or on state that the snapshot lacks or that other sessions change. Run `policy check`, cut generations more often, or compare the field with the control.",
             match location.channel {
+                // `use_control` applies to neither.
                 Channel::Rows => String::new(),
+                Channel::Response if location.field == "status" => String::new(),
                 _ => format_rule("use_control", location, &location.field),
             },
         ),
@@ -188,7 +190,7 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
 }
 
 /// Returns the lower-case words of the last key of a field or selector, last first.
-fn list_name_words(field: &str) -> Vec<String> {
+pub(crate) fn list_name_words(field: &str) -> Vec<String> {
     split_name(get_last_key(field)).map(str::to_lowercase).collect()
 }
 
@@ -224,32 +226,17 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
 }
 
 /// Whether `field` is an input of the service whose name does not suggest personal data.
-fn may_be_kept(field: &MaskedField) -> bool {
+pub(crate) fn may_be_kept(field: &MaskedField) -> bool {
     let output_root = if field.section.starts_with("outbound") { "request" } else { "response" };
     let is_personal =
         list_name_words(&field.selector).iter().any(|word| PERSONAL_WORDS.contains(&word.as_str()));
     !is_personal && !field.selector.starts_with(output_root)
 }
 
-fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = MaskedField> {
+pub(crate) fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = MaskedField> {
     policy.list_tokenized_fields().map(|(section, selector)| MaskedField {
         section: section.into(),
         selector: selector.into(),
-    })
-}
-
-/// Warns of the tokenized inputs on which the service may branch. Both sides then take the default
-/// branch, and the request can match although the branch that production took is wrong.
-pub(crate) fn describe_masked_branches(policy: &Policy) -> Option<String> {
-    let inputs = list_tokenized_fields(policy)
-        .filter(|field| field.section.starts_with("inbound") && may_be_kept(field));
-    let selectors: BTreeSet<_> = inputs
-        .map(|field| field.selector)
-        .filter(|selector| !selector.starts_with("path."))
-        .collect();
-    let list = Vec::from_iter(selectors).join(", ");
-    (!list.is_empty()).then(|| {
-        format!("Branches on the real values of these tokenized inputs did not run: {list}.")
     })
 }
 

@@ -12,6 +12,7 @@ mod model;
 mod request;
 mod sections;
 mod text;
+mod untested;
 
 pub use calibration::{MaskedField, Proposal};
 pub use causes::{AcceptedGroup, FirstCause, Group};

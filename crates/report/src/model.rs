@@ -10,11 +10,12 @@ use shadowtee_diff::matches_pattern;
 use shadowtee_log::ClusterLedger;
 use shadowtee_masking::{Direction, Policy};
 use shadowtee_verdict::{
-    InconclusiveReason, NoiseCounts, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
+    FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
 };
 
-use crate::calibration::{describe_masked_branches, propose_changes};
+use crate::calibration::propose_changes;
 use crate::causes::{SortedGroups, find_acceptance, sort_groups};
+use crate::untested::list_untested;
 use crate::{AcceptedGroup, FirstCause, Gate, Group, Proposal};
 
 /// What a report is built from.
@@ -130,7 +131,7 @@ pub struct RouteReport {
     /// The candidate's responses.
     pub candidate: Option<Performance>,
     /// The fields with generated values, and the number of requests that had each.
-    pub noise: NoiseCounts,
+    pub noise: FieldCounts,
 }
 
 /// The latency and error rate of one side on one route.
@@ -193,10 +194,7 @@ impl Report {
             accepted_differences: accepted,
             unattributed_differences: unattributed,
             refusals: list_refusals(input),
-            untested: list_untested(input, &routes)
-                .into_iter()
-                .chain(describe_masked_branches(&policy))
-                .collect(),
+            untested: list_untested(input, &routes, &policy, &results.unclassified_fields),
             routes,
             unclassified_fields: results.unclassified_fields.clone(),
             schema_changes: summary.schema_changes.iter().cloned().collect(),
@@ -274,33 +272,4 @@ fn list_refusals(input: ReportInput) -> Vec<Refusal> {
         }
     }
     refusals
-}
-
-fn list_untested(input: ReportInput, routes: &[RouteReport]) -> Vec<String> {
-    let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
-    let mut untested: Vec<_> =
-        uncovered.map(|route| format!("{} has no conclusive verdict.", route.route)).collect();
-    for (route, drops) in &input.cluster_ledger.masking_drops {
-        let describe =
-            |(reason, count)| format!("{route}: {count} captures were dropped as {reason}.");
-        untested.extend(drops.iter().map(describe));
-    }
-    let spec = &input.run.spec;
-    if spec.control.is_none() {
-        untested.push(
-            "The run has no control. Rows were not compared, and only rules and the shapes of values separate noise from regressions.".into(),
-        );
-    } else if spec.database.is_none() {
-        untested.push("The run has no database, so rows were not compared.".into());
-    }
-    for (side, tables) in &input.summary.unattributed_rows {
-        untested.extend(tables.iter().map(|(table, count)| {
-            format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
-        }));
-    }
-    let lost_call_count = input.cluster_ledger.calls.dropped.total();
-    if lost_call_count > 0 {
-        untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));
-    }
-    untested
 }

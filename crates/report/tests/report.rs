@@ -198,8 +198,28 @@ fn captured_text_stays_text_in_every_format() {
 
 #[test]
 fn a_tokenized_input_that_may_select_a_branch_is_listed_as_untested() {
-    let untested = build_report(&build_results(10), "").untested;
-    assert!(untested[1].ends_with("did not run: request.delivery_mode."), "{untested:?}");
+    let mut results = build_results(10);
+    results.unclassified_fields = ["query.coupon", "request.cart_id", "response.label"]
+        .map(|selector| format!("{CHECKOUT}: {selector}"))
+        .into();
+    let untested = build_report(&results, "").untested;
+    let expected =
+        r#"[inbound."POST /checkout"] did not run: query.coupon, request.delivery_mode."#;
+    assert!(untested[1].ends_with(expected), "{untested:?}");
+    assert!(untested[2].ends_with(r#"[table."menu_items"] did not run: price_cents."#));
+}
+
+#[test]
+fn requests_that_the_control_did_not_reproduce_are_listed_as_untested() {
+    let mut results = build_results(10);
+    let route = results.summary.routes.get_mut(CHECKOUT).unwrap();
+    route.inconclusive_reasons.insert(InconclusiveReason::UnverifiedRows, 3);
+    route.unconfirmed_fields.insert(Channel::Response, [("body.stock".into(), 2)].into());
+    let expected = [
+        "POST /checkout: the rows were not verified in 3 of its requests (unverified_rows).",
+        "POST /checkout: response body.stock equalled the control's but not production's in 2 of its requests.",
+    ];
+    assert_eq!(build_report(&results, "").untested[1..3], expected);
 }
 
 fn propose_change(field: &str, suspect: Suspect, evidence: Evidence) -> String {
@@ -241,6 +261,7 @@ fn calibration_proposes_a_valid_rule_for_stale_state() {
     let change = build_report(&results, "").calibration.remove(0).change;
     let config: shadowtee_config::Config = toml::from_str(&change).unwrap();
     assert_eq!(config.compare.rules[0].to_string(), "use_control body.rating on GET /orders/{id}");
+    assert!(!propose_change("status", Suspect::State, Evidence::default()).contains("use_control"));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Comparison {
     pub control: Option<Measurement>,
     /// The fields that differed only in a generated value.
     pub noise: Vec<(Channel, String)>,
+    /// The fields in which the candidate equals only the control, and which count as equal.
+    pub unconfirmed_fields: Vec<(Channel, String)>,
     /// The names of the rules that applied.
     pub used_rules: Vec<Arc<str>>,
     /// Columns that only one side has, such as `added column orders.tip`.
@@ -47,6 +49,7 @@ impl From<Verdict> for Comparison {
             candidate: None,
             control: None,
             noise: Vec::new(),
+            unconfirmed_fields: Vec::new(),
             used_rules: Vec::new(),
             schema_changes: Vec::new(),
             evidence: None,

@@ -16,7 +16,7 @@ pub use difference::{Channel, Difference, DifferenceKind, Disposition, Location,
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
 pub use histogram::LatencyHistogram;
 pub use summary::{
-    NoiseCounts, OVERFLOW_KEY, Occurrences, RefusalSummary, RouteSummary, RunSummary, SideSummary,
+    FieldCounts, OVERFLOW_KEY, Occurrences, RefusalSummary, RouteSummary, RunSummary, SideSummary,
 };
 pub use timeline::Timeline;
 pub use verdict::{InconclusiveReason, Verdict, VerdictCounts, VerdictKind};

@@ -13,11 +13,11 @@ use crate::{
 /// The key under which a map counts all keys past its limit.
 pub const OVERFLOW_KEY: &str = "(other)";
 const MAX_KEY_COUNT: usize = 1024;
-const MAX_NOISE_FIELD_COUNT: usize = 64;
+const MAX_FIELD_COUNT: usize = 64;
 const MAX_REFUSAL_ROUTE_COUNT: usize = 16;
 
 /// Counts of requests by channel and field.
-pub type NoiseCounts = BTreeMap<Channel, BTreeMap<String, u64>>;
+pub type FieldCounts = BTreeMap<Channel, BTreeMap<String, u64>>;
 
 /// Everything that a report shows about a run's verdicts.
 ///
@@ -62,7 +62,9 @@ pub struct RouteSummary {
     /// The candidate's responses.
     pub candidate: SideSummary,
     /// The fields that differed only in a generated value.
-    pub noise: NoiseCounts,
+    pub noise: FieldCounts,
+    /// The fields in which the candidate equalled only the control, and which counted as equal.
+    pub unconfirmed_fields: FieldCounts,
 }
 
 /// The responses of one side on one route.
@@ -129,6 +131,18 @@ fn get_entry<'a, V: Default>(
 
 fn merge_counts(map: &mut BTreeMap<String, u64>, other: &BTreeMap<String, u64>, limit: usize) {
     other.iter().for_each(|(key, count)| *get_entry(map, key, limit) += count);
+}
+
+fn count_fields(counts: &mut FieldCounts, fields: &[(Channel, String)]) {
+    for (channel, field) in fields {
+        *get_entry(counts.entry(*channel).or_default(), field, MAX_FIELD_COUNT) += 1;
+    }
+}
+
+fn merge_field_counts(counts: &mut FieldCounts, other: &FieldCounts) {
+    for (&channel, fields) in other {
+        merge_counts(counts.entry(channel).or_default(), fields, MAX_FIELD_COUNT);
+    }
 }
 
 impl RunSummary {
@@ -252,9 +266,8 @@ impl RouteSummary {
         self.production.add(comparison.production);
         self.control.add(comparison.control);
         self.candidate.add(comparison.candidate);
-        for (channel, field) in &comparison.noise {
-            *get_entry(self.noise.entry(*channel).or_default(), field, MAX_NOISE_FIELD_COUNT) += 1;
-        }
+        count_fields(&mut self.noise, &comparison.noise);
+        count_fields(&mut self.unconfirmed_fields, &comparison.unconfirmed_fields);
     }
 
     fn merge(&mut self, other: &Self) {
@@ -266,9 +279,8 @@ impl RouteSummary {
         self.production.merge(&other.production);
         self.control.merge(&other.control);
         self.candidate.merge(&other.candidate);
-        for (&channel, fields) in &other.noise {
-            merge_counts(self.noise.entry(channel).or_default(), fields, MAX_NOISE_FIELD_COUNT);
-        }
+        merge_field_counts(&mut self.noise, &other.noise);
+        merge_field_counts(&mut self.unconfirmed_fields, &other.unconfirmed_fields);
     }
 }
 

@@ -60,6 +60,10 @@ define_reasons! {
         AmbiguousCall = "ambiguous_call",
         /// A row change could belong to more than one request.
         AmbiguousRows = "ambiguous_rows",
+        /// The control did not reproduce this write or an earlier one, so its rows are no reference.
+        UnverifiedRows = "unverified_rows",
+        /// Production refused a JSON Web Token, and the replay did not reproduce that. See `replay.jwt.rejection_statuses`.
+        UnknownSignature = "unknown_signature",
         /// Production gave no complete response.
         ProductionFailed = "production_failed",
         /// The control gave no complete response.

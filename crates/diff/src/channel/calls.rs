@@ -82,7 +82,7 @@ fn fold_retries<'a>(
     calls
 }
 
-fn format_label(request: &Request, template: &str) -> String {
+pub(crate) fn format_label(request: &Request, template: &str) -> String {
     [&request.method, " ", &request.authority, template].concat()
 }
 

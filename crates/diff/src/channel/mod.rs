@@ -7,7 +7,7 @@ mod rows;
 
 use shadowtee_verdict::Side;
 
-pub(crate) use self::calls::{compare_calls, list_changed_terms};
+pub(crate) use self::calls::{compare_calls, format_label, list_changed_terms};
 pub(crate) use self::response::compare_responses;
 pub(crate) use self::rows::{RowComparison, format_table_name};
 use crate::findings::Findings;

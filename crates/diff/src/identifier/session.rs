@@ -5,6 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
 use crate::cause::Cause;
+use crate::divergence::DivergedWrites;
 
 const MAX_MAPPING_COUNT: usize = 1024;
 /// Limits the text of all mappings of a session.
@@ -23,6 +24,7 @@ pub(crate) struct SessionData {
     pub(crate) causes: Vec<Cause>,
     /// Whether the control failed a request that the candidate did not, so that its rows differ.
     pub(crate) has_control_diverged: bool,
+    pub(crate) diverged_writes: DivergedWrites,
 }
 
 /// One identifier as each side generated it. A side without a value has an empty string.

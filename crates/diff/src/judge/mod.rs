@@ -2,7 +2,7 @@
 
 mod variation;
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 
 use percent_encoding::percent_decode_str;
 use shadowtee_config::RuleAction;
@@ -12,8 +12,10 @@ use self::variation::MIN_CREDENTIAL_LENGTH;
 use crate::findings::{Findings, Judgement};
 use crate::identifier::{FieldName, Generated, NewMapping, SessionState};
 use crate::input::Production;
+use crate::selector::is_field_kept;
 use crate::text::{Term, align_terms};
 use crate::timestamp::Time;
+use crate::value::Decimal;
 use crate::walk::Delta;
 
 /// What the control says about one channel.
@@ -62,6 +64,9 @@ impl<'a> Judge<'a> {
         let mut variations = Vec::new();
         for (delta_index, witness) in witnesses.iter().enumerate() {
             let counterpart = find_delta(deltas, &witness.position);
+            if counterpart.is_none() {
+                self.report_token_collision(witness);
+            }
             let candidate = counterpart.map(|index| (&deltas[index], &mut terms[index]));
             variations.extend(self.find_variations(session, delta_index, witness, candidate));
         }
@@ -89,6 +94,26 @@ impl<'a> Judge<'a> {
             || witnesses.iter().any(|witness| witness.as_texts().is_none() && !is_shared(witness))
     }
 
+    /// The candidate has production's value at the control's `witness`. If that is the token of the
+    /// control's number, the candidate either copied masked data or computed a wrong number.
+    fn report_token_collision(&self, witness: &Delta) {
+        let Some((reference, actual)) = witness.as_texts() else { return };
+        if Decimal::parse(actual).is_some()
+            && self.findings.masker.mask_text(actual) == reference
+            && !self.is_kept(witness)
+        {
+            let delta = &Delta { actual: witness.reference.clone(), ..witness.clone() };
+            let judgement = Judgement {
+                delta,
+                disposition: Disposition::Unattributed(Suspect::Masking),
+                production: witness.reference.as_deref(),
+                control: witness.actual.as_deref(),
+                terms: None,
+            };
+            self.findings.add(self.channel, judgement);
+        }
+    }
+
     fn get_witness_side(&self) -> Side {
         if matches!(self.control, Control::Deltas(_)) { Side::Control } else { Side::Candidate }
     }
@@ -112,6 +137,13 @@ impl<'a> Judge<'a> {
             .all(|length| find_delta(deltas, &delta.position[..length]).is_none())
     }
 
+    /// Whether production's value at `delta` has no tokens other than those of the detectors.
+    fn is_kept(&self, delta: &Delta) -> bool {
+        self.production.is_none_or(|production| {
+            is_field_kept(self.findings.masker, production, self.channel, &delta.field)
+        })
+    }
+
     /// Returns the terms of `delta` that are neither masked nor mapped forms of production's.
     fn resolve(&self, session: &SessionState, delta: &'a Delta<'a>, side: Side) -> Vec<Term<'a>> {
         let Some((reference, actual)) = delta.as_texts() else {
@@ -127,8 +159,12 @@ impl<'a> Judge<'a> {
             let mut is_mapped = |term: &Term| self.is_mapped(session, term, side);
             return align_terms(reference, actual, &mut is_mapped).unwrap_or_else(|| vec![whole]);
         }
-        let masked = OnceCell::new();
-        let get_masked = || masked.get_or_init(|| self.findings.masker.mask_text(actual));
+        let (is_kept, masked) = (LazyCell::new(|| self.is_kept(delta)), OnceCell::new());
+        let mask = |text: &str| match *is_kept {
+            true => self.findings.masker.scrub_text(text),
+            false => self.findings.masker.mask_text(text),
+        };
+        let get_masked = || masked.get_or_init(|| mask(actual));
         let mut is_equivalent = |term: &Term| {
             if self.is_mapped(session, term, side) {
                 return true;
@@ -142,7 +178,7 @@ impl<'a> Judge<'a> {
             let range = term.actual_start..term.actual_start + term.actual.len();
             match get_masked() {
                 masked if masked.len() == actual.len() => masked.get(range) == Some(term.reference),
-                _ => self.findings.masker.mask_text(term.actual) == term.reference,
+                _ => mask(term.actual) == term.reference,
             }
         };
         let terms = align_terms(reference, actual, &mut is_equivalent);
@@ -150,10 +186,7 @@ impl<'a> Judge<'a> {
         let is_time = |term: &Term| Time::parse(term.actual).is_some();
         let is_unresolved = terms.as_ref().is_none_or(|terms| !terms.iter().all(is_time));
         // The masker removes percent-encoding from the text of a body.
-        let matches_decoded = || {
-            self.findings.masker.mask_text(&percent_decode_str(actual).decode_utf8_lossy())
-                == reference
-        };
+        let matches_decoded = || mask(&percent_decode_str(actual).decode_utf8_lossy()) == reference;
         if is_unresolved
             && (get_masked() == reference || (actual.contains('%') && matches_decoded()))
         {
@@ -235,7 +268,7 @@ impl<'a> Judge<'a> {
                     session.is_shadow_pair(control, candidate)
                 })
             {
-                return;
+                return self.findings.add_unconfirmed_field(self.channel, &delta.field);
             }
             is_shared = delta.kind == DifferenceKind::Changed && control.is_none();
         }

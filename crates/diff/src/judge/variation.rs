@@ -8,7 +8,7 @@ use crate::identifier::{
     FieldName, Generated, Namespace, NewMapping, SessionState, are_independent, is_opaque,
 };
 use crate::text::Term;
-use crate::timestamp::Time;
+use crate::timestamp::{Time, to_unix_seconds};
 use crate::value::is_digits;
 use crate::walk::Delta;
 
@@ -111,6 +111,9 @@ impl<'a> Judge<'a> {
         if is_whole && self.is_declared_generated(delta) {
             return Some(Generated::Unchecked);
         }
+        if by_shape.is_some_and(|kind| self.is_other_value(delta, term, kind, candidate)) {
+            return None;
+        }
         by_shape.or_else(|| {
             if is_digits(term.reference) && is_digits(term.actual) && self.names_new_resource(name)
             {
@@ -128,6 +131,41 @@ impl<'a> Judge<'a> {
                 self.findings.masker.is_redacted(term.reference) && candidate == Some(term.actual);
             (is_random || is_redacted).then_some(Generated::Token)
         })
+    }
+
+    /// Whether `term` has only the shape of `kind`, and shows that its side did something other than
+    /// production did.
+    fn is_other_value(
+        &self,
+        delta: &Delta,
+        term: &Term,
+        kind: Generated,
+        candidate: Option<&str>,
+    ) -> bool {
+        let parse_seconds = |text: &str| match kind {
+            Generated::UnixTime(unit_count) => {
+                Some((text.parse::<f64>().ok()? / unit_count as f64) as i64)
+            }
+            _ => Time::parse(text)?.get_unix_seconds(),
+        };
+        let is_other_deadline = || {
+            let captured_at = to_unix_seconds(self.production?.capture.header.timestamp);
+            let (reference, actual) = (parse_seconds(term.reference)?, parse_seconds(term.actual)?);
+            Some(self.findings.replay_delays?.is_other_deadline(captured_at, reference, actual))
+        };
+        match kind {
+            Generated::Time | Generated::UnixTime(_) => {
+                is_other_deadline() == Some(true) && self.is_kept(delta)
+            }
+            // Two sides never draw the same UUID, so both read it from another entity's row.
+            Generated::Uuid => {
+                matches!(self.control, Control::Deltas(_))
+                    && candidate == Some(term.actual)
+                    && !is_name_based_uuid(term.actual)
+                    && self.findings.masker.mask_text(term.reference) != term.actual
+            }
+            _ => false,
+        }
     }
 
     /// Whether the actual time is one that a replay, which happens after production, can generate.
@@ -172,6 +210,13 @@ impl<'a> Judge<'a> {
         variation.is_conforming = candidate.is_some_and(|candidate| {
             generated.accepts(term.actual, candidate, tolerance) && keeps_prefix(term, candidate)
         });
+        // A token that both sides compute is usually a digest of masked data.
+        if matches!(generated, Generated::Token | Generated::Uuid)
+            && matches!(self.control, Control::Deltas(_))
+            && *candidate == Some(term.actual)
+        {
+            self.findings.add_unconfirmed_field(self.channel, &delta.field);
+        }
         let name = get_name(delta, term, *is_whole);
         let is_short_measurement =
             *generated == Generated::Unchecked && term.reference.len() < 4 && !name.is_identifier();
@@ -233,6 +278,11 @@ impl<'a> Judge<'a> {
             }
         }
     }
+}
+
+/// Whether `uuid` has version 3 or 5, which is a digest of a name.
+fn is_name_based_uuid(uuid: &str) -> bool {
+    matches!(uuid.as_bytes()[14], b'3' | b'5')
 }
 
 fn is_long_cookie(delta: &Delta) -> bool {

@@ -2,6 +2,7 @@
 
 mod calls;
 mod causes;
+mod divergence;
 mod documents;
 mod identifiers;
 mod masking;

@@ -104,3 +104,60 @@ fn a_wrong_amount_whose_token_is_the_right_amount_is_a_mismatch() {
         .map(|total| respond_ok(&format!(r#"{{"total":{total}}}"#)));
     assert_eq!(session.describe("GET /me", sides), "mismatch; body.total changed");
 }
+
+#[test]
+fn without_a_control_only_a_tokenized_field_is_compared_by_its_token() {
+    const KEEPING_POLICY: &str = r#"
+        [inbound."GET /me"]
+        keep = [
+            "response", "response.lines[].total", "response.invoice.total", "header.x-total",
+            "cookie.total",
+        ]
+        [outbound."POST pay.test/charges"]
+        keep = ["request.card.amount", "query.amount"]
+        [outbound."POST pay.test/refunds/{amount}"]
+        keep = ["path.amount"]"#;
+    const TOKENIZING_POLICY: &str = r#"
+        [inbound."GET /me"]
+        [outbound."POST pay.test/charges"]
+        [outbound."POST pay.test/refunds/{amount}"]"#;
+    let behaviors: [fn(&str) -> Behavior; 9] = [
+        |total| respond_ok(&format!(r#"{{"lines":[{{"total":{total}}}]}}"#)),
+        |total| respond_ok(&format!("<p>Pay {total} now</p>")),
+        |total| {
+            let body = format!("<invoice><total unit='p'>{total}</total></invoice>");
+            respond_with_type("application/xml", &body)
+        },
+        |total| respond_ok("{}").with_header("x-total", total),
+        |total| respond_ok("{}").with_header("set-cookie", &format!("total={total}")),
+        |total| respond_ok("{}").with_call("POST /charges", &format!("card[amount]={total}")),
+        |total| {
+            let body = format!(r#"{{"card":{{"amount":{total}}}}}"#);
+            respond_ok("{}").with_call("POST /charges", &body)
+        },
+        |total| respond_ok("{}").with_call(&format!("POST /charges?amount={total}"), ""),
+        |total| respond_ok("{}").with_call(&format!("POST /refunds/{total}"), ""),
+    ];
+    for (index, build_behavior) in behaviors.into_iter().enumerate() {
+        let describe = |policy, production_total: &str| {
+            let mut session = Session::with_policy(policy);
+            session.has_control = false;
+            session.describe("GET /me", [production_total, "", "9445"].map(build_behavior))
+        };
+        let token = Session::with_policy("").masker.unwrap().tokenize_text("9445");
+        let description = describe(KEEPING_POLICY, &token);
+        assert!(description.ends_with(" changed"), "case {index}: {description}");
+        assert_eq!(describe(KEEPING_POLICY, "9445"), "match", "case {index}");
+        assert_eq!(describe(TOKENIZING_POLICY, "9445"), "match", "case {index}");
+    }
+}
+
+#[test]
+fn a_wrong_amount_that_is_the_token_of_the_right_amount_is_no_match() {
+    let mut session = Session::with_policy(POLICY);
+    let token = session.masker.as_ref().unwrap().tokenize_text("9445");
+    let sides =
+        ["9445", "9445", &token].map(|total| respond_ok(&format!(r#"{{"total":{total}}}"#)));
+    let expected = "control_differs; body.total changed (unattributed)";
+    assert_eq!(session.describe("GET /me", sides), expected);
+}

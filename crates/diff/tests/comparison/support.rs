@@ -9,6 +9,9 @@ use shadowtee_diff::*;
 use shadowtee_masking::{Direction, Key, Masker, Policy};
 use shadowtee_verdict::{Comparison, Disposition, VerdictKind};
 
+/// The timestamp of every capture.
+pub const CAPTURE_TIME: &str = "2027-01-07T12:00:00Z";
+
 /// What one side did.
 #[derive(Clone)]
 pub struct Behavior {
@@ -20,13 +23,19 @@ pub struct Behavior {
 }
 
 pub fn respond(status: u16, body: &str) -> Behavior {
+    let content_type = if body.starts_with(['{', '[']) { "application/json" } else { "text/html" };
+    build_behavior(status, content_type, body)
+}
+
+pub fn respond_with_type(content_type: &str, body: &str) -> Behavior {
+    build_behavior(200, content_type, body)
+}
+
+fn build_behavior(status: u16, content_type: &str, body: &str) -> Behavior {
     let response = Response { status, body: body.to_owned().into(), ..Response::default() };
     let outcome = Outcome::Response(response);
     let behavior = Behavior { outcome, calls: Vec::new(), refusals: Vec::new(), rows: Vec::new() };
-    behavior.with_header(
-        "content-type",
-        if body.starts_with(['{', '[']) { "application/json" } else { "text/html" },
-    )
+    behavior.with_header("content-type", content_type)
 }
 
 pub fn respond_ok(body: &str) -> Behavior {
@@ -123,12 +132,13 @@ impl Behavior {
         self
     }
 
-    /// Answers each call with the next unused recording that has the same path.
+    /// Answers each call with the next unused recording whose path has the same first segment.
     fn observe(&self, recordings: &[Capture]) -> Effects {
         let mut unused: Vec<_> = recordings.iter().enumerate().collect();
         let calls = self.calls.iter().map(|(request, _)| {
-            let index =
-                unused.iter().position(|(_, call)| call.exchange.request.path() == request.path());
+            let index = unused.iter().position(|(_, call)| {
+                call.exchange.request.path().split('/').nth(1) == request.path().split('/').nth(1)
+            });
             let answer = index.map_or(CallAnswer::Unanswered, |index| {
                 CallAnswer::Recording(unused.remove(index).0)
             });
@@ -143,7 +153,7 @@ impl Behavior {
 }
 
 pub struct Session {
-    comparator: Comparator,
+    pub comparator: Comparator,
     pub state: SessionState,
     pub masker: Option<Masker>,
     pub caveats: Caveats,
@@ -179,16 +189,19 @@ impl Session {
         let is_parameter =
             |segment: &str| segment.starts_with(|character: char| character.is_ascii_digit());
         let segments = exchange.request.path().split('/');
-        let route = segments
+        let mut route = segments
             .map(|segment| if is_parameter(segment) { "{}" } else { segment })
             .collect::<Vec<_>>()
             .join("/");
         if let Some(masker) = &mut self.masker {
+            if masker.policy().is_declared(direction, &exchange.request) {
+                route = masker.policy().get_route_template(direction, &exchange.request);
+            }
             exchange = masker.mask_exchange(direction, &exchange).unwrap();
         }
         let kind =
             CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
-        let timestamp = "2027-01-07T12:00:00Z".parse().unwrap();
+        let timestamp = CAPTURE_TIME.parse().unwrap();
         let header =
             RecordHeader { timestamp, id: CaptureId::default(), slot: Slot::default(), kind };
         Capture { header, route, latency: Duration::ZERO, exchange }

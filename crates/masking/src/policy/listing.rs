@@ -1,8 +1,17 @@
-//! What reports need to know about a policy.
+//! What comparisons and reports need to know about a policy.
 
-use super::{Action, Direction, Level, Policy};
+use shadowtee_capture::Request;
+
+use super::{Action, Cursor, Direction, Level, Policy};
 
 impl Policy {
+    /// Whether a rule keeps the leaf at `keys` of an exchange that starts with `request`.
+    pub fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool {
+        let root = self.create_cursor(self.find_route(direction, request));
+        let leaf = keys.iter().copied().fold(root, Cursor::step);
+        leaf.get_decision().is_some_and(|decision| decision.action == Action::Keep)
+    }
+
     /// Lists the routes that the file declares, as a method, which may be `*`, and a template.
     pub fn list_routes(&self, direction: Direction) -> impl Iterator<Item = (&str, &str)> {
         let routes = self

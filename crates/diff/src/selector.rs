@@ -1,0 +1,69 @@
+//! Relates a compared field to the selector by which the masking policy names it.
+
+use shadowtee_capture::Headers;
+use shadowtee_masking::Direction;
+use shadowtee_verdict::Channel;
+
+use crate::body::{Format, get_message_format};
+use crate::channel::format_label;
+use crate::input::{Production, TextMasker};
+
+/// Whether the policy keeps `field` of `production`, so that its recorded value is no token.
+pub(crate) fn is_field_kept(
+    masker: &dyn TextMasker,
+    production: &Production,
+    channel: Channel,
+    field: &str,
+) -> bool {
+    if channel == Channel::Response {
+        let exchange = &production.capture.exchange;
+        let Some(response) = exchange.outcome.response() else { return false };
+        let keys = list_selector_keys(field, "response", &response.headers, &response.body);
+        // No policy tokenizes this cookie attribute.
+        return matches!(keys[..], ["cookie", _, "max-age"])
+            || masker.is_kept(Direction::Inbound, &exchange.request, &keys);
+    }
+    production.calls.iter().any(|call| {
+        let request = &call.exchange.request;
+        let is_kept = |keys: &[&str]| masker.is_kept(Direction::Outbound, request, keys);
+        let label = format_label(request, &call.route);
+        match field.strip_prefix(&label).and_then(|part| part.strip_prefix(' ')) {
+            None => false,
+            Some("path") => (call.route.split(['{', '}']).skip(1).step_by(2))
+                .all(|parameter| is_kept(&["path", parameter.trim_start_matches('*')])),
+            Some(part) => {
+                is_kept(&list_selector_keys(part, "request", &request.headers, &request.body))
+            }
+        }
+    })
+}
+
+/// Returns the keys of the selector for `field` of a message whose body is `body_root`.
+fn list_selector_keys<'a>(
+    field: &'a str,
+    body_root: &'a str,
+    headers: &Headers,
+    body: &[u8],
+) -> Vec<&'a str> {
+    let is_key = |key: &&str| {
+        !key.bytes().all(|byte| byte.is_ascii_digit()) && !matches!(*key, "#text" | "#text-after")
+    };
+    let mut keys: Vec<_> = field.split(['.', '[', ']']).filter(is_key).collect();
+    match &mut keys[..] {
+        [root @ ("headers" | "trailers"), ..] => *root = "header",
+        [root @ "cookies", ..] => {
+            *root = "cookie";
+            keys.pop_if(|attribute| *attribute == "value");
+        }
+        [root @ "body", ..] => {
+            *root = body_root;
+            match get_message_format(headers, body) {
+                Format::Html | Format::Text => keys.truncate(1),
+                Format::Multipart => drop(keys.pop_if(|part| *part == "content")),
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+    keys
+}

@@ -1,0 +1,100 @@
+//! What a run says nothing about.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shadowtee_masking::Policy;
+use shadowtee_verdict::{InconclusiveReason, RouteSummary};
+
+use crate::calibration::{list_name_words, list_tokenized_fields, may_be_kept, quote};
+use crate::{MaskedField, ReportInput, RouteReport, format_count};
+
+/// Returns one sentence for each gap. Each of `unclassified_fields` is `METHOD template: selector`.
+pub(crate) fn list_untested(
+    input: ReportInput,
+    routes: &[RouteReport],
+    policy: &Policy,
+    unclassified_fields: &[String],
+) -> Vec<String> {
+    let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
+    let mut untested: Vec<_> =
+        uncovered.map(|route| format!("{} has no conclusive verdict.", route.route)).collect();
+    for (route, drops) in &input.cluster_ledger.masking_drops {
+        let describe =
+            |(reason, count)| format!("{route}: {count} captures were dropped as {reason}.");
+        untested.extend(drops.iter().map(describe));
+    }
+    let spec = &input.run.spec;
+    if spec.control.is_none() {
+        untested.push(
+            "The run has no control. Rows were not compared, and only rules and the shapes of values separate noise from regressions.".into(),
+        );
+    } else if spec.database.is_none() {
+        untested.push("The run has no database, so rows were not compared.".into());
+    }
+    for (side, tables) in &input.summary.unattributed_rows {
+        untested.extend(tables.iter().map(|(table, count)| {
+            format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
+        }));
+    }
+    let lost_call_count = input.cluster_ledger.calls.dropped.total();
+    if lost_call_count > 0 {
+        untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));
+    }
+    for (route, summary) in &input.summary.routes {
+        untested.extend(describe_divergence(route, summary));
+    }
+    untested.extend(describe_masked_branches(input, policy, unclassified_fields));
+    untested
+}
+
+/// Describes the requests to `route` in which the control did not do what production did.
+fn describe_divergence(route: &str, summary: &RouteSummary) -> Vec<String> {
+    let consequences = [
+        (InconclusiveReason::ControlDiffers, "the path that production took did not run"),
+        (InconclusiveReason::UnverifiedRows, "the rows were not verified"),
+    ];
+    let inconclusive = consequences.into_iter().filter_map(|(reason, consequence)| {
+        let count = format_count(*summary.inconclusive_reasons.get(&reason)?);
+        Some(format!("{route}: {consequence} in {count} of its requests ({reason})."))
+    });
+    let unconfirmed = summary.unconfirmed_fields.iter().flat_map(|(channel, fields)| {
+        fields.iter().map(move |(field, &count)| {
+            let count = format_count(count);
+            format!("{route}: {channel} {field} equalled the control's but not production's in {count} of its requests.")
+        })
+    });
+    inconclusive.chain(unconfirmed).collect()
+}
+
+/// Lists the tokenized inputs on which the service may branch, by section of the policy. Both sides
+/// take the default branch, so a request can match although the branch that production took is wrong.
+fn describe_masked_branches(
+    input: ReportInput,
+    policy: &Policy,
+    unclassified_fields: &[String],
+) -> Vec<String> {
+    let unclassified = unclassified_fields.iter().filter_map(|field| {
+        let (route, selector) = field.split_once(": ")?;
+        let is_inbound = input.summary.routes.contains_key(route);
+        let direction = if is_inbound { "inbound" } else { "outbound" };
+        let section = format!("{direction}.{}", quote(route));
+        Some(MaskedField { section, selector: selector.into() })
+    });
+    // An identifier has the same token everywhere, so lookups by it still succeed.
+    let is_identifier = |field: &MaskedField| {
+        list_name_words(&field.selector).first().is_some_and(|word| word == "id")
+    };
+    let mut selectors = BTreeMap::<_, BTreeSet<_>>::new();
+    for field in list_tokenized_fields(policy).chain(unclassified) {
+        if may_be_kept(&field) && !is_identifier(&field) {
+            selectors.entry(field.section).or_default().insert(field.selector);
+        }
+    }
+    let describe = |(section, selectors): (String, BTreeSet<String>)| {
+        let list = Vec::from_iter(selectors).join(", ");
+        format!(
+            "Branches on the real values of these tokenized inputs of [{section}] did not run: {list}."
+        )
+    };
+    selectors.into_iter().map(describe).collect()
+}
