@@ -46,8 +46,8 @@ pub struct ReplayConfig {
 }
 
 /// `[replay.jwt]`: how the sandboxed services get the keys that sign replayed JSON Web Tokens.
-/// Tokens are signed again only if one of these is set.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Tokens are signed again only if a URL or a variable is set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct JwtConfig {
     /// The URLs from which the service fetches its JSON Web Key Set.
@@ -56,6 +56,19 @@ pub struct JwtConfig {
     pub secret_variable: Option<String>,
     /// The environment variable from which the service reads its RSA public key as PEM.
     pub public_key_variable: Option<String>,
+    /// The statuses with which the service answers a token whose signature is invalid.
+    pub rejection_statuses: Vec<u16>,
+}
+
+impl Default for JwtConfig {
+    fn default() -> Self {
+        Self {
+            jwks_urls: Vec::new(),
+            secret_variable: None,
+            public_key_variable: None,
+            rejection_statuses: vec![401],
+        }
+    }
 }
 
 /// `[worker.NAME]`

@@ -1,5 +1,6 @@
 //! JSON Web Tokens. A masked JWT keeps `alg`, `typ`, `kid`, `exp`, `iat`, `nbf` and `auth_time`.
-//! Every character of its signature is `A`, so not even the key holder recovers a credential.
+//! Its signature is erased except for a short keyed digest, so not even the key holder recovers a
+//! credential, and a token with an altered signature still differs from the original.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -15,6 +16,10 @@ use crate::token::{SpanKind, split_spans};
 use crate::walker::Walker;
 
 pub(crate) const SIGNATURE_FILLER: char = 'A';
+/// The number of fillers before the digest. At least one more follows it.
+const DIGEST_OFFSET: usize = 16;
+const DIGEST_BYTES: usize = 6;
+const DIGEST_END: usize = DIGEST_OFFSET + DIGEST_BYTES * 4 / 3;
 
 /// The rules that apply under every policy, because replay cannot re-sign a JWT without them.
 static BUILT_IN_RULES: LazyLock<Policy> = LazyLock::new(|| {
@@ -30,6 +35,11 @@ static BUILT_IN_RULES: LazyLock<Policy> = LazyLock::new(|| {
 /// Returns the byte ranges of the JWTs in `text`.
 pub fn find_jwts(text: &str) -> impl Iterator<Item = Range<usize>> {
     split_spans(text).filter(|(_, kind)| *kind == SpanKind::Jwt).map(|(range, _)| range)
+}
+
+/// Whether `signature` is that of a masked JWT, or empty.
+pub fn is_erased_signature(signature: &str) -> bool {
+    signature.chars().take(DIGEST_OFFSET).all(|symbol| symbol == SIGNATURE_FILLER)
 }
 
 /// Returns the length of the JWT that starts `text`. Otherwise the error is the length of a prefix
@@ -68,11 +78,21 @@ impl<'a> Walker<'a> {
         }
         self.path = outer_path;
         match result {
-            Ok(()) => output.extend(std::iter::repeat_n(SIGNATURE_FILLER, signature.len())),
+            Ok(()) => self.write_erased_signature(signature, output),
             Err(error) if error.reason == DropReason::Undecodable => output.truncate(start),
             Err(error) => return Err(error),
         }
         Ok(output.len() > start)
+    }
+
+    fn write_erased_signature(&self, signature: &str, output: &mut String) {
+        let end = output.len() + signature.len();
+        if signature.len() > DIGEST_END {
+            output.extend([SIGNATURE_FILLER; DIGEST_OFFSET]);
+            let digest = self.tokenizer.compute_hash(&[b"jwt ", signature.as_bytes()].concat());
+            URL_SAFE_NO_PAD.encode_string(&digest[..DIGEST_BYTES], output);
+        }
+        output.extend(std::iter::repeat_n(SIGNATURE_FILLER, end - output.len()));
     }
 
     fn write_jwt_part(

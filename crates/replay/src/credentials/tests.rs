@@ -1,5 +1,6 @@
 use ring::{hmac, signature};
 use serde_json::json;
+use shadowtee_capture::{CaptureKind, Exchange, Outcome, RecordHeader};
 
 use super::*;
 
@@ -14,16 +15,52 @@ fn build_token(algorithm: &str, expiry: i64, signature: &str) -> String {
     format!("{}.{}.{}", encode(json!({ "alg": algorithm })), encode(claims), signature.repeat(43))
 }
 
-/// Returns `token` as it is replayed. Both times are Unix seconds.
-fn replay_token(signer: &TokenSigner, token: &str, captured_at: u64, wall_clock: u64) -> String {
-    let to_timestamp = |seconds| Timestamp(0) + Duration::from_secs(seconds);
-    let time =
-        ReplayTime { captured_at: to_timestamp(captured_at), wall_clock: to_timestamp(wall_clock) };
+fn to_timestamp(seconds: u64) -> Timestamp {
+    Timestamp(0) + Duration::from_secs(seconds)
+}
+
+fn build_request(token: &str) -> Request {
     let headers = Headers::from_iter([("authorization", format!("Bearer {token}"))]);
-    let mut request = Request { headers, ..Request::default() };
-    signer.sign_request(&mut request, time);
+    Request { headers, ..Request::default() }
+}
+
+fn get_token(request: &Request) -> String {
     let value = std::str::from_utf8(request.headers.get("authorization").unwrap()).unwrap();
     value.strip_prefix("Bearer ").unwrap().into()
+}
+
+/// Builds a request to `route` that production answered with `status` at Unix time `responded_at`.
+fn build_capture(token: &str, route: &str, status: u16, responded_at: u64) -> Capture {
+    let header = RecordHeader {
+        timestamp: to_timestamp(responded_at),
+        id: Default::default(),
+        slot: Default::default(),
+        kind: CaptureKind::UncorrelatedCall,
+    };
+    let outcome = Outcome::Response(Response { status, ..Response::default() });
+    let exchange = Exchange { request: build_request(token), outcome };
+    Capture { header, route: route.into(), latency: Duration::ZERO, exchange }
+}
+
+fn replay_capture(signer: &TokenSigner, capture: &Capture, wall_clock: u64) -> String {
+    let captured_at = capture.header.timestamp - capture.latency;
+    let time = ReplayTime { captured_at, wall_clock: to_timestamp(wall_clock) };
+    let mut request = capture.exchange.request.clone();
+    signer.sign_request(&mut request, capture, time);
+    get_token(&request)
+}
+
+/// Returns `token` as it is replayed. Both times are Unix seconds.
+fn replay_token(signer: &TokenSigner, token: &str, captured_at: u64, wall_clock: u64) -> String {
+    replay_capture(signer, &build_capture(token, "/orders", 200, captured_at), wall_clock)
+}
+
+fn has_valid_signature(signer: &TokenSigner, token: &str) -> bool {
+    let mut service = ServiceConfig::default();
+    signer.configure_service(&mut service);
+    let key = hmac::Key::new(hmac::HMAC_SHA256, service.environment["JWT_SECRET"].as_bytes());
+    let (message, signature) = split_signature(token);
+    hmac::verify(&key, message, &signature).is_ok()
 }
 
 fn get_claims(token: &str) -> Value {
@@ -44,12 +81,7 @@ fn a_token_is_valid_at_replay_exactly_if_it_was_valid_at_capture() {
     assert_eq!(replay_token(&signer, &masked_token, 1900, 90_501), token);
     assert_eq!(get_claims(&replay_token(&signer, &masked_token, 1999, 95_000))["exp"], 95_120);
     assert_eq!(get_claims(&replay_token(&signer, &masked_token, 2010, 95_001))["exp"], 94_991);
-
-    let mut service = ServiceConfig::default();
-    signer.configure_service(&mut service);
-    let key = hmac::Key::new(hmac::HMAC_SHA256, service.environment["JWT_SECRET"].as_bytes());
-    let (message, signature) = split_signature(&token);
-    hmac::verify(&key, message, &signature).unwrap();
+    assert!(has_valid_signature(&signer, &token));
 
     let issued_token = build_token("HS256", 2000, "B");
     assert_eq!(replay_token(&signer, &issued_token, 1500, 90_500), issued_token);
@@ -78,5 +110,59 @@ fn the_key_set_verifies_asymmetric_signatures() {
                 .verify(message, &signature),
         };
         assert!(result.is_ok(), "the {algorithm} signature is invalid");
+    }
+}
+
+#[test]
+fn a_rejected_token_gets_an_invalid_signature_unless_its_route_has_accepted_it() {
+    let signer = create_signer();
+    let token = build_token("HS256", 2000, "A");
+    for (route, status, expected) in [
+        ("/orders", 401, false),
+        ("/public", 200, true),
+        ("/orders", 401, false),
+        ("/orders", 403, true),
+        ("/orders", 200, true),
+        ("/orders", 401, true),
+    ] {
+        let replayed = replay_capture(&signer, &build_capture(&token, route, status, 1500), 90_500);
+        assert_eq!(has_valid_signature(&signer, &replayed), expected, "{route} {status}");
+        assert_eq!(get_claims(&replayed)["exp"], 91_000);
+    }
+    let mut capture = build_capture(&token, "/admin", 400, 1500);
+    let headers = Headers::from_iter([("www-authenticate", r#"Bearer error="invalid_token""#)]);
+    capture.exchange.outcome =
+        Outcome::Response(Response { status: 400, headers, ..Response::default() });
+    assert!(!has_valid_signature(&signer, &replay_capture(&signer, &capture, 90_500)));
+}
+
+#[test]
+fn a_token_that_expired_while_production_checked_it_stays_expired() {
+    let signer = create_signer();
+    let capture = build_capture(&build_token("HS256", 2000, "A"), "/orders", 403, 2001);
+    let capture = Capture { latency: Duration::from_secs(2), ..capture };
+    assert_eq!(get_claims(&replay_capture(&signer, &capture, 90_500))["exp"], 90_499);
+}
+
+#[test]
+fn a_token_without_a_signature_is_shifted_and_gets_none() {
+    for algorithm in ["none", "HS256"] {
+        let token = replay_token(&create_signer(), &build_token(algorithm, 2000, ""), 1500, 90_500);
+        assert!(token.ends_with('.'), "{token}");
+        assert_eq!(get_claims(&token)["exp"], 91_000);
+    }
+}
+
+#[test]
+fn a_refused_token_that_had_expired_is_not_replaced_by_one_that_the_side_issued() {
+    let (masked_token, issued_token) =
+        (build_token("HS256", 2000, "A"), build_token("HS256", 91_000, "B"));
+    for (status, responded_at, expected) in
+        [(401, 2010, &masked_token), (401, 1990, &issued_token), (200, 2010, &issued_token)]
+    {
+        let capture = build_capture(&masked_token, "/orders", status, responded_at);
+        let mut request = build_request(&issued_token);
+        restore_expired_tokens(&mut request, &capture, &JwtConfig::default());
+        assert_eq!(get_token(&request), *expected, "{status} at {responded_at}");
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Request, SessionId};
-use shadowtee_diff::{Caveats, Production, Reply, Sides};
+use shadowtee_diff::{Caveats, Production, Reply, Sides, is_safe_method};
 use shadowtee_verdict::Side;
 
 use super::instance::TimedOutcome;
@@ -14,10 +14,14 @@ use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time
 use crate::ReplayError;
 use crate::attribution::{RouteKey, WindowId, WindowSpec};
 use crate::content_coding::decode_body;
+use crate::credentials::{AssumedSignature, restore_expired_tokens};
 use crate::http_client::{InvalidRequest, WireRequest};
 use crate::intake::RecordedRequest;
 use crate::scheduler::Sequence;
 use crate::session::Session;
+
+/// The request of one side, and its encoding.
+type SideRequest = (Request, WireRequest);
 
 /// A request to execute.
 pub(crate) struct Execution {
@@ -64,14 +68,16 @@ impl Environment {
             Box::pin(self.wait_for_late_calls(late_caller, &execution.production.capture)).await;
         }
         let prepared = catch_unwind(AssertUnwindSafe(|| self.prepare_requests(&execution)));
-        let Ok(Ok(requests)) = prepared else { return Ok(Err(DropReason::Unreplayable)) };
+        let Ok(Ok((requests, assumed_signature))) = prepared else {
+            return Ok(Err(DropReason::Unreplayable));
+        };
         for instance in instances {
             instance.wait_until_ready().await?;
         }
 
         let sent_at = Instant::now();
         let window = self.open_window(&execution, &requests, sent_at);
-        let Execution { production, session_id, session, caveats, sequence } = execution;
+        let Execution { production, session_id, session, mut caveats, sequence } = execution;
         let capture_id = production.capture.header.id;
         let open_request = OpenRequest {
             session: session.clone(),
@@ -92,6 +98,12 @@ impl Environment {
             futures::future::OptionFuture::from(control)
         );
         let (candidate, control) = (candidate.transpose()?, control.transpose()?);
+        if let Some((signature, (answer, _))) =
+            assumed_signature.zip(control.as_ref().or(candidate.as_ref()))
+        {
+            caveats.assumed_signature |=
+                session.check_assumed_signature(signature, &production.capture, &answer.outcome);
+        }
 
         self.late_callers
             .borrow_mut()
@@ -127,32 +139,33 @@ impl Environment {
         Ok(Ok(byte_count))
     }
 
-    /// Returns the request of each side, with that side's identifiers and valid tokens.
+    /// Returns the request of each side, with that side's identifiers and re-signed tokens.
     fn prepare_requests(
         &self,
         execution: &Execution,
-    ) -> Result<Vec<(Request, WireRequest)>, InvalidRequest> {
+    ) -> Result<(Vec<SideRequest>, Option<AssumedSignature>), InvalidRequest> {
         let capture = &execution.production.capture;
         let state = &mut execution.session.comparison_state.borrow_mut();
         let Sides { candidate, control } = self.context.comparator.rewrite_request(state, capture);
         let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
+        let time = get_replay_time(capture);
+        self.context.comparator.record_replay_time(time.captured_at, time.wall_clock);
+        let mut assumed_signature = None;
         let prepare_request = |mut request: Request| {
+            restore_expired_tokens(&mut request, capture, &self.context.run.spec.replay.jwt);
             if let Some(signer) = &self.context.signer {
-                signer.sign_request(&mut request, get_replay_time(capture));
+                assumed_signature = signer.sign_request(&mut request, capture, time);
             }
             WireRequest::new(&request, call_context).map(|wire_request| (request, wire_request))
         };
-        [candidate, control]
-            .into_iter()
-            .take(self.get_instances().len())
-            .map(prepare_request)
-            .collect()
+        let requests = [candidate, control].into_iter().take(self.get_instances().len());
+        Ok((requests.map(prepare_request).collect::<Result<_, _>>()?, assumed_signature))
     }
 
     fn open_window(
         &self,
         execution: &Execution,
-        requests: &[(Request, WireRequest)],
+        requests: &[SideRequest],
         sent_at: Instant,
     ) -> Option<WindowId> {
         if self.context.run.spec.database.is_none() && !self.context.has_uncorrelated_calls.get() {
@@ -164,7 +177,7 @@ impl Environment {
             sent_at,
             recorded_interval: header.timestamp - *latency..=header.timestamp,
             route: execution.get_route_key(),
-            is_safe_method: matches!(&*requests[0].0.method, "GET" | "HEAD" | "OPTIONS"),
+            is_safe_method: is_safe_method(&requests[0].0.method),
             session: execution.session.clone(),
         });
         for (&side, (request, _)) in Side::ALL.iter().zip(requests) {

@@ -16,7 +16,7 @@ const POLICY: &str = r#"
     [shared]
     keep = [
         "header.x-label", "path.action", "path.note_id", "body.note_id", "body.count", "body.fault",
-        "body.has_context", "body.is_valid",
+        "body.has_context", "body.is_valid", "body.rejection_status",
     ]
     [inbound."POST /{action}"]
     [inbound."POST /read/{note_id}"]
@@ -75,10 +75,21 @@ impl Fixture {
         headers: &[(&str, &str)],
         body: Value,
     ) -> (String, Value) {
+        self.send_request_with_status(path, headers, body, 200)
+    }
+
+    /// Like [`Self::send_request`], for a response that must have `expected_status`.
+    pub fn send_request_with_status(
+        &mut self,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: Value,
+        expected_status: u16,
+    ) -> (String, Value) {
         self.request_count += 1;
         let response = send_post(self.cluster.gateway, path, headers, &body.to_string());
         let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        assert!(head.starts_with("HTTP/1.1 200"), "{response}");
+        assert!(head.starts_with(&format!("HTTP/1.1 {expected_status}")), "{response}");
         (head.into(), serde_json::from_str(body).unwrap_or_default())
     }
 

@@ -64,13 +64,13 @@ class Handler(BaseHTTPRequestHandler):
         self.body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         self.session = self.headers.get("cookie", "")
         self.baggage = self.headers.get("baggage")
-        self.response_headers = {}
+        self.status, self.response_headers = 200, {}
         result = getattr(self, "handle_" + self.path.split("/")[1])()
         content = json.dumps(result).encode()
         if self.path == "/count":
             content = gzip.compress(content)
             self.response_headers["content-encoding"] = "gzip"
-        self.send_response(200)
+        self.send_response(self.status)
         self.send_header("content-type", "application/json")
         self.send_header("content-length", str(len(content)))
         for name, value in self.response_headers.items():
@@ -123,6 +123,14 @@ class Handler(BaseHTTPRequestHandler):
 
     def handle_authorize(self):
         return {"is_valid": is_valid_token(self.headers["authorization"].removeprefix("Bearer "))}
+
+    def handle_protected(self):
+        """Counts the requests that have a valid token. The faulty variant may skip the check."""
+        is_unchecked = VARIANT == "faulty" and self.body["fault"] == "unchecked"
+        if is_unchecked or is_valid_token(self.headers["authorization"].removeprefix("Bearer ")):
+            return self.handle_count()
+        self.status = self.body["rejection_status"]
+        return {}
 
     def handle_crash(self):
         if VARIANT == "faulty":

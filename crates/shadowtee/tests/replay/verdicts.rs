@@ -56,6 +56,35 @@ fn sessions_that_begin_with_a_login_match_with_generated_cookies_identifiers_and
 }
 
 #[test]
+fn a_token_that_production_rejected_is_rejected_in_the_replay() {
+    let mut fixture = start_live_run("jwt.secret_variable = 'JWT_SECRET'", "faulty");
+    let valid = build_authorization(600);
+    let (message, _) = valid.rsplit_once('.').unwrap();
+    let (tampered, unsigned) = (format!("{message}.{}", "Q".repeat(43)), format!("{message}."));
+    for (session, authorization, status, fault) in [
+        ("checked", &valid, 200, "none"),
+        ("checked", &tampered, 401, "none"),
+        ("checked", &unsigned, 401, "none"),
+        ("checked", &build_authorization(-60), 401, "none"),
+        // The count shows whether a side executed a rejected request.
+        ("checked", &valid, 200, "none"),
+        ("unchecked", &tampered, 401, "unchecked"),
+        ("forbidden", &tampered, 403, "none"),
+    ] {
+        let cookie = format!("sid={session}");
+        let headers =
+            [("authorization", &**authorization), ("cookie", &cookie), ("x-label", session)];
+        let body = json!({ "fault": fault, "rejection_status": status });
+        fixture.send_request_with_status("/protected", &headers, body, status);
+    }
+    assert_eq!(fixture.list_non_matches(), ["forbidden inconclusive", "unchecked mismatch"]);
+    assert_eq!(
+        fixture.wait_for_report()["inconclusive_reasons"],
+        json!({ "unknown_signature": 1 })
+    );
+}
+
+#[test]
 fn repeated_and_omitted_calls_are_mismatches_with_and_without_context() {
     let mut fixture = start_live_run("", "faulty");
     let mut account_numbers = 7_310_001..;
