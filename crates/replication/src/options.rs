@@ -28,8 +28,11 @@ pub struct GroupOptions {
     pub commit_interval: Duration,
     /// A segment is sealed at this size. Disk space is freed in whole segments.
     pub segment_bytes: u64,
-    /// How much of the newest entries is also kept in memory.
+    /// The most that is kept in memory of the entries that are on disk.
     pub cache_bytes: usize,
+    /// An entry leaves memory this long after it was applied, so that the cache follows the rate of
+    /// writes and does not grow with uptime.
+    pub cache_duration: Duration,
     /// The state machine is checkpointed after this much log, which a restart has to replay.
     pub checkpoint_interval_bytes: u64,
     /// A follower that is further than this behind the leader's checkpoint gets the checkpoint and
@@ -54,6 +57,7 @@ impl GroupOptions {
             commit_interval: Duration::ZERO,
             segment_bytes: 64 << 20,
             cache_bytes: 32 << 20,
+            cache_duration: Duration::from_secs(1),
             checkpoint_interval_bytes: 256 << 20,
             catch_up_entry_count: 100_000,
             scrub_interval: Duration::from_secs(60),

@@ -235,6 +235,7 @@ impl Replica {
             .collect();
         members.sort_by(|left, right| left.member.cmp(&right.member));
         let leadership = self.leadership.borrow().clone();
+        let cached_bytes = self.store.tail.lock().get_cached_bytes() as u64;
         GroupStatus {
             group: self.options.name.clone(),
             phase: self.get_phase(),
@@ -244,6 +245,7 @@ impl Replica {
             applied_end_index: self.get_applied_end_index(),
             log_end_index,
             stored_bytes: self.store.archive.get_stored_bytes(),
+            cached_bytes,
             missing_entry_count: self.count_missing_entries(),
             corruption_count: self.store.get_corruption_count(),
             is_disk_full: self.store.is_disk_full(),

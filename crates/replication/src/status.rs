@@ -69,6 +69,8 @@ pub struct GroupStatus {
     pub log_end_index: u64,
     /// The size of this replica's segments.
     pub stored_bytes: u64,
+    /// The size of the entries in memory.
+    pub cached_bytes: u64,
     /// Retained entries that this replica has yet to copy from a peer.
     pub missing_entry_count: u64,
     /// Corrupt segments and files found since the process started.

@@ -1,5 +1,6 @@
 //! A replica's periodic duties: publishing leadership, checkpoints, retention and leader placement.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -119,9 +120,16 @@ impl Replica {
         }
     }
 
-    /// Watches free space, takes checkpoints and deletes what the user has purged.
+    /// Expires cached entries, watches free space, takes checkpoints and deletes what the user has
+    /// purged.
     pub async fn maintain_storage(self: Arc<Self>) {
+        let mut expiries = VecDeque::new();
         loop {
+            let now = Instant::now();
+            expiries.push_back((now + self.options.cache_duration, self.get_applied_end_index()));
+            while let Some((_, end_index)) = expiries.pop_front_if(|(time, _)| *time <= now) {
+                self.store.tail.lock().evict_before(end_index);
+            }
             self.store.refresh_free_space().await;
             let purge_index = self.purge_index.load(Ordering::Relaxed);
             if let Some(raft) = self.raft.get() {

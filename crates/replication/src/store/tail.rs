@@ -19,6 +19,8 @@ pub(crate) struct Tail {
     entries: VecDeque<Entry>,
     entry_bytes: usize,
     capacity_bytes: usize,
+    /// The entries before this index can be read from disk.
+    written_end_index: u64,
 }
 
 impl Tail {
@@ -36,6 +38,7 @@ impl Tail {
             entries: VecDeque::new(),
             entry_bytes: 0,
             capacity_bytes,
+            written_end_index: 0,
         }
     }
 
@@ -59,7 +62,21 @@ impl Tail {
 
     pub(super) fn mark_written(&mut self, end_index: u64, written_bytes: usize) {
         self.unwritten_bytes -= written_bytes;
-        while self.entry_bytes > self.capacity_bytes
+        self.written_end_index = end_index;
+        self.evict_entries(end_index, self.capacity_bytes);
+    }
+
+    /// Removes the entries before `end_index` that are on disk.
+    pub fn evict_before(&mut self, end_index: u64) {
+        self.evict_entries(end_index.min(self.written_end_index), 0);
+    }
+
+    pub fn get_cached_bytes(&self) -> usize {
+        self.entry_bytes
+    }
+
+    fn evict_entries(&mut self, end_index: u64, retained_bytes: usize) {
+        while self.entry_bytes > retained_bytes
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.id.index < end_index)
         {
             self.entry_bytes -= get_record_bytes(&entry) + ENTRY_OVERHEAD_BYTES;
@@ -69,6 +86,7 @@ impl Tail {
     pub(super) fn truncate_after(&mut self, last_id: Option<LogId>) {
         let end_index = get_end_index(last_id);
         self.outline.truncate(end_index);
+        self.written_end_index = self.written_end_index.min(end_index);
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.id.index >= end_index) {
             self.entry_bytes -= get_record_bytes(&entry) + ENTRY_OVERHEAD_BYTES;
         }

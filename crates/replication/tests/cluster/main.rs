@@ -322,3 +322,14 @@ async fn panic_in_a_raft_task_aborts_the_process() {
     let signal = std::os::unix::process::ExitStatusExt::signal(&output.status);
     assert_eq!(signal, Some(rustix::process::Signal::ABORT.as_raw()), "{output:?}");
 }
+
+#[tokio::test]
+async fn applied_entries_leave_a_cache_that_is_not_full_and_stay_readable() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.options.cache_bytes = usize::MAX;
+    cluster.start_node(0).await;
+    cluster.write_commands(100).await;
+    let is_empty = || cluster.get_group(0).get_status().cached_bytes == 0;
+    wait_until("the cache is empty", async || is_empty().then_some(())).await;
+    cluster.assert_complete(0).await;
+}

@@ -43,14 +43,15 @@ fn copy_exchange(tee: &Tee, exchange: &Exchange) {
     copy.end_response();
 }
 
-/// Returns the number of requests.
-fn generate_load(tee: &Tee, rate: u64, is_stopped: &AtomicBool) -> u64 {
+/// Copies requests through each of `tees` in turn, and returns their number.
+pub fn generate_load(tees: &[Tee], rate: u64, is_stopped: &AtomicBool) -> u64 {
     let (start, mut random, mut request_count) = (Instant::now(), StdRng::seed_from_u64(2), 0);
     while !is_stopped.load(Relaxed) {
         if request_count as f64 > start.elapsed().as_secs_f64() * rate as f64 {
             std::thread::sleep(Duration::from_micros(500));
             continue;
         }
+        let tee = &tees[request_count as usize % tees.len()];
         copy_exchange(tee, &generate_capture(&mut random).exchange);
         request_count += 1;
     }
@@ -74,7 +75,7 @@ pub async fn measure_agent(cluster: &mut Cluster, options: &Options) -> Value {
     let tee = cluster.start_host("agent-1").await;
     let is_stopped = Arc::new(AtomicBool::new(false));
     let (load_tee, load_is_stopped) = (tee.clone(), is_stopped.clone());
-    let load = std::thread::spawn(move || generate_load(&load_tee, rate, &load_is_stopped));
+    let load = std::thread::spawn(move || generate_load(&[load_tee], rate, &load_is_stopped));
 
     // The steady state begins when the agent has a dictionary.
     let mut reader = cluster.log.create_merged_reader(TimeRange::ALL);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -28,6 +28,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_RECORD_COUNT: u64 = 1500;
 const PAYLOAD_COUNT: usize = 4096;
 const LOOKUP_COUNT: usize = 2048;
+const MEMORY_SAMPLE_COUNT: u32 = 10;
 
 /// What all simulated agents share.
 struct Load {
@@ -133,7 +134,16 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
             |shard| tokio::spawn(send_records(load.clone(), log.clone(), producer_index, shard));
         tasks.extend(log.shard_map().shards().map(spawn));
     }
-    let (results, ()) = join(join_all(tasks), options.wait_and_inject_fault(cluster)).await;
+    let sample_memory = async {
+        let mut samples = Vec::new();
+        for index in 1..=MEMORY_SAMPLE_COUNT {
+            sleep_until(load.start + load.duration * index / MEMORY_SAMPLE_COUNT).await;
+            samples.extend(process_ids.map(|id| read_memory_mib(id, "RssAnon")).into_iter().max());
+        }
+        samples
+    };
+    let (results, (), heap_mib) =
+        join3(join_all(tasks), options.wait_and_inject_fault(cluster), sample_memory).await;
     // The last producer starts up to one flush interval late.
     let elapsed = (load.start.elapsed() - load.flush_interval).max(load.duration);
     let mut latencies: Vec<_> = results.into_iter().flat_map(Result::unwrap).collect();
@@ -167,6 +177,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
         "append_latency_ms": {"p50": get_latency_ms(0.5), "p99": get_latency_ms(0.99), "max": get_latency_ms(1.0)},
         "captures_per_append": capture_count / latencies.len() as u64,
         "log_peak_resident_mib": peak_resident_mib,
+        "log_heap_mib_over_time": heap_mib,
         "log_saved": ledger.saved,
         "log_dropped": ledger.dropped,
     })

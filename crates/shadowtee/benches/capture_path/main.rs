@@ -3,6 +3,7 @@
 //! ```text
 //! cargo bench -p shadowtee --bench capture_path -- agent --rate 1333
 //! cargo bench -p shadowtee --bench capture_path -- log --rate 300000 --cpus 0-1/2-3/4-5
+//! unshare --net --mount cargo bench -p shadowtee --bench capture_path -- recovery --link-mbit 150
 //! ```
 //!
 //! The last line of output is a JSON object. A run fails if the ledger does not balance.
@@ -13,8 +14,10 @@ mod agent;
 mod cluster;
 #[path = "../../../masking/benches/mask_capture/corpus.rs"]
 mod corpus;
+mod links;
 mod log;
 mod process;
+mod recovery;
 
 use std::time::Duration;
 
@@ -31,6 +34,7 @@ use crate::cluster::{Cluster, LOG_NODES};
 enum Component {
     Agent,
     Log,
+    Recovery,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -43,14 +47,14 @@ enum Fault {
 struct Options {
     #[arg(default_value = "log")]
     component: Component,
-    /// Captures per second. Default: 1,333 for the agent and 300,000 for the log.
+    /// Captures per second. Default: 1,333 for the agent, 300,000 for the log, 10,000 for recovery.
     #[arg(long)]
     rate: Option<u64>,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
     #[arg(long, default_value_t = 8)]
     shard_count: u16,
-    /// The number of simulated agents that load the log.
+    /// The number of agents that load the log.
     #[arg(long, default_value_t = 300)]
     producer_count: u64,
     /// How often each of them appends to each shard, in milliseconds.
@@ -62,6 +66,9 @@ struct Options {
     /// What happens to the leader of shard 0 after the first second.
     #[arg(long)]
     fault: Option<Fault>,
+    /// Limits each direction of each log node's link. It needs new network and mount namespaces.
+    #[arg(long)]
+    link_mbit: Option<u32>,
     /// Another build of `shadowtee` to measure.
     #[arg(long)]
     program: Option<std::path::PathBuf>,
@@ -112,11 +119,15 @@ fn main() {
                 .wrappers
                 .insert(name.to_string(), vec!["taskset".into(), "-c".into(), cpus.clone()]);
         }
+        if let Some(mbit) = options.link_mbit {
+            links::limit_links(&mut cluster, mbit);
+        }
         cluster.program = options.program.clone().unwrap_or(cluster.program.clone());
         cluster.start().await;
         match options.component {
             Component::Agent => agent::measure_agent(&mut cluster, &options).await,
             Component::Log => log::measure_log(&cluster, &options).await,
+            Component::Recovery => recovery::measure_recovery(&mut cluster, &options).await,
         }
     });
     println!("{results}");

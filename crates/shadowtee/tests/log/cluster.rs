@@ -104,7 +104,7 @@ impl Cluster {
         assert!(self.processes.insert(name.into(), child.unwrap()).is_none(), "{name} is running");
     }
 
-    fn get_output_path(&self, name: &str) -> PathBuf {
+    pub fn get_output_path(&self, name: &str) -> PathBuf {
         self.path().join(format!("{name}.stderr"))
     }
 
