@@ -145,7 +145,8 @@ impl Producer {
         let shard_index = usize::from(shard.0);
         let (sender, report) = (&mut self.senders[shard_index], self.reporter.latest());
         let needs_report = sender.reported_version < report.version;
-        let min_bytes = if is_flush { 1 } else { FULL_BATCH_BYTES };
+        let min_bytes =
+            if is_flush { 1 } else { FULL_BATCH_BYTES.min(sender.get_max_batch_bytes()) };
         let is_due = needs_report || self.outbox.get_queued_bytes(shard_index) >= min_bytes;
         if !is_due || !sender.is_ready(now) {
             return None;
@@ -180,6 +181,7 @@ impl Producer {
             delay = Duration::from_nanos(read_monotonic_clock().0.saturating_sub(enqueued_at.0));
         }
         sender.record_success(now, delay);
+        sender.max_batch_bytes = Some(reply.max_batch_bytes);
         if reply.is_fenced {
             sender.reported_version = 0;
         } else if let Some((version, lease_limit)) = result.report {

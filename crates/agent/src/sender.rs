@@ -4,11 +4,8 @@ use std::time::{Duration, Instant};
 
 /// After a refusal that a retry cannot fix by itself, the next attempt waits this long.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
-const MAX_BATCH_BYTES: usize = 1 << 20;
-/// After a failure, batches restart at `MAX_BATCH_BYTES` halved this many times, and double with
-/// each success. Otherwise hundreds of agents resend their backlogs at once, which saturates the
-/// leader's link, so that every attempt times out and is sent again.
-const SLOW_START_STEP_COUNT: u32 = 7;
+/// The limit on a batch until the shard has stated one.
+const INITIAL_BATCH_BYTES: usize = 8 << 10;
 /// A transient failure delays the next attempt by a random time up to this, to spread the agents.
 const MAX_RETRY_JITTER: Duration = Duration::from_millis(100);
 /// The queueing delay is the minimum over a window of this length, as in CoDel. The backlog of an
@@ -25,8 +22,8 @@ pub(crate) struct Sender {
     /// Why the last append failed.
     pub error: Option<String>,
     retry_at: Option<Instant>,
-    /// How many successes remain until batches have their full size.
-    slow_start_step: u32,
+    /// The limit in the shard's last reply.
+    pub max_batch_bytes: Option<usize>,
     acknowledged_at: Option<Instant>,
     /// The start of the current window, and the lowest delay in it.
     window: Option<(Instant, Duration)>,
@@ -39,13 +36,12 @@ impl Sender {
     }
 
     pub fn get_max_batch_bytes(&self) -> usize {
-        MAX_BATCH_BYTES >> self.slow_start_step
+        self.max_batch_bytes.unwrap_or(INITIAL_BATCH_BYTES)
     }
 
     /// `delay` is how long the oldest acknowledged record was queued.
     pub fn record_success(&mut self, now: Instant, delay: Duration) {
         (self.is_in_flight, self.error, self.acknowledged_at) = (false, None, Some(now));
-        self.slow_start_step = self.slow_start_step.saturating_sub(1);
         let (start, lowest_delay) = self.window.get_or_insert((now, delay));
         *lowest_delay = delay.min(*lowest_delay);
         if now.duration_since(*start) >= DELAY_WINDOW {
@@ -58,7 +54,7 @@ impl Sender {
         (self.is_in_flight, self.error) = (false, Some(error));
         let delay =
             if is_transient { MAX_RETRY_JITTER.mul_f64(rand::random()) } else { REFUSAL_DELAY };
-        (self.retry_at, self.slow_start_step) = (Some(now + delay), SLOW_START_STEP_COUNT);
+        self.retry_at = Some(now + delay);
     }
 
     /// Returns the delay that every recent record had, or `None` if the shard is down.
@@ -82,19 +78,6 @@ mod tests {
             sender.get_standing_delay(now).unwrap()
         });
         delays.max().unwrap()
-    }
-
-    #[test]
-    fn batches_restart_small_after_a_failure_and_double_back() {
-        let (mut sender, now) = (Sender::default(), Instant::now());
-        sender.record_failure(now, "timeout".into(), true);
-        assert!(sender.is_ready(now + MAX_RETRY_JITTER));
-        let sizes = [(); 9].map(|()| {
-            let size = sender.get_max_batch_bytes();
-            sender.record_success(now, Duration::ZERO);
-            size >> 10
-        });
-        assert_eq!(sizes, [8, 16, 32, 64, 128, 256, 512, 1024, 1024]);
     }
 
     #[test]

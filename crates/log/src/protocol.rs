@@ -81,12 +81,14 @@ pub struct AppendHeader {
 }
 
 /// A shard's committed answer to an append.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendReply {
     /// Every record before this sequence number is saved or counted as dropped.
     pub next_sequence: u64,
     /// The batch was ignored because the producer is fenced. It must be repeated with a report.
     pub is_fenced: bool,
+    /// The producer's share of the bytes that may be in flight to the shard. It limits the next batch.
+    pub max_batch_bytes: usize,
     /// The compression dictionary for new records. Only shard 0 names one.
     pub dictionary_id: Option<DictionaryId>,
 }

@@ -11,8 +11,10 @@ use crate::{CallError, Client, Message, Method, Role, Status, Transport};
 
 const DEFAULT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The pause after every node has been tried, as happens during an election.
+/// The pause after every node, or this many, have been tried, as happens during an election. The
+/// rate of attempts must not grow with the number of nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(40);
+const MAX_CONSECUTIVE_ATTEMPT_COUNT: usize = 3;
 
 /// A client that finds and remembers the leader of one group. Clones share what they learn.
 #[derive(Clone)]
@@ -98,6 +100,29 @@ impl LeaderClient {
         };
     }
 
+    /// Sends `request` to the presumed leader only. After a failure, the next call tries another node.
+    pub async fn call_once<Request: Message, Response: Message>(
+        &self,
+        method: Method<Request, Response>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, CallError> {
+        let deadline = get_deadline(timeout);
+        let client = self.get_leader().ok_or_else(|| CallError::Unreachable {
+            address: format!("any {} node", self.server_role),
+            reason: "the configuration lists none".into(),
+        })?;
+        let result = match client
+            .start_call(method, request, self.attempt_timeout.min(timeout))
+            .await
+        {
+            Ok(call) if self.should_extend_attempts => call.receive_response_until(deadline).await,
+            Ok(call) => call.receive_response().await,
+            Err(error) => Err(error),
+        };
+        result.inspect_err(|error| self.report_failure(&client, error))
+    }
+
     /// Calls `method` on the leader, following redirects and retrying for at most `timeout`.
     ///
     /// After an attempt with an unknown outcome, only an [idempotent](Method::idempotent) method is
@@ -113,23 +138,11 @@ impl LeaderClient {
         let mut unknown_outcome = None;
         let mut attempt_count = 0;
         loop {
-            let client = self.get_leader().ok_or_else(|| CallError::Unreachable {
-                address: format!("any {} node", self.server_role),
-                reason: "the configuration lists none".into(),
-            })?;
-            let attempt_timeout = self.attempt_timeout.min(get_remaining_time());
-            let result = match client.start_call(method, request, attempt_timeout).await {
-                Ok(call) if self.should_extend_attempts => {
-                    call.receive_response_until(deadline).await
-                }
-                Ok(call) => call.receive_response().await,
-                Err(error) => Err(error),
-            };
-            let error = match result {
+            let error = match self.call_once(method, request, get_remaining_time()).await {
                 Ok(response) => return Ok(response),
+                Err(error) if self.get_leader().is_none() => return Err(error),
                 Err(error) => error,
             };
-            self.report_failure(&client, &error);
             let is_unknown = error.may_have_executed();
             if !error.is_transient() || (is_unknown && !method.descriptor.is_idempotent) {
                 return Err(error);
@@ -142,7 +155,7 @@ impl LeaderClient {
             }
             attempt_count += 1;
             let node_count = self.targets.lock().clients.len();
-            if attempt_count % node_count == 0 {
+            if attempt_count % node_count.min(MAX_CONSECUTIVE_ATTEMPT_COUNT) == 0 {
                 sleep(RETRY_DELAY).await;
             }
         }

@@ -6,6 +6,7 @@ mod read;
 mod runs;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -19,7 +20,7 @@ pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;
 use crate::protocol::{self, ShardMethod};
-use crate::{Ledger, ShardStatus, sum_ledgers};
+use crate::{Ledger, ShardStatus, build_group_options, sum_ledgers};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An attempt must outlast a long poll, and is what a paused leader costs.
@@ -65,6 +66,8 @@ pub struct LogClient {
 struct Shared {
     shard_map: ShardMap,
     leaders: Vec<LeaderClient>,
+    /// By shard, whether the last append succeeded.
+    are_accepting: Vec<AtomicBool>,
     /// Finds any node that has cluster time.
     time_source: LeaderClient,
     dictionaries: Dictionaries,
@@ -73,16 +76,20 @@ struct Shared {
 impl LogClient {
     /// Creates a client of the `[log.NAME]` nodes in `config`. It connects on demand.
     pub fn new(transport: &Transport, config: &Config) -> Self {
-        let create_client = || {
-            let addresses = config.log_nodes.values().map(|node| &node.address);
-            LeaderClient::new(transport, Role::Log, addresses)
+        // The search for a leader starts with the nodes on which the shard was formed.
+        let create_client = |shard| {
+            let options = build_group_options(config, shard);
+            let mut nodes = [options.initial_members, options.other_nodes].concat();
+            nodes.sort_by_key(|node| Some(&node.name) != options.preferred_leader.as_ref());
+            LeaderClient::new(transport, Role::Log, nodes.iter().map(|node| &node.address))
         };
         let shard_map = config.cluster.shard_map();
-        let leaders = shard_map.shards().map(|_| create_client()).collect();
+        let leaders = shard_map.shards().map(create_client).collect();
         let shared = Shared {
             shard_map,
             leaders,
-            time_source: create_client(),
+            are_accepting: shard_map.shards().map(|_| AtomicBool::new(false)).collect(),
+            time_source: create_client(ShardId(0)),
             dictionaries: Dictionaries::default(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }

@@ -14,6 +14,11 @@ use crate::protocol::{AppendHeader, AppendReply, Stamp};
 
 /// How far a timestamp may be ahead of the leader's clock.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
+/// The producers of a shard share this many bytes in flight, whatever their number and backlog. It
+/// bounds the queues on the leader's link, which Raft's messages share. See `journal/flow-control.md`.
+const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
+const MIN_BATCH_BYTES: usize = 4 << 10;
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// The records of one entry that are on disk but not saved. This happens only to a retry, or when
 /// a tick or an activation is committed between the leader's screening and the append.
@@ -122,6 +127,8 @@ impl ShardState {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
         let dictionary_id = self.dictionaries.last().and_then(|bytes| get_dictionary_id(bytes));
+        let max_batch_bytes = (MAX_IN_FLIGHT_BYTES / self.active_producer_count.max(1))
+            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
         let producer = self.producers.entry(header.producer).or_default();
         if let Some(report) = header.report {
             producer.is_fenced = false;
@@ -133,7 +140,7 @@ impl ShardState {
             let exclusion = Exclusion { duplicate_count: 0, dropped_through: Timestamp::MAX };
             self.exclusions.insert(self.applied_index, exclusion);
             let next_sequence = producer.next_sequence;
-            return AppendReply { next_sequence, is_fenced: true, dictionary_id };
+            return AppendReply { next_sequence, is_fenced: true, max_batch_bytes, dictionary_id };
         }
         producer.last_seen = self.now;
 
@@ -172,6 +179,11 @@ impl ShardState {
         if exclusion != Exclusion::default() {
             self.exclusions.insert(self.applied_index, exclusion);
         }
-        AppendReply { next_sequence: producer.next_sequence, is_fenced: false, dictionary_id }
+        AppendReply {
+            next_sequence: producer.next_sequence,
+            is_fenced: false,
+            max_batch_bytes,
+            dictionary_id,
+        }
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct ShardState {
     pub first_retained_index: u64,
     pub active_fingerprint: Option<ActiveFingerprint>,
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
+    /// The producers that were neither fenced nor finished at the last tick.
+    active_producer_count: usize,
     retired: RetiredProducers,
     /// The retained entries that the index must filter: appends with records that
     /// were not saved, and commits that were not applied.
@@ -73,6 +75,7 @@ impl ShardState {
             first_retained_index: 0,
             active_fingerprint: None,
             producers: BTreeMap::new(),
+            active_producer_count: 0,
             retired: RetiredProducers::default(),
             exclusions: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -123,8 +126,11 @@ impl ShardState {
             self.closing_window.add_tick(self.now, self.closed);
         }
         // The closed timestamp stands still during an outage, so an outage fences no producer.
+        self.active_producer_count = 0;
         for producer in self.producers.values_mut() {
             producer.is_fenced |= producer.last_seen + tick.producer_timeout < self.closed;
+            self.active_producer_count +=
+                usize::from(!producer.is_fenced && !producer.report.is_final);
         }
     }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use shadowtee_capture::{DropReason, Fingerprint, ShardId, SlotRange};
+use shadowtee_capture::{DropReason, Fingerprint, ProducerId, ShardId, SlotRange};
 
 use super::replica::*;
 use crate::batch::BatchItem;
@@ -129,4 +129,18 @@ fn screening_rejects_truncated_batches_and_foreign_slots() {
     }
     let error = build_screening(SlotRange { start: 0, end: 8 }).screen(&batch).unwrap_err();
     assert!(error.contains("cluster.shard_count"), "{error}");
+}
+
+#[test]
+fn active_producers_share_a_fixed_number_of_bytes_in_flight() {
+    let mut replica = create_replica();
+    for index in 1..512_u64 {
+        let producer = ProducerId(index.to_be_bytes());
+        replica.append(AppendHeader { producer, ..build_header(0, 0) }, &[]);
+    }
+    replica.append(build_header(0, 0), &[]);
+    replica.advance(TICK);
+    assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, (8 << 20) / 512);
+    replica.advance(PRODUCER_TIMEOUT + 2 * CLOSING_LAG);
+    assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, 1 << 20);
 }

@@ -1,6 +1,7 @@
 //! Tests of the state machine, the index and the ledger together, without a network or a clock.
 
 mod append;
+mod client;
 mod clock;
 mod index;
 mod ledger;

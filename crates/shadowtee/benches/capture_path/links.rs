@@ -14,7 +14,7 @@ fn run_script(script: &str) -> String {
 }
 
 /// Limits each direction of each node's link to `mbit`, with a queue of 100 ms.
-pub fn limit_links(cluster: &mut Cluster, mbit: u32) {
+pub fn limit_links(cluster: &mut Cluster, mbit: u32, mtu: u32) {
     let interfaces = run_script("ip -o link show");
     assert_eq!(interfaces.lines().count(), 1, "--link-mbit needs `unshare --net --mount`");
     run_script(
@@ -24,7 +24,8 @@ pub fn limit_links(cluster: &mut Cluster, mbit: u32) {
     let limit = format!("root tbf rate {mbit}mbit burst 128kb latency 100ms");
     for (number, name) in (1..).zip(LOG_NODES) {
         run_script(&format!(
-            "ip netns add {name}; ip link add name {name} type veth peer name eth0 netns {name}
+            "ip netns add {name}
+             ip link add name {name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {name}
              ip link set dev {name} master switch up; tc qdisc add dev {name} {limit}
              ip -n {name} address add 192.0.2.{number}/24 dev eth0; ip -n {name} link set lo up
              ip -n {name} link set eth0 up; tc -n {name} qdisc add dev eth0 {limit}"

@@ -69,6 +69,9 @@ struct Options {
     /// Limits each direction of each log node's link. It needs new network and mount namespaces.
     #[arg(long)]
     link_mbit: Option<u32>,
+    /// The MTU of those links.
+    #[arg(long, default_value_t = 1500)]
+    mtu: u32,
     /// Another build of `shadowtee` to measure.
     #[arg(long)]
     program: Option<std::path::PathBuf>,
@@ -120,7 +123,7 @@ fn main() {
                 .insert(name.to_string(), vec!["taskset".into(), "-c".into(), cpus.clone()]);
         }
         if let Some(mbit) = options.link_mbit {
-            links::limit_links(&mut cluster, mbit);
+            links::limit_links(&mut cluster, mbit, options.mtu);
         }
         cluster.program = options.program.clone().unwrap_or(cluster.program.clone());
         cluster.start().await;
