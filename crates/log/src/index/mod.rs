@@ -226,7 +226,11 @@ impl Index {
         if span.extent().next_index != self.next_index {
             return remove_span_file(&span);
         }
-        self.tail = Tail::follow(span.extent());
+        // The next tail is likely as long, so it reuses the allocation.
+        let mut rows = std::mem::take(&mut self.tail.rows);
+        rows.shrink_to_fit();
+        rows.clear();
+        self.tail = Tail { rows, ..Tail::follow(span.extent()) };
         self.spans.push(span);
     }
 

@@ -3,7 +3,7 @@
 //! The file is a sequence of blocks, each followed by its CRC-32C: the rows in timestamp order,
 //! the key buckets, the commits, and the header. The last four bytes are the header's length.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{RunId, Slot, SlotRange, Timestamp};
+use shadowtee_capture::{RunId, SLOT_COUNT, Slot, SlotRange, Timestamp};
 
 use super::row::{KeySet, ROW_SIZE, Row};
 use crate::TimeRange;
@@ -22,6 +22,7 @@ const SPAN_VERSION: u8 = 1;
 pub(super) const SPAN_EXTENSION: &str = "span";
 const ROWS_PER_BLOCK: usize = 512;
 const KEYS_PER_BUCKET: usize = 512;
+const KEY_SIZE: usize = 8;
 const CHECKSUM_SIZE: usize = 4;
 const MAX_CACHED_COUNT_COUNT: usize = 256;
 
@@ -74,7 +75,6 @@ fn read_checked(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
 }
 
 /// Builds the content of a span file.
-#[derive(Default)]
 struct BlockWriter {
     bytes: Vec<u8>,
     offsets: Vec<u32>,
@@ -98,28 +98,38 @@ impl Span {
         rows: &[(Row, u32)],
         commits: &[(RunId, u64)],
     ) -> io::Result<Self> {
-        let mut writer = BlockWriter::default();
+        let bytes = Vec::with_capacity(rows.len() * (ROW_SIZE + KEY_SIZE + 1));
+        let mut writer = BlockWriter { bytes, offsets: Vec::new() };
         let mut block_timestamps = Vec::new();
         for block in rows.chunks(ROWS_PER_BLOCK) {
             writer.add_block(block.iter().map(|(row, _)| row.encode()));
             block_timestamps.extend(block.last().map(|(row, _)| row.timestamp));
         }
         let bucket_count = rows.len().div_ceil(KEYS_PER_BUCKET).max(1);
-        let mut buckets = vec![Vec::new(); bucket_count];
-        let mut inbound_counts: BTreeMap<Slot, u32> = BTreeMap::new();
-        for (row_index, &(row, hash)) in rows.iter().enumerate() {
-            let key = u64::from(hash) << 32 | row_index as u64;
-            buckets[get_bucket(hash, bucket_count)].push(key.to_le_bytes());
-            if row.is_inbound() {
-                *inbound_counts.entry(row.slot()).or_default() += 1;
-            }
+        let (mut bucket_ends, mut slot_counts) =
+            (vec![0; bucket_count], vec![0; SLOT_COUNT.into()]);
+        for &(row, hash) in rows {
+            bucket_ends[get_bucket(hash, bucket_count)] += 1;
+            slot_counts[usize::from(row.slot().index())] += u32::from(row.is_inbound());
         }
-        buckets.into_iter().for_each(|bucket| writer.add_block(bucket));
+        // A counting sort: each count becomes its bucket's start, and then advances to its end.
+        bucket_ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut keys = vec![[0; KEY_SIZE]; rows.len()];
+        for (row_index, &(_, hash)) in (0..).zip(rows) {
+            let end = &mut bucket_ends[get_bucket(hash, bucket_count)];
+            keys[*end] = (u64::from(hash) << 32 | row_index).to_le_bytes();
+            *end += 1;
+        }
+        let mut start = 0;
+        for end in bucket_ends {
+            writer.add_block([keys[std::mem::replace(&mut start, end)..end].as_flattened()]);
+        }
         writer.add_block([encode_versioned(SPAN_VERSION, &commits, 0)]);
 
         let mut block_offsets = writer.offsets.clone();
         block_offsets.push(writer.bytes.len() as u32);
-        let inbound_counts = inbound_counts.into_iter().collect();
+        let slot_counts = (0..).map(Slot::from_hash).zip(slot_counts);
+        let inbound_counts = slot_counts.filter(|&(_, count)| count > 0).collect();
         let header =
             Header { extent, block_offsets, block_timestamps, bucket_count, inbound_counts };
         let encoded_header = encode_versioned(SPAN_VERSION, &header, 0);

@@ -119,6 +119,7 @@ impl LogServer {
             tasks.spawn(shard.clone().run_ticks());
             tasks.spawn(shard.clone().run_retention());
         }
+        tasks.spawn(allocator::run_trimming());
         tasks.spawn(shards[0].clone().run_dictionary_training());
         let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
         let peers = peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();

@@ -5,6 +5,7 @@ use std::process::Command;
 use shadowtee_config::Config;
 use shadowtee_rpc::Role;
 
+use crate::Options;
 use crate::cluster::{Cluster, LOG_NODES, create_client};
 
 fn run_script(script: &str) -> String {
@@ -13,15 +14,16 @@ fn run_script(script: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// Limits each direction of each node's link to `mbit`, with a queue of 100 ms.
-pub fn limit_links(cluster: &mut Cluster, mbit: u32, mtu: u32) {
+/// Limits each direction of each node's link to `mbit`.
+pub fn limit_links(cluster: &mut Cluster, mbit: u32, options: &Options) {
     let interfaces = run_script("ip -o link show");
     assert_eq!(interfaces.lines().count(), 1, "--link-mbit needs `unshare --net --mount`");
     run_script(
         "mount -t tmpfs tmpfs /run; ip link set lo up; ip link add switch type bridge
          ip address add 192.0.2.100/24 dev switch; ip link set switch up",
     );
-    let limit = format!("root tbf rate {mbit}mbit burst 128kb latency 100ms");
+    let Options { mtu, queue_ms, .. } = options;
+    let limit = format!("root tbf rate {mbit}mbit burst 128kb latency {queue_ms}ms");
     for (number, name) in (1..).zip(LOG_NODES) {
         run_script(&format!(
             "ip netns add {name}

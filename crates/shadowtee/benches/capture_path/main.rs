@@ -72,6 +72,9 @@ struct Options {
     /// The MTU of those links.
     #[arg(long, default_value_t = 1500)]
     mtu: u32,
+    /// How long a packet may wait in the queue of such a link.
+    #[arg(long, default_value_t = 100)]
+    queue_ms: u32,
     /// Another build of `shadowtee` to measure.
     #[arg(long)]
     program: Option<std::path::PathBuf>,
@@ -123,7 +126,7 @@ fn main() {
                 .insert(name.to_string(), vec!["taskset".into(), "-c".into(), cpus.clone()]);
         }
         if let Some(mbit) = options.link_mbit {
-            links::limit_links(&mut cluster, mbit, options.mtu);
+            links::limit_links(&mut cluster, mbit, &options);
         }
         cluster.program = options.program.clone().unwrap_or(cluster.program.clone());
         cluster.start().await;
