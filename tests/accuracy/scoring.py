@@ -54,7 +54,7 @@ def classify_verdict(line: dict[str, Any] | None, *, is_changed: bool) -> str:
     if line is None:
         return "no_verdict"
     if line["verdict"] == "inconclusive":
-        return line["reason"]
+        return str(line["reason"])
     if (line["verdict"] == "mismatch") == is_changed:
         return "correct"
     return "missed_regression" if is_changed else "false_mismatch"

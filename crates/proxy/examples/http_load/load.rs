@@ -1,7 +1,7 @@
 //! A busy-polling HTTP/1.1 client. At a fixed rate, latency counts from the scheduled send time.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use crate::workload::{Sample, build_samples};
 
 /// A request that is unanswered this long after the end of the run is an error.
 const COMPLETION_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_SLEEP: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -33,30 +34,51 @@ pub struct Options {
     /// The Zipf rank of the busiest customer, who sends 5% of the requests at 1 and 0.014% at 1000.
     #[arg(long, default_value_t = 1.0)]
     first_rank: f64,
+    /// How long a customer keeps one session key. Default: for the whole run.
+    #[arg(long)]
+    session_seconds: Option<f64>,
+    /// Also reports the latencies of each period of this length, under `segments`.
+    #[arg(long)]
+    segment_seconds: Option<f64>,
+    /// Sleeps between events, which adds up to 1 ms to each latency. For a machine without a free
+    /// core for each thread.
+    #[arg(long)]
+    blocking: bool,
 }
 
 struct Connection<'a> {
     stream: TcpStream,
     /// The request in flight, and when it was due.
     request: Option<(&'a Sample, Instant)>,
-    unsent: &'a [u8],
+    head: Vec<u8>,
+    /// How much of the head and the body has been written.
+    sent_byte_count: usize,
     input: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Totals {
-    latencies: Vec<Duration>,
+    /// Indexed by segment.
+    latencies: Vec<Vec<Duration>>,
     due_count: u64,
     correct_count: u64,
+}
+
+impl Totals {
+    fn get_segment_mut(&mut self, index: usize) -> &mut Vec<Duration> {
+        self.latencies.resize_with(self.latencies.len().max(index + 1), Vec::new);
+        &mut self.latencies[index]
+    }
 }
 
 impl Connection<'_> {
     /// Makes progress. Returns the due time of a request once its correct response is complete.
     fn advance(&mut self, is_readable: bool, scratch: &mut [u8]) -> io::Result<Option<Instant>> {
         let Some((sample, due_time)) = self.request else { return Ok(None) };
-        while !self.unsent.is_empty() {
-            let length = self.stream.write(self.unsent)?;
-            self.unsent = &self.unsent[length..];
+        while self.sent_byte_count < self.head.len() + sample.body.len() {
+            let mut unsent = &mut [IoSlice::new(&self.head), IoSlice::new(&sample.body)][..];
+            IoSlice::advance_slices(&mut unsent, self.sent_byte_count);
+            self.sent_byte_count += self.stream.write_vectored(unsent)?;
         }
         let mut has_input = is_readable;
         while has_input {
@@ -65,7 +87,7 @@ impl Connection<'_> {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             self.input.extend_from_slice(&scratch[..length]);
-            let expected_body = &sample.bytes[sample.body_start..];
+            let expected_body = &sample.body;
             let head_end = memchr::memmem::find(&self.input, b"\r\n\r\n");
             let body = head_end.map_or(&[][..], |index| &self.input[index + 4..]);
             if body.len() >= expected_body.len() {
@@ -97,7 +119,13 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
             Token(index),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        Ok(Connection { stream, request: None, unsent: &[], input: Vec::new() })
+        Ok(Connection {
+            stream,
+            request: None,
+            head: Vec::new(),
+            sent_byte_count: 0,
+            input: Vec::new(),
+        })
     };
     let connection_count = options.connections / options.threads;
     let mut connections = (0..connection_count).map(connect).collect::<io::Result<Vec<_>>>()?;
@@ -126,20 +154,31 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
             next_due_time += interval.unwrap_or_default();
             totals.due_count += 1;
             let connection = &mut connections[index];
-            (connection.request, connection.unsent) = (Some((sample, due_time)), &sample.bytes);
+            (connection.request, connection.sent_byte_count) = (Some((sample, due_time)), 0);
+            connection.head.clear();
+            sample.write_head(options.session_seconds, &mut connection.head);
             let _ = connection.advance(false, &mut scratch);
             if interval.is_none() {
                 continue;
             }
         }
-        poll.poll(&mut events, Some(Duration::ZERO))?;
+        let timeout = match options.blocking {
+            true if due_time >= end || idle_indexes.is_empty() => MAX_SLEEP,
+            true => next_due_time.saturating_duration_since(now),
+            false => Duration::ZERO,
+        };
+        poll.poll(&mut events, Some(timeout))?;
         for event in &events {
             let Token(index) = event.token();
             if let Ok(Some(due_time)) =
                 connections[index].advance(event.is_readable(), &mut scratch)
             {
                 totals.correct_count += 1;
-                totals.latencies.extend((due_time >= start).then(|| due_time.elapsed()));
+                if let Some(offset) = due_time.checked_duration_since(start) {
+                    let segment =
+                        offset.as_secs_f64() / options.segment_seconds.unwrap_or(f64::MAX);
+                    totals.get_segment_mut(segment as usize).push(due_time.elapsed());
+                }
                 idle_indexes.push_back(index);
             }
         }
@@ -156,22 +195,34 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let mut totals = Totals::default();
     for result in results {
         let Totals { latencies, due_count, correct_count } = result?;
-        totals.latencies.extend(latencies);
+        for (index, segment) in latencies.into_iter().enumerate() {
+            totals.get_segment_mut(index).extend(segment);
+        }
         totals.due_count += due_count;
         totals.correct_count += correct_count;
     }
-    totals.latencies.sort_unstable();
-    let get_quantile_ms = |quantile: f64| {
-        let index = (totals.latencies.len() as f64 * quantile) as usize;
-        totals.latencies.get(index).map(|latency| latency.as_secs_f64() * 1e3)
-    };
-    let result = serde_json::json!({
-        "request_count": totals.due_count,
-        "error_count": totals.due_count - totals.correct_count,
-        "rate": totals.latencies.len() as f64 / options.seconds,
-        "p50_ms": get_quantile_ms(0.5),
-        "p99_ms": get_quantile_ms(0.99),
-    });
+    let latencies = totals.latencies.concat();
+    let rate = latencies.len() as f64 / options.seconds;
+    let mut result = summarize_latencies(latencies);
+    result["request_count"] = totals.due_count.into();
+    result["error_count"] = (totals.due_count - totals.correct_count).into();
+    result["rate"] = rate.into();
+    if options.segment_seconds.is_some() {
+        result["segments"] = totals.latencies.into_iter().map(summarize_latencies).collect();
+    }
     println!("{result}");
     Ok(())
+}
+
+fn summarize_latencies(mut latencies: Vec<Duration>) -> serde_json::Value {
+    latencies.sort_unstable();
+    let to_ms = |latency: &Duration| latency.as_secs_f64() * 1e3;
+    let get_quantile_ms =
+        |quantile: f64| latencies.get((latencies.len() as f64 * quantile) as usize).map(to_ms);
+    serde_json::json!({
+        "p50_ms": get_quantile_ms(0.5),
+        "p99_ms": get_quantile_ms(0.99),
+        "p999_ms": get_quantile_ms(0.999),
+        "max_ms": latencies.last().map(to_ms),
+    })
 }

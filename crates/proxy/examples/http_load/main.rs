@@ -1,4 +1,4 @@
-//! The load generator and the echo server of `benches/gateway`.
+//! The load generator and the echo server of `benches/gateway` and `benches/fleet`.
 //!
 //! General-purpose generators send on a 1 ms timer, which hides a difference of 0.1 ms.
 

@@ -42,6 +42,12 @@ pub struct Arguments {
     /// Show the fields that spoil verdicts, and the change that would fix each.
     #[arg(long, conflicts_with_all = ["format", "json"])]
     calibration: bool,
+    /// With `--format jsonl`, writes only the requests of this route, such as "POST /carts".
+    #[arg(long, value_name = "ROUTE")]
+    route: Option<String>,
+    /// With `--format jsonl`, omits each request's target and headers, and so reads no capture.
+    #[arg(long)]
+    verdicts_only: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -60,6 +66,11 @@ enum Format {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        matches!(arguments.format, Format::Jsonl)
+            || arguments.route.is_none() && !arguments.verdicts_only,
+        "--route and --verdicts-only need --format jsonl"
+    );
     let Admin { config, controller, log } = Admin::connect(&arguments.config)?;
     let report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
 
@@ -87,9 +98,9 @@ async fn write_report(
         Format::Json => serde_json::to_string_pretty(report)? + "\n",
         Format::Junit => shadowtee_report::render_junit(report),
         Format::Html => shadowtee_report::render_html(report),
-        Format::Jsonl => {
-            write_verdicts(log, report.run.id, &mut output).await.map(|()| String::new())?
-        }
+        Format::Jsonl => write_verdicts(arguments, log, report.run.id, &mut output)
+            .await
+            .map(|()| String::new())?,
     };
     output.write_all(document.as_bytes())?;
     match format {
@@ -101,6 +112,7 @@ async fn write_report(
 }
 
 async fn write_verdicts(
+    arguments: &Arguments,
     log: &LogClient,
     run: RunId,
     output: &mut impl Write,
@@ -110,14 +122,23 @@ async fn write_verdicts(
     while let Some(token) = next_page {
         let mut page = log.read_verdicts(run, token).await?;
         let slots = log.shard_map().get_slots(token.shard());
+        next_page = page.next_page;
+        if let Some(route) = &arguments.route {
+            page.verdicts.retain(|verdict| verdict.route == *route);
+        }
         page.verdicts.sort_by_key(|verdict| (verdict.timestamp, verdict.capture_id));
+        if arguments.verdicts_only {
+            for verdict in &page.verdicts {
+                writeln!(output, "{}", shadowtee_report::render_verdict_line(verdict, None))?;
+            }
+            continue;
+        }
         for verdicts in page
             .verdicts
             .chunk_by(|earlier, later| later.timestamp <= earlier.timestamp + MAX_JOIN_GAP)
         {
             write_joined_verdicts(log, slots, verdicts, &mut decoder, output).await?;
         }
-        next_page = page.next_page;
     }
     Ok(())
 }

@@ -3,4 +3,5 @@
 mod cluster;
 mod failover;
 mod fixture;
+mod report_lines;
 mod verdicts;
