@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use shadowtee_capture::{Exchange, Failure, Outcome, Request};
 use shadowtee_cluster::Run;
-use shadowtee_diff::{is_quantity_name, split_name};
+use shadowtee_diff::{is_quantity_name, matches_pattern, split_name};
 use shadowtee_masking::{Direction, Key, Masker, Policy};
 use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
 
@@ -81,6 +81,8 @@ pub struct MaskedField {
     pub section: String,
     /// The selector.
     pub selector: String,
+    /// Whether a `tokenize` rule of the policy lists the field.
+    pub is_listed: bool,
 }
 
 pub(crate) fn propose_changes(
@@ -123,6 +125,55 @@ fn format_rule(action: &str, location: &Location, field: &str) -> String {
     )
 }
 
+/// Returns one TOML table for each section, in the order of `fields`.
+fn format_keep_rules(fields: &[MaskedField]) -> String {
+    let mut sections = BTreeSet::new();
+    let format_section = |first: &MaskedField| {
+        let members = fields.iter().filter(|field| field.section == first.section);
+        let selectors: Vec<_> = members.clone().map(|field| quote(&field.selector)).collect();
+        let notes: String = (members.filter(|field| field.is_listed))
+            .map(|field| {
+                format!("# The policy tokenizes {} by a rule. Remove it.\n", quote(&field.selector))
+            })
+            .collect();
+        format!("[{}]\nkeep = [{}]\n{notes}", first.section, selectors.join(", "))
+    };
+    fields.iter().filter(|field| sections.insert(&field.section)).map(format_section).collect()
+}
+
+/// Whether `field` can be an input of the request of `evidence` on `route`.
+fn is_reachable(
+    policy: &Policy,
+    field: &MaskedField,
+    route: &str,
+    evidence: Option<&Evidence>,
+) -> bool {
+    let Some((kind @ ("inbound" | "outbound"), pattern)) = field.section.split_once('.') else {
+        return true;
+    };
+    let (method, target) = pattern.trim_matches('"').split_once(' ').unwrap_or_default();
+    if kind == "inbound" {
+        return route.split_once(' ').is_some_and(|(route_method, template)| {
+            matches_pattern(method, route_method) && template == target
+        });
+    }
+    let calls = evidence.iter().flat_map(|evidence| &evidence.production.calls);
+    let template = &target[target.find('/').unwrap_or(0)..];
+    calls.filter_map(|call| parse_call(&call.start_line)).any(|request| {
+        matches_pattern(method, &request.method)
+            && policy.get_route_template(Direction::Outbound, &request) == template
+    })
+}
+
+/// Parses `METHOD URL`.
+fn parse_call(start_line: &str) -> Option<Request> {
+    let (method, url) = start_line.split_once(' ')?;
+    let location = url.split_once("://").map_or(url, |(_, location)| location);
+    let (authority, target) = location.split_at(location.find('/')?);
+    let [method, authority, target] = [method, authority, target].map(String::from);
+    Some(Request { method, authority, target, ..Request::default() })
+}
+
 fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
     let location = &group.location;
     let masked_fields = match group.suspect {
@@ -158,10 +209,7 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
         _ if !masked_fields.is_empty() => (
             Suspect::Masking,
             "The service probably computes on a tokenized input. If it is not sensitive, keep it in the policy; then create a new snapshot and run.",
-            masked_fields
-                .iter()
-                .map(|field| format!("[{}]\nkeep = [{}]\n", field.section, quote(&field.selector)))
-                .collect(),
+            format_keep_rules(&masked_fields),
         ),
         (Some(Suspect::Masking), _) => (
             Suspect::Masking,
@@ -222,7 +270,8 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
     ));
     let section = format!("inbound.{}", quote(route));
     let fields = masker.get_unclassified_fields().into_iter();
-    fields.map(|field| MaskedField { section: section.clone(), selector: field.selector }).collect()
+    let to_field = |selector| MaskedField { section: section.clone(), selector, is_listed: false };
+    fields.map(|field| to_field(field.selector)).collect()
 }
 
 /// Whether `field` is an input of the service whose name does not suggest personal data.
@@ -237,13 +286,15 @@ pub(crate) fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = Mas
     policy.list_tokenized_fields().map(|(section, selector)| MaskedField {
         section: section.into(),
         selector: selector.into(),
+        is_listed: true,
     })
 }
 
 fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedField> {
     let route = &group.location.route;
     let evidence = group.examples.iter().find_map(|example| example.evidence.as_deref());
-    let listed = list_tokenized_fields(policy);
+    let listed =
+        list_tokenized_fields(policy).filter(|field| is_reachable(policy, field, route, evidence));
     let unlisted =
         evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
     let is_status = group.location.field == "status";
@@ -260,7 +311,7 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
             return 0;
         }
         let key = get_last_key(&field.selector);
-        let is_own_input = field.section.contains(&quote(route));
+        let is_own_input = field.section.starts_with("inbound");
         let is_enum = words.first().is_some_and(|word| ENUM_WORDS.contains(&word.as_str()));
         let clues = [
             (

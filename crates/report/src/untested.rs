@@ -78,7 +78,7 @@ fn describe_masked_branches(
         let is_inbound = input.summary.routes.contains_key(route);
         let direction = if is_inbound { "inbound" } else { "outbound" };
         let section = format!("{direction}.{}", quote(route));
-        Some(MaskedField { section, selector: selector.into() })
+        Some(MaskedField { section, selector: selector.into(), is_listed: false })
     });
     // An identifier has the same token everywhere, so lookups by it still succeed.
     let is_identifier = |field: &MaskedField| {

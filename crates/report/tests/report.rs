@@ -12,6 +12,8 @@ const POLICY: &str = r#"
 [inbound."POST /checkout"]
 tokenize = ["request.email", "request.delivery_mode"]
 [inbound."* /orders/{id}"]
+[outbound."GET rates.test/fees/{zone}"]
+tokenize = ["response.fee_cents"]
 [table.menu_items]
 tokenize = ["name", "price_cents"]
 "#;
@@ -206,7 +208,7 @@ fn a_tokenized_input_that_may_select_a_branch_is_listed_as_untested() {
     let expected =
         r#"[inbound."POST /checkout"] did not run: query.coupon, request.delivery_mode."#;
     assert!(untested[1].ends_with(expected), "{untested:?}");
-    assert!(untested[2].ends_with(r#"[table."menu_items"] did not run: price_cents."#));
+    assert!(untested[3].ends_with(r#"[table."menu_items"] did not run: price_cents."#));
 }
 
 #[test]
@@ -251,6 +253,24 @@ fn calibration_names_the_masked_input_but_never_a_personal_one() {
         Evidence { request, control, ..Evidence::default() },
     );
     assert_eq!(change, "[inbound.\"POST /checkout\"]\nkeep = [\"request.slot\"]\n");
+}
+
+#[test]
+fn calibration_names_only_calls_that_the_request_made_and_says_which_rule_to_remove() {
+    let propose = |calls| {
+        let production = SideView { calls, ..SideView::default() };
+        propose_change(
+            "body.total_cents",
+            Suspect::State,
+            Evidence { production, ..Evidence::default() },
+        )
+    };
+    assert!(!propose(Vec::new()).contains("outbound"));
+    let start_line = "GET https://rates.test/fees/north?day=1".into();
+    let change = propose(vec![CallView { start_line, body: String::new() }]);
+    assert!(change.contains(r#"keep = ["response.fee_cents"]"#), "{change}");
+    assert!(change.contains(r#"# The policy tokenizes "response.fee_cents" by a rule."#));
+    shadowtee_masking::Policy::parse(&change).unwrap();
 }
 
 #[test]
