@@ -24,6 +24,12 @@ rewriter also counts, for each name, how often its value is an identifier of the
 are rewritten in one call: with two calls, the counts could change in between and send the candidate
 and the control different requests.
 
+Counting alone failed in small runs. The token of customer 1 was 9, that session created cart 9, and after
+three requests with no other session to supply misses, `x-customer-id` became an alias of carts: both sides
+got 422, in 4 of 35 runs of one test. A value that was in the request that generated an equal serial is
+older than that serial, so it now never counts for its name. Marking the whole mapping was the first
+idea. It would lose `/orders/7` whenever `/carts/7/checkout` creates order 7, so the mark is per name.
+
 The rewriter scans bytes and decodes nothing. One scanner then covers paths, cookies, JSON, forms, XML
 and multipart, and changes no formatting.
 
@@ -40,6 +46,30 @@ and multipart, and changes no formatting.
 
 The fourth is the most dangerous, because the control cannot reveal it: a branch that masking disables
 is disabled on both sides.
+
+## When the sides agree with each other only
+
+Only rows lack production's side, so that is where two wrong sides can agree unseen. The evidence is
+whatever else the control got wrong.
+
+| Evidence | Before | Now |
+|---|---|---|
+| A deadline that moved by more than the replay's delay | Noise, since both sides had the same time | `control_differs`. Without a control it is a mismatch, which was undetectable. |
+| The same random UUID on both sides | Noise, and learned | `control_differs` |
+| The control failed a write, and the candidate wrote no row either | `match` | `unverified_rows` |
+| An earlier write to the same resource was not reproduced | `match` | `unverified_rows` |
+| The same token on both sides, or `use_control` | `match` | `match`, listed as untested. A digest of masked data can never equal production's. |
+
+Tainting the whole session after one missed write was rejected: one stale field would cost a hot session
+thousands of verdicts. Making every request with a tokenized enum inconclusive was rejected too, as
+nothing shows that the service branches on it. Those inputs are listed by route instead.
+
+A wrong four-digit amount has the right one as its token once in 9,000 times. The policy says whether
+production's field is a token at all, so a kept field is no longer compared that way. With a tokenized field
+the candidate can still hit the token itself. A control shows that, and a run without one cannot.
+
+In 200,000 simulated requests with a masked cookie, URL token, digest and six-digit code, 8 were
+inconclusive and none was a false mismatch. In all 8 the two sides' codes differed in one digit.
 
 ## Successive runs of the Python service
 

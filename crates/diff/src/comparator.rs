@@ -17,7 +17,7 @@ use crate::cause::assign_causes;
 use crate::channel::{RowComparison, compare_calls, compare_responses};
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
 use crate::findings::{Finding, FindingList, Findings};
-use crate::identifier::{AliasStatistics, Rewriter, SessionState};
+use crate::identifier::{AliasStatistics, Rewriter, SessionState, mark_coincidences};
 use crate::input::{
     Caveats, Effects, Production, Reply, Sides, TextMasker, format_route, is_safe_method,
 };
@@ -182,6 +182,8 @@ impl Comparator {
         candidate: Reply,
         control: Option<Reply>,
     ) -> PendingComparison {
+        // Those of an earlier request's late calls.
+        session.take_new_serials();
         let route = format_route(&production.capture);
         let findings = self.create_findings(&route, FindingList::default());
         let expected = &production.capture.exchange.outcome;
@@ -202,6 +204,8 @@ impl Comparator {
             let control = control.as_ref().map(|reply| (reply.calls, &[][..]));
             compare_calls(&discarded, session, &production, (candidate.calls, &[]), control);
         }
+        let serials = session.take_new_serials();
+        mark_coincidences(session, &production.capture.exchange.request, &serials);
         PendingComparison {
             list: findings.list.into_inner(),
             candidate: SideOutcome::new(candidate, expected),

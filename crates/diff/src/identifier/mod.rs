@@ -8,7 +8,7 @@ mod shape;
 pub(crate) use self::name::{FieldName, Namespace};
 pub use self::name::{is_quantity_name, split_name};
 pub use self::rewrite::echo_generated_values;
-pub(crate) use self::rewrite::{AliasStatistics, Rewriter};
+pub(crate) use self::rewrite::{AliasStatistics, Rewriter, mark_coincidences};
 pub(crate) use self::session::NewMapping;
 pub use self::session::SessionState;
 pub(crate) use self::shape::{

@@ -72,6 +72,10 @@ pub(crate) struct Rewriter<'a> {
     pub(crate) used_indexes: Vec<usize>,
 }
 
+fn is_skipped_header(name: &str) -> bool {
+    SKIPPED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
 fn percent_encode(text: &str) -> String {
     form_urlencoded::byte_serialize(text.as_bytes()).collect()
 }
@@ -129,9 +133,7 @@ impl<'a> Rewriter<'a> {
 
     /// Returns the index and edits of each header that has any.
     fn find_header_edits(&mut self, headers: &Headers) -> Vec<(usize, Vec<Edit>)> {
-        let is_skipped =
-            |name: &str| SKIPPED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
-        let fields = headers.iter().enumerate().filter(|(_, (name, _))| !is_skipped(name));
+        let fields = headers.iter().enumerate().filter(|(_, (name, _))| !is_skipped_header(name));
         let edits = fields.map(|(index, (name, value))| (index, self.find_edits(value, name, 0)));
         edits.filter(|(_, edits)| !edits.is_empty()).collect()
     }
@@ -174,17 +176,12 @@ impl<'a> Rewriter<'a> {
     /// first `path_length` bytes is an identifier.
     fn find_edits(&mut self, text: &[u8], name: &str, path_length: usize) -> Vec<Edit> {
         let mut edits = self.find_separated_identifiers(text);
-        let (mut name, mut parent) = (name.as_bytes(), &b""[..]);
-        for range in split_terms(text) {
+        for (range, site) in list_sites(text, name, path_length) {
             let term = &text[range.clone()];
-            let site = Site { name, parent, is_in_path: range.start < path_length };
             if let Some(mapping_index) = self.find_mapping(term, site) {
                 edits.push(Edit { range, mapping_index, is_percent_encoded: false });
             } else if memchr::memchr2(b'-', b'_', term).is_some_and(|index| index > 0) {
                 self.find_word_edits(term, range.start, &mut edits);
-            }
-            if term[0].is_ascii_alphabetic() {
-                (name, parent) = (term, name);
             }
         }
         edits.sort_by_key(|edit| (edit.range.start, std::cmp::Reverse(edit.range.end)));
@@ -235,9 +232,7 @@ impl<'a> Rewriter<'a> {
         if !is_digits(term) {
             return find_mappings().next().map(|(index, _)| index);
         }
-        let name = FieldName::from_word(std::str::from_utf8(site.name).ok()?);
-        let word = if name.is_bare_identifier() { site.parent } else { site.name };
-        let namespace = Namespace::from_name(std::str::from_utf8(word).ok()?);
+        let (name, namespace) = site.parse_name()?;
         let named = find_mappings().find(|(_, mapping)| match mapping.namespace {
             Some(mapping_namespace) => mapping_namespace == namespace,
             None => !name.is_quantity(),
@@ -245,11 +240,11 @@ impl<'a> Rewriter<'a> {
         if named.is_some() || !(site.is_in_path || name.is_identifier()) {
             return named.map(|(index, _)| index);
         }
+        let alias = get_alias(name, namespace);
+        let find_mappings = || find_mappings().filter(|(_, known)| !known.is_coincident(alias));
         if term.len() >= DISTINCTIVE_DIGIT_COUNT {
             return find_mappings().next().map(|(index, _)| index);
         }
-        // The word before a bare `id` may be any value, so all bare ones count as one name.
-        let alias = if name.is_bare_identifier() { Namespace::default() } else { namespace };
         let aliases = self.aliases?;
         let mut best_index = None;
         for &other in self.namespaces.iter().filter(|&&other| other != namespace) {
@@ -273,6 +268,58 @@ struct Site<'a> {
     /// The word before that one.
     parent: &'a [u8],
     is_in_path: bool,
+}
+
+impl<'a> Site<'a> {
+    /// Returns the name of the term, and the namespace that it names.
+    fn parse_name(self) -> Option<(FieldName<'a>, Namespace)> {
+        let name = FieldName::from_word(std::str::from_utf8(self.name).ok()?);
+        let word = if name.is_bare_identifier() { self.parent } else { self.name };
+        Some((name, Namespace::from_name(std::str::from_utf8(word).ok()?)))
+    }
+}
+
+/// The word before a bare `id` may be any value, so all bare ones count as one name.
+fn get_alias(name: FieldName, namespace: Namespace) -> Namespace {
+    if name.is_bare_identifier() { Namespace::default() } else { namespace }
+}
+
+/// Iterates over the terms of `text` with their contexts. `name` names a value at its start.
+fn list_sites<'a>(
+    text: &'a [u8],
+    name: &'a str,
+    path_length: usize,
+) -> impl Iterator<Item = (Range<usize>, Site<'a>)> {
+    let (mut name, mut parent) = (name.as_bytes(), &b""[..]);
+    split_terms(text).map(move |range| {
+        let site = Site { name, parent, is_in_path: range.start < path_length };
+        if text[range.start].is_ascii_alphabetic() {
+            (name, parent) = (&text[range.clone()], name);
+        }
+        (range, site)
+    })
+}
+
+/// Records the names under which `request` has one of the `serials` that it generated. The value
+/// preceded the serial, so it identifies another entity, however often the session repeats it.
+pub(crate) fn mark_coincidences(session: &mut SessionState, request: &Request, serials: &[u64]) {
+    if serials.is_empty() {
+        return;
+    }
+    let headers = request.headers.iter().filter(|(name, _)| !is_skipped_header(name));
+    let texts = [(request.target.as_bytes(), "", request.path().len()), (&request.body, "", 0)];
+    for (text, name, path_length) in headers.map(|(name, text)| (text, name, 0)).chain(texts) {
+        for (range, site) in list_sites(text, name, path_length) {
+            if text[range.start].is_ascii_digit()
+                && let Ok(term) = std::str::from_utf8(&text[range])
+                && term.parse().is_ok_and(|value| serials.contains(&value))
+                && let Some((name, namespace)) = site.parse_name()
+                && (site.is_in_path || name.is_identifier())
+            {
+                session.mark_coincident(term, get_alias(name, namespace));
+            }
+        }
+    }
 }
 
 /// Iterates over the terms of `text`. Percent and backslash escapes are separators.

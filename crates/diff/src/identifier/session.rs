@@ -11,6 +11,7 @@ const MAX_MAPPING_COUNT: usize = 1024;
 /// Limits the text of all mappings of a session.
 const MAX_MAPPING_BYTES: usize = 128 << 10;
 const MAX_IDENTIFIER_BYTES: usize = 8 << 10;
+const MAX_NEW_SERIAL_COUNT: usize = 64;
 
 /// A session's identifier mappings and first causes. It allocates nothing while it is empty.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +22,8 @@ pub(crate) struct SessionData {
     /// Oldest first.
     mappings: Vec<Mapping>,
     mapping_bytes: usize,
+    /// Production's values of the serials that were learned lately.
+    new_serials: Vec<u64>,
     pub(crate) causes: Vec<Cause>,
     /// Whether the control failed a request that the candidate did not, so that its rows differ.
     pub(crate) has_control_diverged: bool,
@@ -62,6 +65,8 @@ pub(crate) struct Mapping {
     pub(crate) has_separators: bool,
     /// Whether a request contained the value since eviction last passed over it.
     was_used: bool,
+    /// A Bloom filter of the names under which production's value occurred before it was generated.
+    coincident_aliases: u64,
 }
 
 const PRODUCTION: usize = 0;
@@ -77,7 +82,18 @@ fn hash_text(text: &str) -> u16 {
     xxh3_64(text.as_bytes()) as u16
 }
 
+/// Returns the bits of `alias` in a Bloom filter.
+fn get_filter_bits(alias: Namespace) -> u64 {
+    let hash = xxh3_64(&alias.0.to_le_bytes());
+    (0..3).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63))
+}
+
 impl Mapping {
+    /// Whether production's value identifies another entity where `alias` names it.
+    pub(crate) fn is_coincident(&self, alias: Namespace) -> bool {
+        self.coincident_aliases != 0 && get_filter_bits(alias) & !self.coincident_aliases == 0
+    }
+
     fn get_value(&self, column: usize) -> &str {
         let (production, rest) = self.text.split_at(self.lengths[0].into());
         let (control, candidate) = rest.split_at(self.lengths[1].into());
@@ -162,6 +178,19 @@ impl SessionState {
         self.data_mut().mappings[index].was_used = true;
     }
 
+    /// Returns production's values of the first serials that were learned since the last call.
+    pub(crate) fn take_new_serials(&mut self) -> Vec<u64> {
+        self.0.as_mut().map(|data| std::mem::take(&mut data.new_serials)).unwrap_or_default()
+    }
+
+    /// Makes [`Mapping::is_coincident`] true for `alias` and the newest mapping of `production`.
+    pub(crate) fn mark_coincident(&mut self, production: &str, alias: Namespace) {
+        let index = self.find_by_production(production).next().map(|(index, _)| index);
+        if let Some(index) = index {
+            self.data_mut().mappings[index].coincident_aliases |= get_filter_bits(alias);
+        }
+    }
+
     /// Adds `mapping` unless it is known or too long.
     pub(crate) fn learn(&mut self, mapping: NewMapping) {
         let values = [mapping.production, mapping.control, mapping.candidate];
@@ -174,6 +203,9 @@ impl SessionState {
         }
         let text = values.concat().into_boxed_str();
         let data = self.data_mut();
+        if mapping.namespace.is_some() && data.new_serials.len() < MAX_NEW_SERIAL_COUNT {
+            data.new_serials.extend(mapping.production.parse::<u64>());
+        }
         data.mapping_bytes += text.len();
         while data.mappings.len() >= MAX_MAPPING_COUNT || data.mapping_bytes > MAX_MAPPING_BYTES {
             data.evict_mapping();
@@ -186,6 +218,7 @@ impl SessionState {
             is_namespace_inferred: mapping.is_namespace_inferred,
             has_separators: !mapping.production.bytes().all(super::rewrite::is_term_byte),
             was_used: false,
+            coincident_aliases: 0,
         });
     }
 }

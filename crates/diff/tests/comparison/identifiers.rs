@@ -56,6 +56,26 @@ fn a_name_that_always_carries_the_identifier_becomes_its_alias() {
 }
 
 #[test]
+fn a_value_that_preceded_an_equal_serial_never_makes_its_name_an_alias() {
+    let build_customer_request = |line| {
+        let mut request = build_request(line, "");
+        request.headers.push("x-customer-id", b"7");
+        request
+    };
+    // The namespace of the second route's serial is inferred.
+    for line in ["POST /carts", "POST /checkout"] {
+        let mut session = Session::new();
+        session.compare_request(build_customer_request(line), fill(r#"{"id":$}"#, CART_IDS));
+        let requests =
+            [(); 8].map(|()| session.rewrite(build_customer_request("GET /baskets/7")).candidate);
+        for request in &requests {
+            assert_eq!(request.headers.get("x-customer-id").unwrap(), b"7", "{line}");
+        }
+        assert_eq!(requests[7].target, "/baskets/1000000002");
+    }
+}
+
+#[test]
 fn a_known_identifier_must_come_back_unchanged() {
     let mut session = create_cart();
     let template = r#"{"cart_id":$,"text":"Cart $ is open","key":"cart-$-v1"}"#;

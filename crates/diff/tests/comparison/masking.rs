@@ -1,5 +1,8 @@
 //! Production's side masked by the real masker.
 
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
 use crate::support::*;
 
 const POLICY: &str = r#"
@@ -160,4 +163,30 @@ fn a_wrong_amount_that_is_the_token_of_the_right_amount_is_no_match() {
         ["9445", "9445", &token].map(|total| respond_ok(&format!(r#"{{"total":{total}}}"#)));
     let expected = "control_differs; body.total changed (unattributed)";
     assert_eq!(session.describe("GET /me", sides), expected);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 500, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn masked_random_values_match_in_every_channel_and_are_rewritten(
+        cookies in ["[A-Za-z0-9_-]{32}"; 3],
+        tokens in ["[A-Za-z0-9_-]{22}"; 3],
+        codes in ["[1-9][0-9]{5}"; 3],
+        digests in ["[0-9a-f]{64}"; 3],
+    ) {
+        let mut session = Session::with_policy(POLICY);
+        let sides = [0, 1, 2].map(|side| {
+            let (token, code) = (&tokens[side], &codes[side]);
+            let text = format!("Your code is {code}. Track it at https://a.test/t/{token}");
+            respond_ok(&format!(r#"{{"url":"https://a.test/t/{token}"}}"#))
+                .with_header("set-cookie", &format!("sid={}; Path=/", cookies[side]))
+                .with_call("POST /sms", &format!(r#"{{"text":"{text}"}}"#))
+                .with_row("logins", "", &format!("hash={},code={code},token={token}", digests[side]))
+        });
+        prop_assert_eq!(session.describe("POST /login", sides), "match");
+        let build_body = |side: usize| format!("otp={}&t={}&c={}", codes[side], tokens[side], cookies[side]);
+        let requests = session.rewrite(build_request("POST /login", &build_body(0)));
+        prop_assert_eq!([requests.control.body, requests.candidate.body], [1, 2].map(build_body));
+    }
 }

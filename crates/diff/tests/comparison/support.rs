@@ -216,12 +216,16 @@ impl Session {
     }
 
     /// Compares the request `METHOD target`, for production, the control and the candidate.
-    pub fn compare(
+    pub fn compare(&mut self, line: &str, sides: [Behavior; 3]) -> Comparison {
+        self.compare_request(build_request(line, ""), sides)
+    }
+
+    pub fn compare_request(
         &mut self,
-        line: &str,
+        request: Request,
         [production, control, candidate]: [Behavior; 3],
     ) -> Comparison {
-        let exchange = Exchange { request: build_request(line, ""), outcome: production.outcome };
+        let exchange = Exchange { request, outcome: production.outcome };
         let capture = self.build_capture(Direction::Inbound, exchange);
         let to_recording = |(request, status)| {
             self.build_capture(
