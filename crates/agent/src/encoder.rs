@@ -71,8 +71,9 @@ impl Encoder {
             catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
         let masked = result
             .map_err(|_| {
+                let route = Some(self.masker.get_last_route().into());
                 self.reset_masker();
-                EncodeError { reason: DropReason::Undecodable, route: None }
+                EncodeError { reason: DropReason::Undecodable, route }
             })?
             .map_err(|error| EncodeError { reason: error.reason, route: Some(error.route) })?;
         self.record.clear();

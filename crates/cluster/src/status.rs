@@ -1,7 +1,9 @@
 //! The health of the cluster.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_capture::{DropCounts, Fingerprint, Timestamp};
 use shadowtee_log::ShardHealth;
 
 use crate::{AgentHeartbeat, Assignment, WorkerHeartbeat};
@@ -25,6 +27,10 @@ pub struct ClusterStatus {
     pub workers: Vec<NodeStatus<WorkerHeartbeat>>,
     /// The partitions that have not replayed since they last failed.
     pub failures: Vec<PartitionFailure>,
+    /// The fields that agents saw and the active policy does not classify, as `ROUTE: SELECTOR`.
+    pub unclassified_fields: Vec<String>,
+    /// The captures that agents could not mask, by `METHOD template`.
+    pub masking_drops: BTreeMap<String, DropCounts>,
     /// Everything that is wrong, one sentence each, starting with the node or shard concerned.
     pub problems: Vec<String>,
 }

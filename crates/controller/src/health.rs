@@ -49,6 +49,9 @@ impl Controller {
             agents: registry.list_agents(now),
             workers: registry.list_workers(now),
             failures: registry.list_failures(),
+            unclassified_fields: fingerprint
+                .map_or(Vec::new(), |fingerprint| registry.list_unclassified_fields(fingerprint)),
+            masking_drops: ledger.cluster.masking_drops.clone(),
             problems: Vec::new(),
         };
         if fingerprint.is_none() {

@@ -3,7 +3,6 @@
 use std::net::IpAddr;
 
 use crate::error::Result;
-use crate::fields::is_secret_name;
 use crate::policy::{ANY_TABLE, Cursor, Segment};
 use crate::walker::{Walker, get_constant};
 use crate::{Action, MaskError, Masker, Policy, REDACTED_TEXT};
@@ -74,11 +73,11 @@ impl ColumnMasker {
     ) -> Self {
         let table = format_table_name(schema, table);
         let policy = masker.policy();
-        let decision = create_table_cursor(policy, &table).step(column).get_decision();
+        let cursor = create_table_cursor(policy, &table).step(column);
+        let decision = cursor.get_decision();
         let action = match decision {
-            Some(decision) => decision.action,
-            None if is_secret_name(column) && column_type != ColumnType::Boolean => Action::Redact,
-            None => Action::Tokenize,
+            None if column_type == ColumnType::Boolean => Action::Tokenize,
+            _ => cursor.get_action(),
         };
         let is_classified = decision.is_some()
             || [ANY_TABLE, &table]
@@ -119,6 +118,8 @@ impl ColumnMasker {
         let log = self.masker.log.samples.is_some().then_some(&mut self.masker.log);
         let mut walker =
             Walker::new(&self.masker.tokenizer, policy, log).with_cache(&mut self.masker.cache);
+        // A value can be far larger than any body, and a snapshot cannot drop it.
+        walker.nested_byte_budget += 4 * value.len();
         let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);
         let column = Column { column_type: &self.column_type, action: self.action, cursor };
         column.write_value(&mut walker, value, output).map_err(|error| MaskError {

@@ -1,33 +1,20 @@
-//! Records the fields that the walker visits, and judges their names.
+//! Records the fields that the walker visits.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Action;
+use crate::names::is_data_like;
 use crate::policy::format_selector;
+use crate::{Action, has_sensitive_value};
 
 /// Separates the keys of a field path.
 pub const KEY_SEPARATOR: char = '\0';
 const MAX_UNCLASSIFIED_FIELD_COUNT: usize = 1024;
+/// An object with more unclassified keys than this is reported as a map, with `*` for its keys.
+const MAX_SIBLING_COUNT: usize = 64;
 const MAX_KEY_LENGTH: usize = 48;
 const MAX_REPORTED_DEPTH: usize = 12;
-/// Endings of names of secrets, in lower case and without punctuation.
-const SECRET_NAME_SUFFIXES: &[&str] = &[
-    "password",
-    "passwd",
-    "passphrase",
-    "passwordhash",
-    "passworddigest",
-    "passwordconfirm",
-    "passwordconfirmation",
-    "privatekey",
-    "cvc",
-    "cvv",
-    "cvc2",
-    "cvv2",
-    "securitycode",
-];
 
 /// A field that no rule selects.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,7 +44,10 @@ pub struct FieldSample {
 pub struct FieldLog {
     /// `METHOD template` of the exchange being masked.
     pub route: String,
-    unclassified: FxHashMap<u64, UnclassifiedField>,
+    /// Each field and its scrubbed path, by the hash of that path.
+    unclassified: FxHashMap<u64, (String, UnclassifiedField)>,
+    /// The hashes of the reported keys of each object, by the hash of its path. Empty for a map.
+    siblings: FxHashMap<u64, FxHashSet<u64>>,
     /// Collects every leaf if present.
     pub samples: Option<Vec<FieldSample>>,
 }
@@ -74,28 +64,46 @@ impl FieldLog {
     }
 
     fn count_unclassified(&mut self, path: &str) {
+        let path = &path[..path.floor_char_boundary(MAX_REPORTED_DEPTH * (MAX_KEY_LENGTH + 2))];
         let route_hash = xxh3_64(self.route.as_bytes());
         let hash_path = |path: &str| xxh3_64_with_seed(path.as_bytes(), route_hash);
-        if let Some(field) = self.unclassified.get_mut(&hash_path(path)) {
+        if let Some((_, field)) = self.unclassified.get_mut(&hash_path(path)) {
             field.value_count += 1;
             return;
         }
-        let keys: Vec<_> =
-            path.split(KEY_SEPARATOR).take(MAX_REPORTED_DEPTH).map(scrub_key).collect();
-        let hash = hash_path(&keys.join("\0"));
-        if let Some(field) = self.unclassified.get_mut(&hash) {
+        let is_full = self.unclassified.len() >= MAX_UNCLASSIFIED_FIELD_COUNT
+            || self.siblings.len() >= MAX_UNCLASSIFIED_FIELD_COUNT * MAX_REPORTED_DEPTH;
+        let mut scrubbed = String::new();
+        for key in path.split(KEY_SEPARATOR).take(MAX_REPORTED_DEPTH).skip(1) {
+            let (mut key, parent_hash) = (scrub_key(key), hash_path(&scrubbed));
+            scrubbed.push(KEY_SEPARATOR);
+            let key_hash = xxh3_64(key.as_bytes());
+            match self.siblings.get_mut(&parent_hash) {
+                Some(keys) if keys.is_empty() => key = "*",
+                Some(keys) if keys.len() == MAX_SIBLING_COUNT && !keys.contains(&key_hash) => {
+                    (*keys, key) = (FxHashSet::default(), "*");
+                    self.unclassified.retain(|_, (path, field)| {
+                        field.route != self.route || !path.starts_with(&scrubbed)
+                    });
+                }
+                Some(keys) => _ = keys.insert(key_hash),
+                None if is_full => return,
+                None => _ = self.siblings.insert(parent_hash, FxHashSet::from_iter([key_hash])),
+            }
+            scrubbed.push_str(key);
+        }
+        if let Some((_, field)) = self.unclassified.get_mut(&hash_path(&scrubbed)) {
             field.value_count += 1;
         } else if self.unclassified.len() < MAX_UNCLASSIFIED_FIELD_COUNT {
-            let selector = format_selector(keys.into_iter().skip(1));
-            self.unclassified.insert(
-                hash,
-                UnclassifiedField { route: self.route.clone(), selector, value_count: 1 },
-            );
+            let selector = format_selector(scrubbed.split(KEY_SEPARATOR).skip(1));
+            let field = UnclassifiedField { route: self.route.clone(), selector, value_count: 1 };
+            self.unclassified.insert(hash_path(&scrubbed), (scrubbed, field));
         }
     }
 
     pub fn list_unclassified(&self) -> Vec<UnclassifiedField> {
-        let mut fields: Vec<_> = self.unclassified.values().cloned().collect();
+        let mut fields: Vec<_> =
+            self.unclassified.values().map(|(_, field)| field.clone()).collect();
         fields.sort();
         fields
     }
@@ -108,22 +116,7 @@ pub fn scrub_key(key: &str) -> &str {
         && !name.starts_with(|first: char| first.is_ascii_digit())
         && name.bytes().filter(u8::is_ascii_digit).count() <= 3
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
-        && !crate::has_sensitive_value(name);
+        && !is_data_like(name)
+        && !has_sensitive_value(name);
     if is_identifier { key } else { "*" }
-}
-
-/// Whether the last key of `path` names a password or a card security code.
-pub fn is_secret_name(path: &str) -> bool {
-    // Every suffix has one of these letters near its end, and most names have none.
-    let tail = path.bytes().rev().take(20).take_while(|&byte| byte != 0);
-    if !tail.map(|byte| byte | 0x20).any(|byte| matches!(byte, b'w' | b'v' | b'y' | b'h')) {
-        return false;
-    }
-    let mut ending = [0; 24];
-    let symbols =
-        path.bytes().rev().take_while(|&byte| byte != 0).filter(u8::is_ascii_alphanumeric);
-    for (slot, symbol) in ending.iter_mut().rev().zip(symbols) {
-        *slot = symbol.to_ascii_lowercase();
-    }
-    SECRET_NAME_SUFFIXES.iter().any(|suffix| ending.ends_with(suffix.as_bytes()))
 }

@@ -11,11 +11,6 @@ use crate::policy::{ANY_TABLE, Level, Rule, RuleSet, is_match};
 use crate::token::{SpanKind, split_spans};
 use crate::{Action, ColumnMasker, Direction, MaskError, Masker, Policy};
 
-/// Whether a detector finds a card, email, phone, IBAN or credential in `text`.
-pub fn has_sensitive_value(text: &str) -> bool {
-    split_spans(text).any(|(_, kind)| kind.is_sensitive())
-}
-
 /// Finds the values in `text` that cannot be tokens, and names their kind. Cards are found only
 /// with a `masker`. Emails, phones and IBANs look like their tokens, so they are never found.
 pub fn find_unmasked_values<'a>(

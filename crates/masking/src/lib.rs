@@ -4,6 +4,7 @@
 //! fields of a message. `docs/masking.md` describes all three.
 
 mod column;
+mod detect;
 mod error;
 mod fields;
 mod format;
@@ -11,16 +12,19 @@ mod inspect;
 pub mod jwt;
 mod key;
 mod masker;
+mod names;
 mod policy;
 mod token;
 mod walker;
 
 pub use column::{ColumnMasker, ColumnType, format_table_name};
+pub use detect::has_sensitive_value;
 pub use error::MaskError;
-pub use fields::{FieldSample, UnclassifiedField, is_secret_name, scrub_key};
+pub use fields::{FieldSample, UnclassifiedField, scrub_key};
 pub use format::coding::{MAX_BODY_BYTES, decode_content};
-pub use inspect::{RuleUsage, UnusedRule, find_unmasked_values, has_sensitive_value};
+pub use inspect::{RuleUsage, UnusedRule, find_unmasked_values};
 pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
+pub use names::is_secret_name;
 pub use policy::{Action, Direction, Policy, format_selector};
 pub use token::{REDACTED_TEXT, redact_text, split_words};

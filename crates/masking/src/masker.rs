@@ -12,6 +12,7 @@ use shadowtee_capture::{
 
 use crate::error::Result;
 use crate::fields::FieldLog;
+use crate::format::coding::decode_content;
 use crate::format::header::Message;
 use crate::policy::{Route, get_template};
 use crate::token::{TokenCache, Tokenizer};
@@ -21,7 +22,7 @@ use crate::{
 };
 
 /// Increment this whenever a key, policy and value give another result than before.
-const ALGORITHM_VERSION: u32 = 1;
+const ALGORITHM_VERSION: u32 = 2;
 const STANDARD_METHODS: &[&str] =
     &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
 
@@ -200,6 +201,11 @@ impl Masker {
             .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
     }
 
+    /// `METHOD template` of the exchange that was masked last.
+    pub fn get_last_route(&self) -> &str {
+        &self.log.route
+    }
+
     /// The unclassified fields seen so far, at most 1,024. Counts are cumulative.
     pub fn get_unclassified_fields(&self) -> Vec<UnclassifiedField> {
         self.log.list_unclassified()
@@ -305,7 +311,9 @@ impl<'a> Walker<'a> {
             }
         }
         let cursor = self.enter_root(message.root, root_name);
-        let body = self.mask_body(cursor, body, &content_type, &codings).map_err(|mut error| {
+        let body = decode_content(body, &codings)
+            .and_then(|content| self.mask_body(cursor, &content, &content_type));
+        let body = body.map_err(|mut error| {
             error.detail = format!("{root_name} body: {}", error.detail);
             error
         })?;

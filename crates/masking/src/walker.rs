@@ -1,13 +1,18 @@
 //! Applies the policy to the leaves of a document. The `format` modules add the decoders.
 
+use std::ops::Range;
+
 use shadowtee_capture::DropReason;
 
+use crate::detect::{
+    decode_character_escapes, find_sensitive_spans, has_sensitive_value, may_be_sensitive,
+};
 use crate::error::Result;
-use crate::fields::{FieldLog, KEY_SEPARATOR, is_secret_name};
+use crate::fields::{FieldLog, KEY_SEPARATOR};
 use crate::format::percent::{self, Dialect};
 use crate::policy::Cursor;
-use crate::token::{SpanKind, TokenCache, Tokenizer, may_be_sensitive, split_spans};
-use crate::{Action, MaskError, Policy, redact_text};
+use crate::token::{SpanKind, TokenCache, Tokenizer, split_spans};
+use crate::{Action, MAX_BODY_BYTES, MaskError, Policy, redact_text};
 
 /// The most levels of objects, arrays, elements, parts and embedded documents.
 pub const MAX_DEPTH: usize = 256;
@@ -24,6 +29,8 @@ pub struct Walker<'a> {
     /// The keys of the current field, each after a [`KEY_SEPARATOR`].
     pub path: String,
     depth: usize,
+    /// How many more bytes may be decoded from nested encodings.
+    pub nested_byte_budget: usize,
 }
 
 impl<'a> Walker<'a> {
@@ -32,7 +39,15 @@ impl<'a> Walker<'a> {
         policy: &'a Policy,
         log: Option<&'a mut FieldLog>,
     ) -> Self {
-        Self { tokenizer, policy, log, cache: None, path: String::new(), depth: 0 }
+        Self {
+            tokenizer,
+            policy,
+            log,
+            cache: None,
+            path: String::new(),
+            depth: 0,
+            nested_byte_budget: MAX_BODY_BYTES,
+        }
     }
 
     pub fn with_cache(self, cache: &'a mut TokenCache) -> Self {
@@ -53,11 +68,21 @@ impl<'a> Walker<'a> {
         result
     }
 
+    /// Counts a part, embedded document or escaped text of `byte_count` bytes. Each level of nesting
+    /// holds its own copy, so the limit on depth alone would allow gigabytes.
+    pub fn count_nested_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.nested_byte_budget =
+            self.nested_byte_budget.checked_sub(byte_count).ok_or_else(|| {
+                MaskError::over_limit(format!("nested encodings exceed {MAX_BODY_BYTES} bytes"))
+            })?;
+        Ok(())
+    }
+
     /// Appends `key` to the path, and returns the cursor of that field.
     #[inline]
     pub fn enter_field(&mut self, parent: Cursor<'a>, key: &str) -> Cursor<'a> {
         self.path.push(KEY_SEPARATOR);
-        self.path.push_str(if parent.tokenizes_keys() { "*" } else { key });
+        self.path.push_str(if parent.is_data_key(key) { "*" } else { key });
         parent.step(key)
     }
 
@@ -70,14 +95,9 @@ impl<'a> Walker<'a> {
     /// Returns the action on the leaf `value` at `cursor`, and records the leaf.
     #[inline]
     pub fn choose_action(&mut self, cursor: Cursor<'a>, value: &str) -> Action {
-        let decision = cursor.get_decision();
-        let action = match decision {
-            Some(decision) => decision.action,
-            None if is_secret_name(&self.path) => Action::Redact,
-            None => Action::Tokenize,
-        };
+        let action = cursor.get_action();
         if let Some(log) = &mut self.log {
-            log.record(&self.path, value, action, decision.is_some());
+            log.record(&self.path, value, action, cursor.get_decision().is_some());
         }
         action
     }
@@ -85,7 +105,7 @@ impl<'a> Walker<'a> {
     /// Masks the key of a field of the object at `parent`.
     #[inline]
     pub fn mask_key(&mut self, parent: Cursor<'a>, key: &str, output: &mut String) -> Result<bool> {
-        self.mask_text(key, !parent.tokenizes_keys(), output)
+        self.mask_text(key, !parent.is_data_key(key), output)
     }
 
     /// Masks the text leaf at `cursor`, which may hold a JSON document.
@@ -96,6 +116,7 @@ impl<'a> Walker<'a> {
         output: &mut String,
     ) -> Result<bool> {
         if text.trim_ascii_start().starts_with(['{', '[']) && !self.is_redacted(cursor) {
+            self.count_nested_bytes(text.len())?;
             let start = output.len();
             match self.write_json(cursor, text, output) {
                 Err(error) if error.reason == DropReason::Undecodable => output.truncate(start),
@@ -124,9 +145,7 @@ impl<'a> Walker<'a> {
     }
 
     pub fn is_redacted(&self, cursor: Cursor<'a>) -> bool {
-        cursor
-            .get_decision()
-            .map_or_else(|| is_secret_name(&self.path), |rule| rule.action == Action::Redact)
+        cursor.get_action() == Action::Redact
     }
 
     /// Masks the number `literal` at `cursor`. The result is a number literal too.
@@ -154,9 +173,10 @@ impl<'a> Walker<'a> {
             return Ok(false);
         }
         // If the decoded text has nothing to mask, an escape may have been the start of a card.
-        let has_escapes = percent::has_utf8_escapes(text);
+        let has_escapes = percent::has_escapes(text, is_kept);
         if has_escapes
             && self.descend(|walker| {
+                walker.count_nested_bytes(text.len())?;
                 percent::mask_encoded(text, Dialect::PATH, output, |decoded, output| {
                     walker.mask_text(decoded, is_kept, output)
                 })
@@ -164,7 +184,12 @@ impl<'a> Walker<'a> {
         {
             return Ok(true);
         }
-        self.mask_spans(text, is_kept || has_escapes, output)
+        if !is_kept && !has_escapes {
+            return self.mask_spans(text, split_spans(text), output);
+        }
+        let decoded = decode_character_escapes(text).filter(|text| has_sensitive_value(text));
+        let text = decoded.as_deref().unwrap_or(text);
+        self.mask_spans(text, find_sensitive_spans(text), output)
     }
 
     pub fn write_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<()> {
@@ -174,9 +199,14 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    fn mask_spans(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<bool> {
+    fn mask_spans(
+        &mut self,
+        text: &str,
+        spans: impl Iterator<Item = (Range<usize>, SpanKind)>,
+        output: &mut String,
+    ) -> Result<bool> {
         let mut copied_length = 0;
-        for (range, kind) in split_spans(text).filter(|(_, kind)| !is_kept || kind.is_sensitive()) {
+        for (range, kind) in spans {
             output.push_str(&text[copied_length..range.start]);
             copied_length = range.end;
             if kind != SpanKind::Jwt || !self.mask_jwt(&text[range.clone()], output)? {

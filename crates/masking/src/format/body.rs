@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 
-use super::coding::decode_content;
 use super::parameters::{find_parameter, get_main_value};
 use super::percent::Dialect;
 use crate::error::Result;
@@ -54,19 +53,17 @@ fn find_format(content_type: &str) -> Option<Format> {
 }
 
 impl<'a> Walker<'a> {
-    /// Masks a message's body. `codings` is the value of `Content-Encoding`.
+    /// Masks the `content` of a message or part, which has no content coding.
     pub(crate) fn mask_body(
         &mut self,
         cursor: Cursor<'a>,
-        body: &[u8],
+        content: &[u8],
         content_type: &str,
-        codings: &str,
     ) -> Result<MaskedBody> {
-        let content = if body.is_empty() { body.into() } else { decode_content(body, codings)? };
         if content.is_empty() {
             return Ok(MaskedBody::default());
         }
-        let result = self.descend(|walker| walker.mask_content(cursor, &content, content_type));
+        let result = self.descend(|walker| walker.mask_content(cursor, content, content_type));
         if result.is_err() && self.is_redacted(cursor) {
             self.choose_action(cursor, "");
             return Ok(Vec::from(get_constant(cursor).unwrap_or(REDACTED_TEXT)).into());

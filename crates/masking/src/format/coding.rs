@@ -14,12 +14,16 @@ pub const MAX_BODY_BYTES: usize = 32 << 20;
 const MAX_RATIO: usize = 1000;
 const RATIO_EXEMPT_BYTES: usize = 8 << 20;
 const MAX_CODING_COUNT: usize = 4;
-const MAX_ZSTD_WINDOW_LOG: u32 = 27;
+/// The decoder allocates the window. HTTP allows at most 8 MiB (RFC 9659).
+const MAX_ZSTD_WINDOW_LOG: u32 = MAX_BODY_BYTES.ilog2();
 /// The first byte of a Brotli stream with a window of up to 1 GiB, which HTTP does not allow.
 const BROTLI_LARGE_WINDOW_MARKER: u8 = 0x11;
 
 /// Undoes `codings`, the comma-separated value of `Content-Encoding`, within the size limits.
 pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>> {
+    if body.is_empty() {
+        return Ok(body.into());
+    }
     let limit = body.len().saturating_mul(MAX_RATIO).clamp(RATIO_EXEMPT_BYTES, MAX_BODY_BYTES);
     let check_size = |size: usize| match size > limit {
         true => Err(MaskError::over_limit(format!("the decoded body exceeds {limit} bytes"))),

@@ -1,9 +1,9 @@
 //! Query strings and `application/x-www-form-urlencoded` bodies.
 
 use super::percent::{Dialect, write_encoded};
+use crate::detect::has_sensitive_value;
 use crate::error::Result;
 use crate::policy::Cursor;
-use crate::token::may_be_sensitive;
 use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
@@ -52,9 +52,10 @@ impl<'a> Walker<'a> {
     ) -> Result<Cursor<'a>> {
         for piece in name.split_inclusive(['[', ']']) {
             let key = piece.trim_end_matches(['[', ']']);
-            self.write_text(key, !cursor.tokenizes_keys(), output)?;
+            let is_data = cursor.is_data_key(key);
+            self.write_text(key, !is_data, output)?;
             output.push_str(&piece[key.len()..]);
-            if !key.is_empty() && (cursor.tokenizes_keys() || may_be_sensitive(key)) {
+            if !key.is_empty() && (is_data || has_sensitive_value(key)) {
                 cursor = self.enter_field(cursor, key);
                 continue;
             }

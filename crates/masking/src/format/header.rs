@@ -46,7 +46,7 @@ impl<'a> Walker<'a> {
             let value = utf8.map_or_else(|| decode_latin1(bytes), Into::into);
             let is_replaced = self.mask_header(message, parent, name, &value, &mut output)?;
             let name =
-                if self.mask_text(name, true, &mut masked_name)? { &masked_name } else { name };
+                if self.mask_key(parent, name, &mut masked_name)? { &masked_name } else { name };
             match utf8 {
                 _ if !is_replaced => masked.push(name, bytes),
                 None if is_str_latin1(&output) => masked.push(name, &encode_latin1_lossy(&output)),
@@ -134,7 +134,7 @@ impl<'a> Walker<'a> {
                 self.write_text(pair, false, output)?;
                 continue;
             };
-            self.write_text(name, !parent.tokenizes_keys(), output)?;
+            self.write_text(name, !parent.is_data_key(name.trim()), output)?;
             output.push('=');
             if (separator, name.trim()) == (',', "shadowtee")
                 && shadowtee_capture::CallContext::from_baggage(pair.as_bytes()).is_some()

@@ -2,6 +2,7 @@
 
 use memchr::memmem;
 
+use super::coding::decode_content;
 use super::parameters::find_parameter;
 use crate::MaskError;
 use crate::error::Result;
@@ -9,6 +10,7 @@ use crate::policy::Cursor;
 use crate::walker::Walker;
 
 const IDENTITY_TRANSFER_ENCODINGS: &[&str] = &["", "7bit", "8bit", "binary"];
+const MAX_PART_HEADER_COUNT: usize = 256;
 
 fn create_syntax_error(detail: &str) -> Box<MaskError> {
     MaskError::undecodable(format!("invalid multipart body: {detail}"))
@@ -70,6 +72,10 @@ impl<'a> Walker<'a> {
             if line.is_empty() {
                 break;
             }
+            if headers.len() == MAX_PART_HEADER_COUNT {
+                let detail = format!("a part has more than {MAX_PART_HEADER_COUNT} headers");
+                return Err(MaskError::over_limit(detail));
+            }
             let header = str::from_utf8(line).ok().and_then(|line| line.split_once(':'));
             let header = header.filter(|(name, _)| {
                 name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
@@ -94,12 +100,9 @@ impl<'a> Walker<'a> {
         if !IDENTITY_TRANSFER_ENCODINGS.contains(&transfer_encoding.as_str()) {
             return Err(create_syntax_error("a part has a Content-Transfer-Encoding"));
         }
-        let body = self.mask_body(
-            field,
-            content,
-            get_header("content-type"),
-            get_header("content-encoding"),
-        )?;
+        let content = decode_content(content, get_header("content-encoding"))?;
+        self.count_nested_bytes(content.len())?;
+        let body = self.mask_body(field, &content, get_header("content-type"))?;
 
         let mut head = String::new();
         for (name, value) in headers {

@@ -1,5 +1,6 @@
 //! Percent-encoding. A token is escaped at the same positions as its value.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 
 use encoding_rs::{Encoding, UTF_8_INIT, WINDOWS_1252};
@@ -18,13 +19,13 @@ impl Dialect {
     pub const QUERY: Self = Self { is_plus_space: true, encoding: &UTF_8_INIT };
 }
 
-/// Whether `text` has percent escapes, and they decode to UTF-8.
+/// Whether `text` has percent escapes. Unless `allows_invalid_utf8`, they must decode to UTF-8.
 #[inline]
-pub fn has_utf8_escapes(text: &str) -> bool {
-    text.as_bytes().contains(&b'%')
-        && percent_encoding::percent_decode_str(text)
-            .decode_utf8()
-            .is_ok_and(|decoded| decoded.len() < text.len())
+pub fn has_escapes(text: &str, allows_invalid_utf8: bool) -> bool {
+    text.as_bytes().contains(&b'%') && {
+        let decoded = Cow::from(percent_encoding::percent_decode_str(text));
+        decoded.len() < text.len() && (allows_invalid_utf8 || str::from_utf8(&decoded).is_ok())
+    }
 }
 
 /// Iterates over the decoded bytes of `raw`, each with the text that encodes it.

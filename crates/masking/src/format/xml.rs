@@ -81,7 +81,7 @@ impl<'a> Walker<'a> {
                     self.rewrite_xml_text(
                         &mut rewriter,
                         start + 2..start + 2 + tag.len(),
-                        !cursor.tokenizes_keys(),
+                        !cursor.is_data_key(tag.local_name().into_inner()),
                     )?;
                 }
                 Event::DocType(content) if content.contains('[') => {
@@ -111,8 +111,13 @@ impl<'a> Walker<'a> {
         rewriter: &mut Rewriter,
     ) -> Result<Cursor<'a>> {
         let source = rewriter.source;
-        self.rewrite_xml_text(rewriter, get_range(source, tag.name().0), !parent.tokenizes_keys())?;
-        let element = self.enter_field(parent, tag.local_name().into_inner());
+        let name = tag.local_name().into_inner();
+        self.rewrite_xml_text(
+            rewriter,
+            get_range(source, tag.name().0),
+            !parent.is_data_key(name),
+        )?;
+        let element = self.enter_field(parent, name);
         // The check for repeated attributes takes quadratic time.
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(|_| create_syntax_error(start))?;

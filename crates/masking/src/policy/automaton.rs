@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::selector::Segment;
 use super::{Action, Decision, Rule};
+use crate::names::{NameClass, classify_name, is_data_like};
 
 const MAX_STATE_COUNT: usize = 100_000;
 
@@ -19,6 +20,10 @@ struct State {
     /// The strongest `tokenize` or `redact` rule that ends here.
     mask: Option<Decision>,
     tokenizes_keys: bool,
+    /// Whether a `keep` rule ends here with a key, and not with `*`.
+    is_kept_by_name: bool,
+    /// Whether a `keep` rule continues from here with `*`.
+    keeps_any_key: bool,
 }
 
 /// State 0 is the start.
@@ -80,10 +85,15 @@ impl Automaton {
                         let entry = state.successors.entry(key.as_str().into());
                         entry.or_insert_with(|| intern(advance(&positions, Some(key))));
                     }
+                    (Some(Segment::AnyKey), Some(Decision { action: Action::Keep, .. })) => {
+                        state.keeps_any_key = true;
+                    }
                     (Some(_), _) => {}
                     (None, None) => state.tokenizes_keys = true,
                     (None, Some(decision)) => {
                         let is_keep = decision.action == Action::Keep;
+                        state.is_kept_by_name |=
+                            is_keep && patterns[position.0].1.last() != Some(&Segment::AnyKey);
                         let strongest = if is_keep { &mut state.keep } else { &mut state.mask };
                         *strongest = strongest.take().max(Some(decision.clone()));
                     }
@@ -105,6 +115,9 @@ pub struct Cursor<'a> {
     states: [&'a State; 2],
     /// The strongest `tokenize` or `redact` rule on this field or an ancestor.
     inherited: Option<&'a Decision>,
+    /// The strongest rule for a leaf at this position.
+    decision: Option<&'a Decision>,
+    action: Action,
 }
 
 impl<'a> Cursor<'a> {
@@ -113,6 +126,8 @@ impl<'a> Cursor<'a> {
             automata: [shared, specific],
             states: [&shared.0[0], &specific.0[0]],
             inherited: None,
+            decision: None,
+            action: Action::Tokenize,
         }
     }
 
@@ -125,17 +140,40 @@ impl<'a> Cursor<'a> {
                 self.inherited = self.inherited.max(state.mask.as_ref());
             }
         }
+        let [shared, specific] = self.states;
+        let mut keep = shared.keep.as_ref().max(specific.keep.as_ref());
+        // A wildcard also selects fields that were added after the policy was reviewed.
+        let is_named = shared.is_kept_by_name || specific.is_kept_by_name;
+        let class = if is_named { NameClass::Ordinary } else { classify_name(key) };
+        if class != NameClass::Ordinary {
+            keep = None;
+        }
+        self.decision = keep.max(self.inherited);
+        self.action = match self.decision {
+            Some(decision) => decision.action,
+            None if class == NameClass::Secret => Action::Redact,
+            None => Action::Tokenize,
+        };
         self
     }
 
     /// Returns the strongest rule for a leaf at this position.
     #[inline]
     pub fn get_decision(self) -> Option<&'a Decision> {
-        self.states[0].keep.as_ref().max(self.states[1].keep.as_ref()).max(self.inherited)
+        self.decision
     }
 
-    /// Whether the keys of an object at this position are data.
-    pub fn tokenizes_keys(self) -> bool {
-        self.states[0].tokenizes_keys || self.states[1].tokenizes_keys
+    /// Returns the action on a leaf at this position.
+    #[inline]
+    pub fn get_action(self) -> Action {
+        self.action
+    }
+
+    /// Whether `key`, in an object at this position, is tokenized like a value.
+    pub fn is_data_key(self, key: &str) -> bool {
+        let is_selected =
+            |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
+        self.states.iter().any(|state| state.tokenizes_keys)
+            || (is_data_like(key) && !self.states.iter().any(is_selected))
     }
 }

@@ -13,8 +13,9 @@ use std::net::Ipv4Addr;
 
 pub(crate) use cache::TokenCache;
 use ff1::Ff1;
+use span::split_at_digits;
 pub use span::split_words;
-pub(crate) use span::{SpanKind, may_be_sensitive, split_spans};
+pub(crate) use span::{SpanKind, is_uuid, split_spans};
 
 use crate::Key;
 
@@ -51,7 +52,12 @@ impl Tokenizer {
     /// pass it here only if that fails.
     pub fn write_span(&self, text: &str, kind: SpanKind, output: &mut String) {
         match kind {
-            SpanKind::Word | SpanKind::WordWithCard => self.write_word(text, output),
+            SpanKind::Word => self.write_word(text, output),
+            SpanKind::WordWithCard => {
+                for piece in split_at_digits(text) {
+                    self.write_words(piece, output);
+                }
+            }
             SpanKind::Integer => self.write_integer(text, output),
             SpanKind::Uuid => self.write_uuid(text, output),
             SpanKind::DateTime => self.write_date_time(text, output),

@@ -12,6 +12,7 @@ use crate::jwt;
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
 const CARD_SHAPES: &[&str] =
     &["0000-0000-0000-0000", "0000-000000-00000", "0000-000000-0000", "0000-0000-0000-000"];
+const CARD_SEPARATORS: &str = " -_/\t\n\u{a0}\u{2009}\u{202f}\u{2011}\u{2013}";
 const LONG_CARD_SHAPE: &str = "0000-0000-0000-0000-000";
 /// North American phone numbers and social security numbers.
 const NATIONAL_SHAPES: &[&str] = &[
@@ -21,6 +22,12 @@ const NATIONAL_SHAPES: &[&str] = &[
     "000) 000-0000",
     "000)000-0000",
     "000) 000 0000",
+    "000) 000.0000",
+    "000) 0000000",
+    "000)-000-0000",
+    "000 000-0000",
+    "000/000-0000",
+    "000 00 0000",
     "000-00-0000",
     "1-000-000-0000",
     "1 (000) 000-0000",
@@ -36,10 +43,17 @@ const SECRET_PREFIXES: &[&str] = &[
     "ghp_",
     "gho_",
     "ghs_",
+    "ghu_",
+    "ghr_",
+    "sk-ant-",
+    "sk-proj-",
+    "shpat_",
     "github_pat_",
     "glpat-",
     "xoxb-",
     "xoxp-",
+    "xoxa-",
+    "xapp-",
     "AKIA",
     "ASIA",
     "AIza",
@@ -121,39 +135,23 @@ pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)>
     })
 }
 
-/// A quick test that is true for every text with a sensitive span: it has an `@`, an escape, 8
-/// digits, or the punctuation or capitals of a credential.
-#[inline]
-pub fn may_be_sensitive(text: &str) -> bool {
-    const THRESHOLD: usize = 8;
-    const WEIGHTS: [u8; 256] = {
-        let mut weights = [0; 256];
-        let mut digit = b'0';
-        while digit <= b'9' {
-            weights[digit as usize] = 1;
-            digit += 1;
-        }
-        (weights[b'@' as usize], weights[b'%' as usize]) = (THRESHOLD as u8, THRESHOLD as u8);
-        weights
-    };
-    if text.len() < "a@b.cd".len() {
-        return false;
-    }
-    if text.bytes().map(|byte| usize::from(WEIGHTS[usize::from(byte)])).sum::<usize>() >= THRESHOLD
-    {
-        return !(text.len() == UUID_SHAPE.len() && is_uuid(text));
-    }
-    let has_credential_start = |pair: &[u8]| {
-        matches!(
-            pair,
-            b"ey" | b"ew" | b"k_" | b"wh" | b"gh" | b"b_" | b"gl" | b"xo" | b"AK" | b"AS" | b"AI"
-        )
-    };
-    text.len() >= MIN_SECRET_LENGTH && text.as_bytes().windows(2).any(has_credential_start)
+/// Whether `text` is a UUID.
+pub fn is_uuid(text: &str) -> bool {
+    text.len() == UUID_SHAPE.len() && starts_with_uuid(text)
+}
+
+/// Splits `word` into runs of ASCII digits and runs of other characters.
+pub fn split_at_digits(mut word: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let is_digit = word.chars().next()?.is_ascii_digit();
+        let run = get_prefix(word, |character| character.is_ascii_digit() == is_digit);
+        word = &word[run.len()..];
+        Some(run)
+    })
 }
 
 /// Whether `text` starts with a UUID. It has no branch per byte, so it is vectorized.
-fn is_uuid(text: &str) -> bool {
+fn starts_with_uuid(text: &str) -> bool {
     let Some(bytes) = text.as_bytes().first_chunk::<{ UUID_SHAPE.len() }>() else {
         return false;
     };
@@ -192,7 +190,7 @@ fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
 /// Matches the span that starts `text`, whose first character is alphanumeric.
 fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
     let word = get_prefix(text, char::is_alphanumeric);
-    if word.len() == 8 && is_uuid(text) && is_word_end(text, UUID_SHAPE.len()) {
+    if word.len() == 8 && starts_with_uuid(text) && is_word_end(text, UUID_SHAPE.len()) {
         return (UUID_SHAPE.len(), SpanKind::Uuid);
     }
     if count_digits(word) == word.len() {
@@ -222,7 +220,7 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
         if let Some(date_time) = DateTime::parse(text).filter(|parsed| is_whole(parsed.length)) {
             return (date_time.length, SpanKind::DateTime);
         }
-        if let Some(span) = match_grouped_card(text) {
+        if let Some(span) = match_grouped_card(text).or_else(|| match_irregular_card(text)) {
             return span;
         }
         if let Some(shape) =
@@ -270,6 +268,34 @@ fn match_grouped_card(text: &str) -> Option<(usize, SpanKind)> {
     }
 }
 
+/// Matches a card of three or more groups of any lengths, between any of the usual separators.
+fn match_irregular_card(text: &str) -> Option<(usize, SpanKind)> {
+    if count_digits(text) != 4 || !matches!(text.as_bytes()[0], b'2'..=b'6') {
+        return None;
+    }
+    let (mut digits, mut position) = (String::new(), 0);
+    for group_count in 1.. {
+        let group = &text[position..position + count_digits(&text[position..])];
+        if !(2..=8).contains(&group.len()) || digits.len() + group.len() > 16 {
+            break;
+        }
+        digits.push_str(group);
+        position += group.len();
+        if group_count >= 3
+            && is_word_end(text, position)
+            && find_brand_prefix_length(&digits, false).is_some()
+        {
+            return Some((position, SpanKind::Card));
+        }
+        let separator = get_prefix(&text[position..], |symbol| CARD_SEPARATORS.contains(symbol));
+        if !(1..=3).contains(&separator.chars().take(4).count()) {
+            break;
+        }
+        position += separator.len();
+    }
+    None
+}
+
 /// Matches the digit groups of a phone number: after a `+`, or from its leading zero.
 fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
     let is_international = is_after_plus || text.starts_with("00");
@@ -297,13 +323,15 @@ fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
                 return matched_length;
             }
         }
-        let separator = get_prefix(&text[position..], |symbol| " -.()\u{a0}".contains(symbol));
+        let separator = get_prefix(&text[position..], |symbol| {
+            " -.()\u{a0}\u{202f}\u{2011}\u{2013}".contains(symbol)
+        });
         // `+51.50735` is a decimal, and `01.02.2024 10` is a date.
         let is_decimal =
             separator == "." && group_count == 1 && count_digits(&text[position + 1..]) > 3;
         let is_date =
             !is_international && group_count == 3 && digits.len() == 8 && group.len() == 4;
-        if !(1..=2).contains(&separator.len()) || is_decimal || is_date {
+        if !(1..=3).contains(&separator.chars().count()) || is_decimal || is_date {
             return matched_length;
         }
         position += separator.len();
@@ -343,7 +371,7 @@ fn match_secret(text: &str) -> Option<usize> {
 
 /// Matches an IBAN, in one word or in groups of four, that starts with `word`.
 fn match_iban(text: &str, word: &str) -> Option<usize> {
-    const COUNTRIES: &str = "AD AE AT BE BG BR CH CY CZ DE DK EE ES FI FR GB GI GR HR HU IE IL IS IT LI LT LU LV MC MT NL NO PL PT RO RS SA SE SI SK TR UA";
+    const COUNTRIES: &str = "AD AE AL AT AZ BA BE BG BH BI BR BY CH CR CY CZ DE DJ DK DO EE EG ES FI FK FO FR GB GE GI GL GR GT HN HR HU IE IL IQ IS IT JO KW KZ LB LC LI LT LU LV LY MC MD ME MK MN MR MT MU NI NL NO OM PK PL PS PT QA RO RS RU SA SC SD SE SI SK SM SO ST SV TL TN TR UA VA VG XK YE";
     let [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..] = word.as_bytes() else {
         return None;
     };

@@ -17,6 +17,8 @@ const FIXED_WORDS: &[&str] = &["true", "false", "null", "http", "https"];
 pub const UUID_DIGIT_COUNT: usize = 32;
 /// The indexes of the version and variant digits.
 const UUID_FIXED_INDEXES: [usize; 2] = [12, 16];
+/// A longer word is tokenized in pieces of this many bytes, because a [`Symbol`] is large.
+const MAX_PIECE_LENGTH: usize = 4096;
 const FNV_PRIME: u64 = 0x100_0000_01b3;
 
 type Symbols = SmallVec<[Symbol; UUID_DIGIT_COUNT]>;
@@ -70,6 +72,15 @@ impl Tokenizer {
     /// Appends the token of an alphanumeric `word` that has at least one letter or is too long for
     /// an integer.
     pub(super) fn write_word(&self, word: &str, output: &mut String) {
+        let mut rest = word;
+        while !rest.is_empty() {
+            let piece;
+            (piece, rest) = rest.split_at(rest.floor_char_boundary(MAX_PIECE_LENGTH));
+            self.write_word_piece(piece, output);
+        }
+    }
+
+    fn write_word_piece(&self, word: &str, output: &mut String) {
         let is_hex = is_hex_word(word);
         if is_hex && word.len() == UUID_DIGIT_COUNT {
             return self.write_uuid(word, output);
@@ -108,8 +119,9 @@ impl Tokenizer {
     /// and `0.50` stay equal.
     pub(super) fn write_fraction(&self, digits: &str, output: &mut String) {
         let significant = digits.trim_end_matches('0');
-        let mut symbols: Symbols =
-            significant.chars().map(|digit| Symbol::new(digit, true)).collect();
+        let (head, tail) = significant.split_at(significant.len().saturating_sub(MAX_PIECE_LENGTH));
+        self.write_word(head, output);
+        let mut symbols: Symbols = tail.chars().map(|digit| Symbol::new(digit, true)).collect();
         symbols.last_mut().map(Symbol::exclude_zero);
         self.permute_symbols(&mut symbols);
         output.extend(symbols.iter().map(Symbol::to_character));

@@ -151,11 +151,27 @@ fn lists_a_bounded_number_of_unclassified_fields_without_data() {
     assert_eq!(fields[0].route, "PUT /files/{*name}");
 
     let query: String =
-        (0..3000).map(|index| format!("k{}.k{}=1&", index / 100, index % 100)).collect();
+        (0..3000).map(|index| format!("a{}.b{}=1&", index / 60, index % 60)).collect();
     masker
         .mask_exchange(Direction::Inbound, &build_exchange(&format!("GET /?{query}"), &[], b""))
         .unwrap();
     assert_eq!(masker.get_unclassified_fields().len(), 1024);
+}
+
+#[test]
+fn reports_a_map_that_is_keyed_by_names_as_one_field() {
+    let mut masker = create_masker(POLICY);
+    for index in 0..2000_u32 {
+        let name = String::from_iter(
+            [index / 676, index / 26, index].map(|part| (b'a' + (part % 26) as u8) as char),
+        );
+        let body = format!(r#"{{"votes":{{"Ann{name}":{{"score":1}}}},"poll":2}}"#);
+        let exchange = build_exchange("PUT /files/a", &[], body.as_bytes());
+        masker.mask_exchange(Direction::Inbound, &exchange).unwrap();
+    }
+    let fields = masker.get_unclassified_fields();
+    let selectors: Vec<_> = fields.iter().map(|field| &*field.selector).collect();
+    assert_eq!(selectors, ["path.name", "request.poll", "request.votes.*.score"]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod columns;
+mod detectors;
 mod exchanges;
 mod mutation;
 mod policy;

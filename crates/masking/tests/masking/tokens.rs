@@ -162,9 +162,13 @@ fn detectors_find_values_inside_kept_text() {
 /// With a quadratic detector, these inputs take hours.
 #[test]
 fn repeated_detector_prefixes_take_linear_time() {
-    for unit in ["eyJ-", "AKIA-", "GB82,", "1.", "0 ", "+1 ", "a.", "a@"] {
+    for unit in [
+        "eyJ-", "AKIA-", "GB82,", "1.", "0 ", "+1 ", "a.", "a@", "4111 ", "pin: a ", "a://",
+        "$2b$ a", "pin=\"", "bearer ",
+    ] {
         let text = unit.repeat(200_000);
         assert!(split_words(&text).count() >= 10_000, "{unit}");
+        assert_eq!(create_masker("").scrub_text(&text).len(), text.len(), "{unit}");
     }
 }
 

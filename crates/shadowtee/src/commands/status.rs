@@ -9,6 +9,8 @@ use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 use super::run::print_runs;
 
+const MAX_FIELD_ROW_COUNT: usize = 20;
+
 /// Shows the health of every node. Exits with 1 if there is a problem.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shadowtee status\n  shadowtee status --json | jq .problems")]
@@ -78,5 +80,14 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
     });
     print_table(["Worker", "State", "Partitions"], worker_rows)?;
     print_runs(runs)?;
+    let drop_rows = status.masking_drops.iter().flat_map(|(route, drops)| {
+        drops.iter().map(|(reason, count)| [route.clone(), reason.to_string(), count.to_string()])
+    });
+    print_table(["Route", "Dropped by masking", "Captures"], drop_rows)?;
+    let fields = &status.unclassified_fields;
+    let omitted_count = fields.len().saturating_sub(MAX_FIELD_ROW_COUNT);
+    let note = (omitted_count > 0).then(|| format!("{omitted_count} more: use --json"));
+    let field_rows = fields.iter().take(MAX_FIELD_ROW_COUNT).cloned().chain(note);
+    print_table(["Unclassified fields, which are masked"], field_rows.map(|field| [field]))?;
     print_table(["Problems"], status.problems.iter().map(|problem| [problem.clone()]))
 }

@@ -10,7 +10,7 @@ use crate::production::PASSWORD;
 const SCHEMA: &str = include_str!("schema.sql");
 const POLICY: &str = r#"
 table.customers.keep = ["id", "favorite_order_id", "profile.tier"]
-table.orders.keep = ["*"]
+table.orders.keep = ["*", "token"]
 table.'Billing Dept.Line "Items"'.keep = ["day", "amount"]
 table.events.keep = ["kind"]
 table.login_events.keep = ["kind"]

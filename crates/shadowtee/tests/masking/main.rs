@@ -1,6 +1,14 @@
-//! The commands `key`, `mask`, `policy` and `scan`.
+//! The commands `key`, `mask`, `policy` and `scan`, and masking on a whole cluster.
 
+#[allow(dead_code)]
+#[path = "../replay/cluster.rs"]
+mod cluster;
+mod limits;
+mod pipeline;
 mod policy;
+#[allow(dead_code)]
+#[path = "../database/production.rs"]
+mod production;
 mod scan;
 
 use std::fs::{self, File};

@@ -1,0 +1,127 @@
+//! What is masked although a rule keeps it, or although it is a key.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use shadowtee_masking::{Action, ColumnType};
+
+use crate::{assert_body, create_masker, expand_template, mask_body, mask_request, tokenize};
+
+const JSON: &str = "application/json";
+
+#[track_caller]
+fn assert_scrubbed(template: &str) {
+    let (text, expected) = expand_template(template);
+    assert_ne!(text, expected);
+    assert_eq!(create_masker("").scrub_text(&text), expected);
+}
+
+#[test]
+fn finds_values_by_their_context() {
+    for template in [
+        "call me back on «4155552671», order 4155552672",
+        "Tel. «555 2671» or SSN «123456789»",
+        "/next?first_name=«Margaret»&page=2&userPhone=«5552671»&hotel=Ritz",
+        "login failed: password=«hunter2» user_id=7",
+        r#"got {"last_name": "«van der Berg»", "pin":«4821», "address":{"id": 7"#,
+        r#"body="{\"dob\":\"«21/03/1985»\"}""#,
+        "token: «a8f3c2» but invalid token: expired",
+        "sent Bearer «dGhpc2lzYXRva2Vu.x_9» upstream",
+        "postgres://«app:hunter2»@db/orders",
+        "hash $2b$«12$R9hcIPz0giURNNX3kh2OPST9» stored",
+        "-----BEGIN RSA PRIVATE KEY-----\n«MIIEowIBAAKCAQEA7+IBAA\nKCAQ»\n-----END RSA PRIVATE KEY----- ok",
+    ] {
+        assert_scrubbed(template);
+    }
+}
+
+#[test]
+fn finds_cards_phones_and_accounts_in_unusual_notations() {
+    for template in [
+        "«4111  1111  1111  1111»",
+        "«4111\u{a0}1111\u{a0}1111\u{a0}1111»",
+        "«4111 - 1111 - 1111 - 1111»",
+        "«4111_1111_1111_1111»",
+        "«4111 111111 111111»",
+        "(«415) 5552671» or «415 555-2671» or «123 45 6789»",
+        "«+44\u{2013}7700\u{2013}900123»",
+        "«QA58DOHB00001234567890ABCDEFG»",
+        "«sk-proj-abcdefghijklmnop»",
+    ] {
+        assert_scrubbed(template);
+    }
+    // Not even the key holder can recover a card, whatever surrounds it.
+    let token = tokenize("4111111111111111");
+    assert_eq!(tokenize("4111_1111_1111_1111").replace('_', ""), token);
+    assert!(tokenize("card4111111111111111x").contains(&token));
+}
+
+#[test]
+fn finds_values_behind_encodings() {
+    for value in ["ann@x.test", r#"{"after":"+44 7700 900123"}"#, "4111111111111111"] {
+        assert_scrubbed(&format!("cursor «{}»", STANDARD_NO_PAD.encode(value)));
+    }
+    assert_scrubbed(&format!("«{}»", hex::encode("joan@example.test")));
+    assert_scrubbed("«ann»%40«example».test%FF");
+    let masker = create_masker("");
+    for (text, value) in [
+        ("ann&#64;example&#x2e;test", "ann@example.test"),
+        (r"ann\u0040example.test", "ann@example.test"),
+        (r"\u002B447700900123", "+447700900123"),
+    ] {
+        assert_eq!(masker.scrub_text(text), tokenize(value));
+    }
+}
+
+#[test]
+fn leaves_ordinary_text_alone() {
+    let masker = create_masker("");
+    for text in [
+        r#"Bearer realm="shop", error_description="expired""#,
+        "Mozilla/5.0 (iPhone; CPU iPhone OS 19_2 like Mac OS X) Mobile/15E148 Safari/604.1",
+        "Mozilla/5.0 (Linux; Android 14) Chrome/120.0.6099.109 Mobile Safari/537.36",
+        "max-age=31536000; includeSubDomains",
+        "password: required. Invalid address: missing",
+        "https://shop.test:8443/a?page=2&b=&#65; costs $5",
+        "eyJwYWdlIjoyfQ ch_3Nk2aB2eZvKYlo2C1g5Xw8Zq 2027/01/07 10 11 12",
+        "call 2 times about order 4155552671",
+    ] {
+        assert_eq!(masker.scrub_text(text), text);
+    }
+}
+
+#[test]
+fn a_wildcard_does_not_keep_a_field_that_is_named_like_sensitive_data() {
+    let policy =
+        "shared.keep = ['body.user.*', 'body.user.postcode', 'header.*']\ntable.users.keep = ['*']";
+    assert_body(
+        policy,
+        JSON,
+        r#"{"user":{"tier":"gold","lastName":"«Lee»","phone_number":«4155552671»,"hotel":"Ritz","postcode":"EH1"}}"#,
+    );
+    assert_eq!(
+        mask_body(policy, JSON, r#"{"user":{"password":"hunter2","has_password":true}}"#),
+        r#"{"user":{"password":"Redacted-0000","has_password":true}}"#
+    );
+    let headers = [("authorization", "Bearer abcdef"), ("x-api-key", "abcdef")];
+    let masked = mask_request(policy, "GET /", &headers, b"").unwrap();
+    assert!(!format!("{masked:?}").contains("abcdef"), "{masked:?}");
+    let actions = ["tier", "street", "password_hash"].map(|column| {
+        let text_type = ColumnType::Text { max_length: None };
+        create_masker(policy).create_column_masker("public", "users", column, text_type).action()
+    });
+    assert_eq!(actions, [Action::Keep, Action::Tokenize, Action::Redact]);
+}
+
+#[test]
+fn keys_that_look_like_data_are_tokenized_unless_a_rule_selects_them() {
+    let template = r#"{"«Margaret Lee»":null,"«12 Marine Terrace»":{"«4155552671»":null},"«1985-03-21»":null,"line2":null,"17":null,"prénom":null}"#;
+    assert_body("", JSON, template);
+    assert_body(
+        "",
+        "application/x-www-form-urlencoded",
+        "to[«Ann»+«Lee»]=&«TWFyZ2FyZXQgTGVlIEpy»=",
+    );
+    assert_body("", "text/xml", "<«id4155552671»></«id4155552671»>");
+    let policy = r#"shared = { keep = ["body.stock.*.count"], tokenize = ['body."Full Name"'] }"#;
+    assert_body(policy, JSON, r#"{"stock":{"90210901":{"count":2}},"Full Name":"«Ann»"}"#);
+}
