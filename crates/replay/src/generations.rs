@@ -97,8 +97,11 @@ impl Generations {
         *ready_entries.max_by_key(|entry| entry.timestamp)?.lease
     }
 
+    /// Omits a generation that is still starting, since the quota status is then an older one's.
     pub fn get_generation_ids(&self) -> Vec<GenerationId> {
-        self.entries.borrow().keys().flatten().copied().collect()
+        let entries = self.entries.borrow();
+        let ready_entries = entries.values().filter(|entry| entry.environment.initialized());
+        ready_entries.filter_map(|entry| *entry.lease).collect()
     }
 
     /// Discards the environments that have no session, and that a newer, ready one has replaced.
@@ -126,6 +129,8 @@ impl Generations {
         let (context, environment) = (self.context.clone(), entry.environment.clone());
         self.context.spawn(async move {
             drop(environment.set(Environment::start(context, generation.as_ref()).await?));
+            generation
+                .inspect(|generation| tracing::info!("generation {} is ready", generation.id));
             Ok(())
         });
         entry
