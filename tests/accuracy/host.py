@@ -109,6 +109,7 @@ class Host(contextlib.ExitStack):
             rules.write("host all all samenet trust\n")
         command = [programs / "postgres", "-D", data_directory, "-p", port, "-F", "-k", ""]
         command += ["-h", ",".join({"127.0.0.1", address})]
+        command += ["--wal_level=logical", "--max_slot_wal_keep_size=4GB"]
         self.start("postgres", *command, port=port, stop_signal=signal.SIGINT, **account)
         connection = ["--host=127.0.0.1", f"--port={port}", "--username=shop"]
         # The port opens before the server accepts sessions.

@@ -2,6 +2,7 @@
 
 import json
 import random
+import time
 from pathlib import Path
 
 from cluster import Truth
@@ -10,6 +11,8 @@ from host import Host
 CUSTOMER_COUNT = 5000
 RESTAURANT_COUNT = 200
 MENU_LENGTH = 12
+# The checkout only reads these.
+LIVE_TABLES = ["customers", "menu_items", "restaurants"]
 # The example's v2 omits the delivery fee from an order with at least this subtotal.
 WRONG_TOTAL_SUBTOTAL_CENTS = 8000
 
@@ -29,14 +32,20 @@ class Production:
     def round_randomly(self, value: float) -> int:
         return int(value + self.random.random())
 
-    def change_data(self, changed_ratio: float) -> None:
-        """Change a price at that share of the restaurants, and add that share of new customers."""
-        for _ in range(self.round_randomly(RESTAURANT_COUNT * changed_ratio)):
+    def change_prices(self, changed_ratio: float, seconds: float) -> None:
+        """Change a price at that share of the restaurants, at random times within `seconds`."""
+        started_at = time.monotonic()
+        change_count = self.round_randomly(RESTAURANT_COUNT * changed_ratio)
+        for offset in sorted(self.random.uniform(0, seconds) for _ in range(change_count)):
             restaurant_id = self.random.randint(1, RESTAURANT_COUNT)
             item_id = restaurant_id * 100 + self.random.randrange(MENU_LENGTH)
+            time.sleep(max(started_at + offset - time.monotonic(), 0))
             self.run_sql(
                 f"UPDATE menu_items SET price_cents = price_cents + 25 WHERE id = {item_id}"
             )
+
+    def add_customers(self, changed_ratio: float) -> None:
+        """Add that share of new customers."""
         first_id = self.customer_count + 1
         self.customer_count += self.round_randomly(CUSTOMER_COUNT * changed_ratio)
         self.run_sql(

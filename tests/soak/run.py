@@ -14,13 +14,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 from cluster import Cluster
 from host import Host, show_progress
-from production import Production
+from production import LIVE_TABLES, Production
 from resources import Usage, compute_growth, list_nodes, measure_usage
 from scoring import Score
 from services import start_checkout
@@ -57,6 +58,12 @@ def parse_arguments() -> argparse.Namespace:
         default=0.01,
         help="the share of restaurants that change a price, and of new customers, each day",
     )
+    parser.add_argument(
+        "--method",
+        choices=["live", "follow", "copy"],
+        default="live",
+        help="database.snapshot.method; live is follow with live_tables",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keep", action="store_true", help="keep the reports, logs and data")
     return parser.parse_args()
@@ -84,7 +91,10 @@ class Soak:
         """Scale the default times with the day."""
         day_seconds, config = self.arguments.day_seconds, self.cluster.config
         config["storage"] = {"retention_age": f"{RETENTION_DAYS * day_seconds}s"}
-        config["database"]["snapshot"] = {"interval": f"{day_seconds}s"}
+        snapshot = {"interval": f"{day_seconds}s", "method": self.arguments.method}
+        if self.arguments.method == "live":
+            snapshot |= {"method": "follow", "live_tables": LIVE_TABLES}
+        config["database"]["snapshot"] = snapshot
         config["replay"] |= {
             "idle_timeout": f"{max(day_seconds // 48, 3)}s",
             "max_age": f"{day_seconds // 2}s",
@@ -99,17 +109,19 @@ class Soak:
 
     def run_day(self, day: int) -> Usage:
         arguments = self.arguments
+        changed_ratio = arguments.daily_change_ratio / len(DAILY_LOAD)
+        seconds = arguments.day_seconds / len(DAILY_LOAD)
         for period, load in enumerate(DAILY_LOAD):
             if (day, period) == (BURST_DAY, BURST_PERIOD):
                 load *= BURST_FACTOR
             if period == KILL_PERIOD:
                 os.kill(list_nodes(self.supervisor.pid)[KILLED_NODES[day]], signal.SIGKILL)
-            self.production.change_data(arguments.daily_change_ratio / len(DAILY_LOAD))
-            self.production.send_traffic(
-                self.cluster.gateway_urls,
-                round(arguments.peak_rate * load),
-                arguments.day_seconds / len(DAILY_LOAD),
-            )
+            self.production.add_customers(changed_ratio)
+            with ThreadPoolExecutor() as executor:
+                changes = executor.submit(self.production.change_prices, changed_ratio, seconds)
+                request_rate = round(arguments.peak_rate * load)
+                self.production.send_traffic(self.cluster.gateway_urls, request_rate, seconds)
+                changes.result()
         usage = measure_usage(self.supervisor.pid, self.data_directory)
         self.collect_results()
         ledger = self.read_json("report")["ledger"]

@@ -100,6 +100,12 @@ pub struct SnapshotConfig {
     pub method: SnapshotMethod,
     /// The follower's replication slot. Clusters that follow one server need different names.
     pub slot_name: String,
+    /// Tables that only other services write, named like `empty_tables`. The follower's changes of
+    /// them are applied to running overlays, which saves the verdicts that stale rows cost. Empty by
+    /// default, because the WAL does not say which service wrote a row. With `method = "follow"`,
+    /// list each table that the service reads, and neither writes nor caches. See
+    /// `journal/live-tables.md`.
+    pub live_tables: Vec<String>,
 }
 
 impl Default for SnapshotConfig {
@@ -114,6 +120,7 @@ impl Default for SnapshotConfig {
             min_interval: Duration::from_mins(10),
             method: SnapshotMethod::Copy,
             slot_name: "shadowtee".into(),
+            live_tables: Vec::new(),
         }
     }
 }
@@ -181,6 +188,12 @@ impl SnapshotConfig {
             "database.snapshot.stream_count",
             self.stream_count,
             format_args!("it must be from 1 to {MAX_STREAM_COUNT}"),
+        )?;
+        InvalidValue::check(
+            self.live_tables.is_empty() || self.method == SnapshotMethod::Follow,
+            "database.snapshot.live_tables",
+            &self.live_tables,
+            "it needs database.snapshot.method = \"follow\"",
         )?;
         InvalidValue::check(
             !self.interval.is_zero(),

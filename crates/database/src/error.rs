@@ -51,6 +51,14 @@ pub enum DatabaseError {
         /// What is wrong.
         reason: String,
     },
+    /// The log of the live tables' changes could not be read or written.
+    #[error("cannot use the change log {path}: {reason}")]
+    ChangeLog {
+        /// The segment, relative to the snapshot store.
+        path: PathBuf,
+        /// What failed.
+        reason: String,
+    },
     /// A snapshot could not be fetched from another machine.
     #[error("cannot fetch the snapshot {name}: {reason}")]
     Fetch {

@@ -15,6 +15,7 @@ pub mod replication;
 mod server;
 mod server_log;
 mod shadow;
+mod statements;
 mod store;
 
 pub use crate::changes::{ChangeBatch, ChangeStream, ClockReading, Transaction};
@@ -25,9 +26,11 @@ pub use crate::server::{
     initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
-pub use crate::shadow::{DatabaseImage, ShadowDatabase};
+pub use crate::shadow::{DatabaseImage, LiveTableSession, ShadowDatabase};
+pub use crate::statements::{MaskedStatement, StatementError, StatementExecutor, TextParameter};
 pub use crate::store::{
-    Manifest, ManifestFile, PartialSnapshot, Snapshot, SnapshotDescription, SnapshotStore,
+    ChangeLogReader, ChangeLogWriter, LiveTable, LoggedTransaction, Manifest, ManifestFile,
+    PartialSnapshot, Snapshot, SnapshotDescription, SnapshotStore,
 };
 
 /// Runs `work` on a thread that may block.

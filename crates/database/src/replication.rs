@@ -168,11 +168,18 @@ impl ReplicationConnection {
     }
 
     /// Starts streaming the transactions that committed at or after `position`, or after the
-    /// slot's confirmed position if that is later.
-    pub async fn start_streaming(&mut self, name: &str, position: Lsn) -> Result<()> {
+    /// slot's confirmed position if that is later. With `is_local_only`, it omits those that have a
+    /// replication origin.
+    pub async fn start_streaming(
+        &mut self,
+        name: &str,
+        position: Lsn,
+        is_local_only: bool,
+    ) -> Result<()> {
         let command = format!(
             "START_REPLICATION SLOT \"{name}\" LOGICAL {position} \
-             (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on')"
+             (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on', \
+              \"only-local\" '{is_local_only}')"
         );
         frontend::query(&command, &mut self.output).map_err(to_error)?;
         while self.read_message().await?.0 != b'W' {}

@@ -48,6 +48,7 @@ struct ImageState {
     programs: Programs,
     database_name: String,
     settings: BTreeMap<String, String>,
+    live_tables: Vec<LiveTable>,
     /// Each shadow database copies this, except the tables and indexes.
     data_directory: PathBuf,
     relations: Arc<dyn Image>,
@@ -86,6 +87,7 @@ impl DatabaseImage {
                 programs,
                 database_name: description.database_name,
                 settings,
+                live_tables: description.live_tables,
                 data_directory,
                 relations,
                 _storage: None,
@@ -104,10 +106,23 @@ impl DatabaseImage {
         &self.0.settings
     }
 
+    /// The tables whose later changes are in the snapshot's change log.
+    pub fn live_tables(&self) -> &[LiveTable] {
+        &self.0.live_tables
+    }
+
     /// The release of PostgreSQL that runs the image.
     pub fn programs(&self) -> &Programs {
         &self.0.programs
     }
+}
+
+/// The result of [`ShadowDatabase::open_live_table_session`].
+pub struct LiveTableSession {
+    /// Applies the changes.
+    pub executor: StatementExecutor,
+    /// The definitions of the tables' triggers, which the executor does not run.
+    pub triggers: Vec<String>,
 }
 
 /// The files of one shadow database. Dropping it deletes them.
@@ -151,6 +166,7 @@ impl Files {
             programs: image.programs.clone(),
             database_name: image.database_name.clone(),
             settings: image.settings.clone(),
+            live_tables: image.live_tables.clone(),
             data_directory: self.storage.path().join(DATA_DIRECTORY),
             relations: self.overlay.freeze()?,
             _storage: Some(self.storage),
@@ -216,6 +232,21 @@ impl ShadowDatabase {
     /// Connects to the service's database as the superuser, with `search_path=pg_catalog`.
     pub async fn connect_as_admin(&self) -> Result<tokio_postgres::Client> {
         self.server.connector().connect(&self.database_name).await
+    }
+
+    /// Opens the one session that applies production's changes of `tables`. The change stream omits
+    /// its transactions.
+    pub async fn open_live_table_session(&self, tables: &[LiveTable]) -> Result<LiveTableSession> {
+        let client = self.connect_as_admin().await?;
+        let result = client.batch_execute(include_str!("live_table_session.sql")).await;
+        result.describe_sql("create a replication origin")?;
+        let (schemas, names): (Vec<_>, Vec<_>) =
+            tables.iter().map(|table| (&table.schema, &table.name)).unzip();
+        let result =
+            client.query(include_str!("live_table_triggers.sql"), &[&schemas, &names]).await;
+        let rows = result.describe_sql("list the triggers of the live tables")?;
+        let triggers = rows.iter().map(|row| row.get(0)).collect();
+        Ok(LiveTableSession { executor: StatementExecutor::create(client).await?, triggers })
     }
 
     /// Returns a command that runs the client program at `path` on the host, as the superuser.

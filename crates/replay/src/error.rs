@@ -114,6 +114,14 @@ pub enum ReplayError {
     /// and after the step cannot be compared.
     #[error("the wall clock was stepped by {0:?}; let this host's time service slew it instead")]
     ClockStepped(Duration),
+    /// A service wrote to a table whose changes in production are applied to the overlays.
+    #[error("the {side} wrote to {table}, which is in database.snapshot.live_tables")]
+    LiveTableWritten {
+        /// Which side it is.
+        side: Side,
+        /// The table.
+        table: String,
+    },
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -128,7 +136,13 @@ impl ReplayError {
     /// Whether to start the partition again at once, on new overlays.
     pub(crate) fn is_recoverable(&self) -> bool {
         self.is_environment_failure()
-            || matches!(self, Self::CursorMoved(_) | Self::Storage { .. } | Self::ClockStepped(_))
+            || matches!(
+                self,
+                Self::CursorMoved(_)
+                    | Self::Storage { .. }
+                    | Self::ClockStepped(_)
+                    | Self::LiveTableWritten { .. }
+            )
     }
 }
 

@@ -23,6 +23,8 @@ impl Generator {
         if generator.is_following() {
             Follower::check_preconditions(&generator.builder).await?;
             generator.follower = Follower::resume(&generator.builder).await?;
+            generator.has_diverged = generator.follower.is_none()
+                && !generator.builder.config.snapshot.live_tables.is_empty();
         }
         if generator.follower.is_none() && generator.builder.store.get_follower_directory().exists()
         {
@@ -36,9 +38,9 @@ impl Generator {
     }
 
     /// Whether production has changed, since the last snapshot, in a way that the follower could not
-    /// follow. The next snapshot reads every table again.
+    /// follow, or overlays have stopped getting the changes of `live_tables`.
     pub fn has_diverged(&self) -> bool {
-        self.has_diverged
+        self.has_diverged || self.follower.as_ref().is_some_and(Follower::is_log_interrupted)
     }
 
     /// Uses `builder` from now on. A new key or policy discards the follower.
@@ -70,7 +72,7 @@ impl Generator {
         let copy = if self.is_following() { self.copy_follower().await? } else { None };
         self.has_diverged = false;
         let builder = self.builder.clone();
-        let Some(ClusterCopy { partial, programs, settings, timestamp }) = copy else {
+        let Some(ClusterCopy { partial, programs, settings, timestamp, live_tables }) = copy else {
             return builder.create_snapshot().await;
         };
         let finish = async {
@@ -78,7 +80,9 @@ impl Generator {
             let directories = (partial.get_data_directory(), partial.get_scratch_directory());
             let target =
                 builder.create_target(&source, programs, &directories.0, &directories.1).await?;
-            builder.publish_cluster(&source, target, settings, timestamp, partial).await
+            builder
+                .publish_cluster(&source, target, settings, timestamp, live_tables, partial)
+                .await
         };
         self.follow_during(Box::pin(finish)).await
     }

@@ -88,7 +88,7 @@ impl ChangeStream {
         let clock = clock.describe_sql("read the shadow database's clock")?;
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
-        connection.start_streaming(&slot_name, slot.position).await?;
+        connection.start_streaming(&slot_name, slot.position, true).await?;
         Ok(Self {
             connection,
             client,

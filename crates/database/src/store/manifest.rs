@@ -25,6 +25,17 @@ pub struct SnapshotDescription {
     pub major_version: u32,
     /// Production's server parameters that change the results of SQL statements.
     pub settings: BTreeMap<String, String>,
+    /// The tables whose later changes are in the change log.
+    pub live_tables: Vec<LiveTable>,
+}
+
+/// A table that only other services write. For a partitioned one, the root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveTable {
+    /// The unquoted schema.
+    pub schema: String,
+    /// The unquoted name.
+    pub name: String,
 }
 
 /// The content of `manifest.json`. Its checksum is part of the snapshot's name.

@@ -3,6 +3,7 @@
 //! A snapshot is a directory with `manifest.json` and `data`, a cleanly stopped cluster. It is
 //! built under a name that starts with a dot and renamed when it is complete and on disk.
 
+mod change_log;
 mod manifest;
 mod transfer;
 
@@ -17,8 +18,9 @@ use shadowtee_cluster::Generation;
 use shadowtee_config::Config;
 use shadowtee_overlay::{OwnedDirectory, PathContext, flush_directory};
 
+pub use self::change_log::{ChangeLogReader, ChangeLogWriter, LoggedTransaction};
 use self::manifest::{FORMAT_VERSION, compute_checksum};
-pub use self::manifest::{Manifest, ManifestFile, SnapshotDescription};
+pub use self::manifest::{LiveTable, Manifest, ManifestFile, SnapshotDescription};
 use crate::error::{DatabaseError, Result};
 use crate::run_blocking;
 
@@ -169,7 +171,7 @@ impl SnapshotStore {
     pub fn remove_unlisted_copies(&self, generations: &[Generation]) -> Result<()> {
         let listed_names: Vec<_> =
             generations.iter().map(|generation| get_name(&generation.directory)).collect();
-        for path in self.list_entries()? {
+        for path in list_directory(&self.directory)? {
             let partial_name = get_name(&path).strip_prefix(FETCH_PREFIX);
             let name = partial_name.unwrap_or(get_name(&path));
             let is_copy = partial_name.is_some()
@@ -208,21 +210,10 @@ impl SnapshotStore {
         Ok(file)
     }
 
-    fn list_entries(&self) -> Result<Vec<PathBuf>> {
-        if !self.directory.exists() {
-            return Ok(Vec::new());
-        }
-        let mut paths: Vec<_> = fs::read_dir(&self.directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-            .describe_path("read", &self.directory)?;
-        paths.sort();
-        Ok(paths)
-    }
-
     /// Starts a snapshot, and deletes what interrupted ones left behind.
     pub fn create_partial(&self) -> Result<PartialSnapshot> {
         let _store_lock = self.lock()?;
-        for path in self.list_entries()? {
+        for path in list_directory(&self.directory)? {
             let is_partial = get_name(&path).starts_with(PARTIAL_PREFIX);
             if is_partial && File::open(&path).is_ok_and(|handle| handle.try_lock().is_ok()) {
                 drop(OwnedDirectory::adopt(path));
@@ -240,6 +231,18 @@ impl SnapshotStore {
         result.describe_path("create", &self.directory)?;
         lock_directory(&self.directory)
     }
+}
+
+/// Returns the sorted entries of `directory`, or none if it does not exist.
+fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
+    let mut paths: Vec<_> = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .describe_path("read", directory)?;
+    paths.sort();
+    Ok(paths)
 }
 
 fn lock_directory(path: &Path) -> Result<File> {

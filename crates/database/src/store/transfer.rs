@@ -16,9 +16,9 @@ use shadowtee_rpc::{Client, Method, Role, Router, Status, Transport, WithPayload
 use super::manifest::{compute_checksum, is_below_root};
 use super::*;
 
-const READ_CHUNK: Method<ChunkRequest, WithPayloads<()>> =
+pub(super) const READ_CHUNK: Method<ChunkRequest, WithPayloads<()>> =
     Method::new("snapshot.read_chunk", &[Role::Worker, Role::Admin]).idempotent();
-const CHUNK_BYTES: u64 = 1 << 20;
+pub(super) const CHUNK_BYTES: u64 = 1 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,10 +28,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The answer is shorter than [`CHUNK_BYTES`] only at the end of the file.
 #[derive(Serialize, Deserialize)]
-struct ChunkRequest {
+pub(super) struct ChunkRequest {
     /// Relative to the store's directory.
-    path: PathBuf,
-    offset: u64,
+    pub(super) path: PathBuf,
+    pub(super) offset: u64,
 }
 
 impl SnapshotStore {
@@ -49,10 +49,14 @@ impl SnapshotStore {
         router
     }
 
+    pub(super) fn create_client(&self, address: &str) -> Result<Client, String> {
+        let transport = Transport::new(Role::Worker, self.credentials_directory.as_deref());
+        Ok(transport.map_err(|error| error.to_string())?.get_client(Role::Admin, address))
+    }
+
     /// Fetches the snapshot `name`, or waits for another task or process that is fetching it.
     pub(super) async fn fetch_snapshot(&self, name: &str, address: &str) -> Result<Snapshot> {
-        let transport = Transport::new(Role::Worker, self.credentials_directory.as_deref());
-        let transport = transport.map_err(|error| to_fetch_error(name, error))?;
+        let client = self.create_client(address).map_err(|error| to_fetch_error(name, error))?;
         let final_directory = self.directory.join(name);
         let directory = self.directory.join(format!("{FETCH_PREFIX}{name}"));
         let lock = loop {
@@ -64,7 +68,7 @@ impl SnapshotStore {
                 Claim::Busy => tokio::time::sleep(RETRY_INTERVAL).await,
             }
         };
-        let fetch = Fetch { client: transport.get_client(Role::Admin, address), name, directory };
+        let fetch = Fetch { client, name, directory };
         let encoded_manifest = fetch.fetch_files().await?;
         let (directory, name) = (fetch.directory, name.to_owned());
         run_blocking(move || {
@@ -97,7 +101,7 @@ enum Claim {
     Busy,
 }
 
-fn read_chunk(store_directory: &Path, request: &ChunkRequest) -> io::Result<Bytes> {
+pub(super) fn read_chunk(store_directory: &Path, request: &ChunkRequest) -> io::Result<Bytes> {
     if !is_below_root(&request.path)
         || request.path.as_os_str().as_encoded_bytes().starts_with(b".")
     {

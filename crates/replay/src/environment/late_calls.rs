@@ -15,6 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const COMPLETION_DELAY: Duration = Duration::from_millis(10);
 
 /// An answered request for which production made a call after the response.
+#[derive(Clone)]
 pub(super) struct LateCaller {
     capture_id: CaptureId,
     timestamp: Timestamp,
@@ -56,6 +57,13 @@ impl Environment {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         tokio::time::sleep_until(deadline.min(Instant::now() + COMPLETION_DELAY).into()).await;
+    }
+
+    /// Does what `wait_for_late_calls` does, for the latest request of every session.
+    pub(super) async fn wait_for_all_late_calls(&self, next: &Capture) {
+        let callers: Vec<_> = self.late_callers.borrow().values().cloned().collect();
+        let waits = callers.into_iter().map(|caller| self.wait_for_late_calls(caller, next));
+        futures::future::join_all(waits).await;
     }
 
     pub(super) fn forget_late_caller(&self, session: SessionId, capture_id: CaptureId) {

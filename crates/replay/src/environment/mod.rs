@@ -6,6 +6,7 @@ mod execute;
 mod finalize;
 mod instance;
 mod late_calls;
+mod live_tables;
 mod service_log;
 
 use std::cell::{OnceCell, RefCell};
@@ -24,6 +25,7 @@ pub(crate) use self::database::{ImageCache, InstanceDatabase};
 pub(crate) use self::execute::Execution;
 use self::instance::{Instance, Launcher};
 use self::late_calls::LateCaller;
+use self::live_tables::LiveTables;
 use crate::ReplayError;
 use crate::attribution::{Attribution, WindowId};
 use crate::context::RunContext;
@@ -116,6 +118,7 @@ pub(crate) struct Environment {
     context: Rc<RunContext>,
     /// The candidate, then the control if the run has one. Empty while they start.
     instances: OnceCell<Vec<Instance>>,
+    live_tables: OnceCell<LiveTables>,
     open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
@@ -134,6 +137,7 @@ impl Environment {
             attribution: RefCell::new(Attribution::new(context.run.spec.replay.call_window)),
             context: context.clone(),
             instances: OnceCell::new(),
+            live_tables: OnceCell::new(),
             open_requests: RefCell::default(),
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
@@ -147,7 +151,10 @@ impl Environment {
             ))
         });
         let instances = futures::future::try_join_all(startups).await?;
-        environment.instances.get_or_init(|| instances);
+        let instances = environment.instances.get_or_init(|| instances);
+        if let Some(live_tables) = LiveTables::start(&context, generation, instances).await? {
+            environment.live_tables.get_or_init(|| live_tables);
+        }
         Ok(environment)
     }
 

@@ -90,6 +90,7 @@ impl Bench {
             .await?;
         server.stop().await?;
         Ok(partial.publish(SnapshotDescription {
+            live_tables: Vec::new(),
             timestamp: SystemTime::now().into(),
             fingerprint: Default::default(),
             database_name: DATABASE.into(),

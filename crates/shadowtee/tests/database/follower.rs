@@ -206,3 +206,16 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
     fixture.builder.config.snapshot.empty_tables = vec!["keyless".into(), "cache".into()];
     Generator::start(fixture.builder.clone()).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_live_tables_that_are_unknown_or_lack_a_referenced_table() {
+    let mut fixture = create_fixture(&find_system_programs()).await;
+    for (table, expected) in [
+        ("event", "has \"event\", which matches no copied table"),
+        ("events", "has public.events but not public.customers"),
+    ] {
+        fixture.builder.config.snapshot.live_tables = vec![table.into()];
+        let error = Generator::start(fixture.builder.clone()).await.err().unwrap();
+        assert_contains(&error.to_string(), expected);
+    }
+}

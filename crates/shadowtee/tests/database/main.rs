@@ -1,12 +1,18 @@
 //! Snapshots, overlays and shadow databases, with real PostgreSQL servers.
 
 mod changes;
+#[allow(dead_code, reason = "the replay tests use the rest")]
+#[path = "../replay/cluster.rs"]
+mod cluster;
 mod commands;
 mod fetch;
 mod fixture;
 mod follower;
+mod generations;
+mod live_tables;
 mod overlays;
 mod policy;
 mod production;
+mod run_fixture;
 mod schemas;
 mod snapshots;

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use shadowtee_capture::Timestamp;
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
-    PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext,
+    LiveTable, PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext,
     find_programs, run_blocking,
 };
 use shadowtee_masking::Masker;
@@ -106,8 +106,8 @@ impl SnapshotBuilder {
         let directories = (partial.get_data_directory(), partial.get_scratch_directory());
         let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
         let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
-        self.publish_cluster(&source, cluster.target, cluster.settings, cluster.timestamp, partial)
-            .await
+        let LoadedCluster { target, settings, timestamp, .. } = cluster;
+        self.publish_cluster(&source, target, settings, timestamp, Vec::new(), partial).await
     }
 
     pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
@@ -166,6 +166,7 @@ impl SnapshotBuilder {
         mut target: Target,
         settings: BTreeMap<String, String>,
         timestamp: Timestamp,
+        live_tables: Vec<LiveTable>,
         partial: PartialSnapshot,
     ) -> Result<Snapshot> {
         let client = source.connect().await?;
@@ -181,6 +182,7 @@ impl SnapshotBuilder {
             database_name: target.database_name.clone(),
             major_version: target.programs.major_version,
             settings,
+            live_tables,
         };
         target.stop().await?;
         drop(target);

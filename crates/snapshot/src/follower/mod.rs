@@ -4,6 +4,7 @@
 //! never repairs itself: whatever it cannot follow makes it [diverge](SnapshotError::Diverged), and
 //! it is loaded again.
 
+mod live_tables;
 mod session;
 pub(crate) mod slot;
 mod statements;
@@ -14,12 +15,15 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
-use shadowtee_database::{PartialSnapshot, Programs, SqlContext, get_file_owner, run_blocking};
+use shadowtee_database::{
+    LiveTable, PartialSnapshot, Programs, SqlContext, get_file_owner, run_blocking,
+};
 use shadowtee_overlay::{
     CopyMethod, OwnedDirectory, PathContext, check_free_space, copy_directory, get_directory_size,
 };
 use tokio_util::sync::CancellationToken;
 
+use self::live_tables::{LiveTableLog, LogPosition, select_live_tables};
 use self::session::{AppliedState, Session, StopCondition};
 use self::statements::StatementBuilder;
 use crate::build::{LoadedCluster, SourceView, Target, compute_definition_digest};
@@ -47,6 +51,8 @@ struct State {
     file_nodes: BTreeMap<u32, u32>,
     settings: BTreeMap<String, String>,
     applied: AppliedState,
+    /// Present only in the file.
+    log_position: Option<LogPosition>,
 }
 
 pub(crate) struct Follower {
@@ -54,6 +60,7 @@ pub(crate) struct Follower {
     source: Source,
     state: State,
     statements: StatementBuilder,
+    log: LiveTableLog,
     session: Option<Session>,
     /// Whether the current outage has been logged.
     is_disconnected: bool,
@@ -68,6 +75,7 @@ pub(crate) struct ClusterCopy {
     pub(crate) programs: Programs,
     pub(crate) settings: BTreeMap<String, String>,
     pub(crate) timestamp: Timestamp,
+    pub(crate) live_tables: Vec<LiveTable>,
 }
 
 impl Follower {
@@ -75,6 +83,7 @@ impl Follower {
     pub(crate) async fn check_preconditions(builder: &SnapshotBuilder) -> Result<()> {
         let view = SourceView::open(&Source::new(&builder.config)?, None).await?;
         let schema = DatabaseSchema::read(&view.client).await?;
+        select_live_tables(builder, &schema)?;
         slot::check_preconditions(&view.client, &builder.select_tables(&schema)?).await
     }
 
@@ -109,6 +118,7 @@ impl Follower {
             file_nodes: list_file_nodes(builder, &schema)?,
             settings,
             applied: AppliedState { position: slot.position, ..AppliedState::default() },
+            log_position: None,
         };
         Self::new(builder, source, state, &schema, target, storage)
     }
@@ -142,19 +152,22 @@ impl Follower {
     fn new(
         builder: &SnapshotBuilder,
         source: Source,
-        state: State,
+        mut state: State,
         schema: &DatabaseSchema,
         target: Target,
         storage: OwnedDirectory,
     ) -> Result<Self> {
-        let statements =
-            StatementBuilder::new(schema, &builder.select_tables(schema)?, &builder.masker);
+        let (tables, live_tables) =
+            (builder.select_tables(schema)?, select_live_tables(builder, schema)?);
+        let statements = StatementBuilder::new(schema, &tables, &live_tables, &builder.masker);
+        let log = LiveTableLog::new(&builder.store, live_tables, state.log_position.take())?;
         let schema_checked_at = Instant::now();
         Ok(Self {
             builder: builder.clone(),
             source,
             state,
             statements,
+            log,
             session: None,
             is_disconnected: false,
             schema_checked_at,
@@ -165,6 +178,11 @@ impl Follower {
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
         self.state.fingerprint
+    }
+
+    /// Whether overlays get no changes of the live tables until the next generation.
+    pub(crate) fn is_log_interrupted(&self) -> bool {
+        self.log.is_interrupted()
     }
 
     /// Applies changes until `stop` is cancelled, and reconnects meanwhile. It fails only by
@@ -197,7 +215,10 @@ impl Follower {
             Some(session) => session,
             None => self.open_session().await?,
         };
-        session.apply_changes(&mut self.statements, &mut self.state.applied, stop).await?;
+        self.log.update_clock_offset(&self.builder, &self.source).await;
+        session
+            .apply_changes(&mut self.statements, &mut self.state.applied, &mut self.log, stop)
+            .await?;
         self.session = Some(session);
         Ok(())
     }
@@ -288,6 +309,7 @@ impl Follower {
         // Read after the last commit was applied, so a request that starts later has no write here.
         let timestamp = self.builder.read_clock().await?;
         self.session = None;
+        self.log.start_segment(timestamp, self.state.applied.position)?;
         let (store, data_directory) =
             (self.builder.store.clone(), self.target.data_directory.clone());
         let copy = async {
@@ -311,16 +333,18 @@ impl Follower {
         result
             .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")))?;
         let (programs, settings) = (self.target.programs.clone(), self.state.settings.clone());
-        Ok(ClusterCopy { partial: partial?, programs, settings, timestamp })
+        let live_tables = self.log.tables().to_vec();
+        Ok(ClusterCopy { partial: partial?, programs, settings, timestamp, live_tables })
     }
 
     /// Stops the cluster and keeps it, and the slot, for [`resume`](Self::resume).
     pub(crate) async fn stop(mut self) -> Result<()> {
         self.session = None;
         self.target.stop().await?;
-        let Self { target, storage, state, .. } = self;
+        let Self { target, storage, mut state, log, .. } = self;
         drop(target);
         run_blocking(move || {
+            state.log_position = log.close()?;
             let state_path = storage.path().join(STATE_FILE);
             let save = || {
                 shadowtee_overlay::flush_directory(storage.path())

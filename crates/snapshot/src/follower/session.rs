@@ -1,16 +1,15 @@
 //! One replication connection, and the session that applies its changes.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
 use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::{Lsn, ReplicationConnection, ReplicationEvent};
-use shadowtee_database::{DatabaseError, SqlContext, describe_sql_error};
-use tokio_postgres::{Client, Statement};
+use shadowtee_database::{DatabaseError, MaskedStatement, StatementError, StatementExecutor};
 use tokio_util::sync::CancellationToken;
 
-use super::statements::{MaskedStatement, StatementBuilder};
+use super::live_tables::LiveTableLog;
+use super::statements::StatementBuilder;
 use crate::Source;
 use crate::build::Target;
 use crate::error::{Result, SnapshotError};
@@ -23,7 +22,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The server answers each status, so this much silence means that the connection is broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PREPARED_STATEMENT_COUNT: usize = 2000;
 
 /// What has been committed to the follower's cluster.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -39,11 +37,9 @@ pub(super) struct AppliedState {
 /// Dropping it rolls back what it has not committed.
 pub(super) struct Session {
     connection: ReplicationConnection,
-    client: Client,
-    prepared_statements: HashMap<String, Statement>,
+    executor: StatementExecutor,
     batch: Vec<MaskedStatement>,
     batch_bytes: usize,
-    has_open_transaction: bool,
     /// The position after the last complete transaction that was received.
     received_position: Lsn,
     last_event_at: Instant,
@@ -65,18 +61,12 @@ impl Session {
         position: Lsn,
     ) -> Result<Self> {
         let mut connection = source.connect_for_replication().await?;
-        connection.start_streaming(slot_name, position).await?;
-        let client = target.connect().await?;
-        // Production has already run the triggers and checked the foreign keys.
-        let result = client.batch_execute("SET session_replication_role = replica").await;
-        result.describe_sql("disable the follower's triggers")?;
+        connection.start_streaming(slot_name, position, false).await?;
         Ok(Self {
             connection,
-            client,
-            prepared_statements: HashMap::new(),
+            executor: StatementExecutor::create(target.connect().await?).await?,
             batch: Vec::new(),
             batch_bytes: 0,
-            has_open_transaction: false,
             received_position: position,
             last_event_at: Instant::now(),
         })
@@ -87,6 +77,7 @@ impl Session {
         &mut self,
         builder: &mut StatementBuilder,
         applied: &mut AppliedState,
+        log: &mut LiveTableLog,
         stop: &StopCondition<'_>,
     ) -> Result<()> {
         let (mut is_in_transaction, mut committed_at) = (false, Instant::now());
@@ -97,7 +88,8 @@ impl Session {
             match tokio::time::timeout(IDLE_INTERVAL, self.connection.read_event()).await {
                 Ok(event) => {
                     self.last_event_at = Instant::now();
-                    self.handle_event(event?, builder, applied, &mut is_in_transaction).await?;
+                    self.handle_event(event?, builder, applied, log, &mut is_in_transaction)
+                        .await?;
                 }
                 Err(_) if self.last_event_at.elapsed() > SILENCE_TIMEOUT => {
                     return Err(DatabaseError::Replication(format!(
@@ -136,6 +128,7 @@ impl Session {
         event: ReplicationEvent,
         builder: &mut StatementBuilder,
         applied: &mut AppliedState,
+        log: &mut LiveTableLog,
         is_in_transaction: &mut bool,
     ) -> Result<()> {
         let (position, content) = match event {
@@ -157,18 +150,31 @@ impl Session {
         {
             Message::Begin => {
                 *is_in_transaction = true;
+                log.begin_transaction();
                 None
             }
-            Message::Commit { .. } => {
+            Message::Commit { time, .. } => {
+                log.commit_transaction(position, time);
                 (*is_in_transaction, self.received_position) = (false, position);
                 None
             }
             Message::Marker { .. } => None,
-            Message::Row(row) => builder.convert_row(&row).map_err(SnapshotError::Diverged)?,
-            Message::Truncate(names) => {
+            Message::Row(row) => {
+                let statement = builder.convert_row(&row).map_err(SnapshotError::Diverged)?;
+                if let Some(statement) = statement.as_ref().filter(|_| builder.is_live(&row.table))
+                {
+                    log.add_statement(statement, content.len());
+                }
+                statement
+            }
+            Message::Truncate(mut names) => {
                 let (statement, oids) =
                     builder.convert_truncation(&names).map_err(SnapshotError::Diverged)?;
                 applied.truncated_tables.extend(oids);
+                names.retain(|name| builder.is_live(name));
+                if let Ok((Some(statement), _)) = builder.convert_truncation(&names) {
+                    log.add_statement(&statement, content.len());
+                }
                 statement
             }
         };
@@ -185,38 +191,7 @@ impl Session {
     }
 
     async fn execute_batch(&mut self) -> Result<()> {
-        if self.batch.is_empty() {
-            return Ok(());
-        }
-        if !std::mem::replace(&mut self.has_open_transaction, true) {
-            self.client.batch_execute("BEGIN").await.map_err(to_divergence)?;
-        }
-        if self.prepared_statements.len() > MAX_PREPARED_STATEMENT_COUNT {
-            self.prepared_statements.clear();
-        }
-        for statement in &self.batch {
-            if !self.prepared_statements.contains_key(&statement.text) {
-                let prepared = self.client.prepare(&statement.text).await.map_err(to_divergence)?;
-                self.prepared_statements.insert(statement.text.clone(), prepared);
-            }
-        }
-        let (client, prepared_statements) = (&self.client, &self.prepared_statements);
-        // Each execution is sent when it is first polled, which happens in order.
-        try_join_all(self.batch.iter().map(|statement| async move {
-            let result = client
-                .execute_raw(&prepared_statements[&statement.text], &statement.parameters)
-                .await;
-            match result.map_err(to_divergence)? {
-                row_count if statement.changes_one_row && row_count != 1 => {
-                    Err(SnapshotError::Diverged(format!(
-                        "`{}` affected {row_count} rows",
-                        statement.text
-                    )))
-                }
-                _ => Ok(()),
-            }
-        }))
-        .await?;
+        self.executor.execute(&self.batch).await.map_err(to_divergence)?;
         self.batch.clear();
         self.batch_bytes = 0;
         Ok(())
@@ -224,16 +199,14 @@ impl Session {
 
     async fn commit(&mut self, applied: &mut AppliedState) -> Result<()> {
         self.execute_batch().await?;
-        if std::mem::take(&mut self.has_open_transaction) {
-            applied.is_uncertain = true;
-            self.client.batch_execute("COMMIT").await.map_err(to_divergence)?;
-        }
+        applied.is_uncertain = true;
+        self.executor.commit().await.map_err(to_divergence)?;
         (applied.position, applied.is_uncertain) = (self.received_position, false);
         self.connection.queue_status(applied.position, true);
         Ok(self.connection.flush().await?)
     }
 }
 
-fn to_divergence(error: tokio_postgres::Error) -> SnapshotError {
-    SnapshotError::Diverged(format!("a change was refused: {}", describe_sql_error(&error)))
+fn to_divergence(error: StatementError) -> SnapshotError {
+    SnapshotError::Diverged(error.to_string())
 }

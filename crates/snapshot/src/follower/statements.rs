@@ -1,57 +1,21 @@
 //! Turns production's decoded changes into masked statements.
 
 use std::collections::HashMap;
-use std::error::Error;
 use std::fmt::Write;
 
-use bytes::BytesMut;
 use shadowtee_capture::RowOperation;
 use shadowtee_database::decoding::{Field, RowMessage, TableName, Value};
+use shadowtee_database::{LiveTable, MaskedStatement, TextParameter};
 use shadowtee_masking::Masker;
-use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 
 use crate::masking::ValueMasker;
 use crate::schema::{Column, DatabaseSchema, Table, quote_identifier};
-
-/// A masked value that the server parses as whatever type the statement needs.
-#[derive(Debug)]
-pub(super) struct TextParameter(Option<String>);
-
-impl ToSql for TextParameter {
-    fn to_sql(
-        &self,
-        _: &Type,
-        output: &mut BytesMut,
-    ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
-        let Some(text) = &self.0 else { return Ok(IsNull::Yes) };
-        output.extend_from_slice(text.as_bytes());
-        Ok(IsNull::No)
-    }
-
-    fn accepts(_: &Type) -> bool {
-        true
-    }
-
-    fn encode_format(&self, _: &Type) -> Format {
-        Format::Text
-    }
-
-    to_sql_checked!();
-}
-
-/// One change, ready for the follower's cluster.
-#[derive(Default)]
-pub(super) struct MaskedStatement {
-    pub(super) text: String,
-    pub(super) parameters: Vec<TextParameter>,
-    /// Whether it must affect exactly one row.
-    pub(super) changes_one_row: bool,
-}
 
 struct FollowedTable {
     table: Table,
     /// One for each column, or `None` if the table's rows are not copied.
     maskers: Option<Vec<ValueMasker>>,
+    is_live: bool,
 }
 
 /// Its errors say why the follower no longer matches production, and contain no value.
@@ -60,7 +24,12 @@ pub(super) struct StatementBuilder {
 }
 
 impl StatementBuilder {
-    pub(super) fn new(schema: &DatabaseSchema, copied_tables: &[&Table], masker: &Masker) -> Self {
+    pub(super) fn new(
+        schema: &DatabaseSchema,
+        copied_tables: &[&Table],
+        live_tables: &[LiveTable],
+        masker: &Masker,
+    ) -> Self {
         let follow = |table: &Table, is_copied: bool| {
             let name = TableName {
                 schema: table.name.schema.clone().into(),
@@ -73,6 +42,9 @@ impl StatementBuilder {
                 FollowedTable {
                     table: table.clone(),
                     maskers: is_copied.then(|| maskers.collect()),
+                    is_live: live_tables.iter().any(|live| {
+                        live.schema == table.root_name.schema && live.name == table.root_name.name
+                    }),
                 },
             )
         };
@@ -84,13 +56,19 @@ impl StatementBuilder {
         }
     }
 
+    /// Whether `name` is one of the live tables, or a partition of one.
+    pub(super) fn is_live(&self, name: &TableName<'_>) -> bool {
+        let tables: &HashMap<TableName<'_>, FollowedTable> = &self.tables;
+        tables.get(name).is_some_and(|table| table.is_live)
+    }
+
     /// Ignores a relation that the follower does not have. If it is a new table and not a
     /// materialized view or an extension's, the next schema check finds it.
     pub(super) fn convert_row(
         &mut self,
         row: &RowMessage<'_>,
     ) -> Result<Option<MaskedStatement>, String> {
-        let Some(FollowedTable { table, maskers: Some(maskers) }) =
+        let Some(FollowedTable { table, maskers: Some(maskers), .. }) =
             self.tables.get_mut(&row.table.to_static())
         else {
             return Ok(None);

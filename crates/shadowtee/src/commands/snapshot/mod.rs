@@ -99,7 +99,13 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Result<()> {
     admin.controller.remove_generation(generation.id).await?;
     let (store, generation) = (SnapshotStore::new(&admin.config), generation.clone());
-    Ok(run_blocking(move || store.remove_snapshot(&generation)).await?)
+    let remaining = admin.controller.list_generations().await;
+    run_blocking(move || {
+        store.remove_snapshot(&generation)?;
+        let oldest_timestamp = remaining?.iter().map(|generation| generation.timestamp).min();
+        Ok(store.remove_changes_before(oldest_timestamp.unwrap_or(generation.timestamp))?)
+    })
+    .await
 }
 
 async fn verify_generations(admin: &Admin, json: bool) -> anyhow::Result<ExitCode> {

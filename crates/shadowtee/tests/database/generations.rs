@@ -1,0 +1,116 @@
+//! Generations during a run, with every node as a real process.
+
+use rustix::process::Signal;
+
+use crate::cluster::wait_until;
+use crate::fixture::{assert_contains, find_files_containing, query_text};
+use crate::run_fixture::{FOLLOW_ITEMS, RunFixture};
+
+const RAISE_PRICES: &str = "UPDATE items SET price = price + 10";
+
+#[test]
+fn the_quota_cuts_a_generation_and_each_session_keeps_its_own_in_a_later_replay_too() {
+    let fixture = RunFixture::start("database.overlay_quota = '3 MB'");
+    fixture.post("old", &["/visit", "/total"]);
+    fixture.wait_for_verdicts("1", 2);
+    assert_eq!(fixture.list_generations().len(), 1);
+
+    fixture.execute(RAISE_PRICES);
+    fixture.post("old", &["/fill"]);
+    fixture.wait_until_generation_is_used(2);
+    fixture.wait_for_stderr("snapshot", "an overlay has exceeded database.overlay_quota");
+    fixture.post("old", &["/visit", "/total"]);
+    fixture.post("new", &["/total"]);
+    // Only generation 2 has the new price.
+    let expected = [["old match"; 4].as_slice(), &["old control_differs", "new match"]].concat();
+    assert_eq!(fixture.wait_for_verdicts("1", 6), expected);
+    fixture.replay_again("correct");
+    assert_eq!(fixture.wait_for_verdicts("2", 6), expected);
+    // The exceeded quota of generation 1 causes no further generation.
+    assert_eq!(fixture.list_generations().len(), 2);
+}
+
+#[test]
+fn a_generation_drains_and_expires_with_its_captures() {
+    let fixture = RunFixture::start(&format!(
+        "{FOLLOW_ITEMS}
+         database.snapshot.interval = '5s'
+         storage.retention_age = '10s'
+         replay.idle_timeout = '1s'
+         replay.max_age = '2s'"
+    ));
+    let first = fixture.wait_for_generation(1);
+    let name = first.directory.file_name().unwrap().to_str().unwrap();
+    let paths = [
+        format!("data/snapshots/{name}"),
+        format!("data/snapshots/changes/{}", first.timestamp.0),
+        format!("worker-data/snapshots/{name}"),
+    ];
+    let find_paths = || paths.each_ref().map(|path| fixture.cluster.path().join(path).exists());
+    fixture.wait_for_stderr("first", "generation 1 is ready");
+    assert_eq!(find_paths(), [true; 3]);
+    wait_until(|| {
+        fixture.post("probe", &["/total"]);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        (find_paths() == [false; 3]).then_some(()).ok_or(format!("{:?}", find_paths()))
+    });
+    assert_contains(&fixture.cluster.read_stderr("first"), "generation 1 has drained");
+    assert!(fixture.list_generations()[0].id > first.id);
+    fixture.post("later", &["/total"]);
+    assert_eq!(fixture.wait_for_verdicts("1", 1), ["later match"]);
+}
+
+#[test]
+fn a_replaced_candidate_keeps_its_results_and_its_successor_continues_the_sessions() {
+    let fixture = RunFixture::start("");
+    fixture.post("shopper", &["/visit", "/total"]);
+    fixture.cluster.read_output(&["run", "start", "--replace", "1", "--candidate", "faulty"]);
+    fixture.post("shopper", &["/visit", "/total", "/visit"]);
+    let expected = ["shopper match", "shopper mismatch", "shopper match"];
+    assert_eq!(fixture.wait_for_verdicts("2", 3), expected);
+    assert_eq!(fixture.wait_for_verdicts("1", 2), ["shopper match"; 2]);
+    for (run, expected) in [("1", "correct"), ("2", "faulty")] {
+        let report = fixture.cluster.read_json(&["report", "--run", run]);
+        assert_eq!(report["run"]["candidate"]["name"], expected);
+    }
+}
+
+#[test]
+fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everything() {
+    let mut fixture = RunFixture::start(FOLLOW_ITEMS);
+    fixture.post("first", &["/total"]);
+    fixture.cluster.send_signal("snapshot", Signal::STOP);
+    fixture.execute(&format!(
+        "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots;
+         SELECT pg_drop_replication_slot('shadowtee'); {RAISE_PRICES}"
+    ));
+    fixture.cluster.send_signal("snapshot", Signal::CONT);
+    fixture.wait_until_generation_is_used(2);
+    fixture.post("second", &["/total"]);
+
+    fixture.execute(&format!(
+        "ALTER TABLE items ADD buyer text DEFAULT 'Qui' || 'xote'; {RAISE_PRICES};
+                              ALTER TABLE items ALTER buyer DROP DEFAULT"
+    ));
+    fixture.wait_until_generation_is_used(3);
+    fixture.change_live_table(RAISE_PRICES);
+    fixture.post("third", &["/total"]);
+    assert_eq!(fixture.wait_for_verdicts("1", 3), ["first match", "second match", "third match"]);
+
+    for name in ["first", "snapshot", "up"] {
+        assert!(fixture.cluster.stop_process(name, Signal::TERM));
+    }
+    assert_eq!(find_files_containing(fixture.cluster.path(), "Quixote").len(), 0);
+    let removed = fixture.cluster.read_output(&["teardown", "--yes"])
+        + &fixture.cluster.read_output(&["teardown", "--yes", "--config", "workers.toml"]);
+    for expected in ["replication slot", "captures", "snapshots", "overlays"] {
+        assert_contains(&removed, expected);
+    }
+    for directory in ["data", "worker-data"] {
+        assert_eq!(fixture.list_directory(directory), [""; 0].map(std::path::PathBuf::from));
+    }
+    let slots = fixture.runtime.block_on(async {
+        query_text(&fixture.production.connect().await, "TABLE pg_replication_slots").await
+    });
+    assert_eq!(slots, "");
+}

@@ -1,0 +1,205 @@
+//! `service.py` and its database in production, shadowed by a cluster whose worker has a data
+//! directory of its own, as if it were on another machine.
+
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use shadowtee_cluster::Generation;
+use shadowtee_testing::run_expecting;
+use tokio::runtime::Runtime;
+
+use crate::cluster::{Cluster, build_command, wait_until};
+use crate::fixture::{BINARY, allocate_address, find_system_programs};
+use crate::production::Production;
+
+pub const FOLLOW_ITEMS: &str = "database.snapshot.method = 'follow'
+                                database.snapshot.live_tables = ['items']\n";
+const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/database/service.py");
+const PYTHON: &str = "/usr/bin/python3";
+const SCHEMA: &str = "SET ROLE app;
+    CREATE TABLE items (id serial PRIMARY KEY, price int, supplier text);
+    CREATE TABLE visits (id serial PRIMARY KEY, label text);
+    CREATE TABLE blobs (id int PRIMARY KEY, content text);
+    ALTER TABLE blobs ALTER content SET STORAGE EXTERNAL;
+    INSERT INTO items (price) VALUES (100)";
+const POLICY: &str = "shared.keep = ['header.x-label', 'path.action', 'body.total']
+    table.'*'.keep = ['id', 'price', 'label', 'content']
+    [inbound.'POST /{action}']";
+/// Exceeds the error in the cluster time of a commit.
+const CHANGE_MARGIN: Duration = Duration::from_millis(500);
+
+pub struct RunFixture {
+    pub cluster: Cluster,
+    pub production: Production,
+    pub runtime: Runtime,
+}
+
+impl RunFixture {
+    /// Starts run 1 on generation 1. `settings` has top-level dotted keys.
+    pub fn start(settings: &str) -> Self {
+        let (runtime, programs) = (Runtime::new().unwrap(), find_system_programs());
+        let production = runtime.block_on(Production::start(&programs));
+        runtime.block_on(production.execute(SCHEMA));
+        runtime.block_on(production.set_parameter("max_slot_wal_keep_size", "1GB"));
+        let (mut cluster, service) = (Cluster::create(), allocate_address());
+        let (psql, url) = (programs.get_path("psql"), production.format_url("app"));
+        let mut command = build_command(PYTHON);
+        command.arg(SERVICE_PATH).env("LISTEN_ADDRESS", service.to_string());
+        cluster.spawn("production", command.env("DATABASE_URL", &url).env("PSQL", &psql));
+        wait_until(|| TcpStream::connect(service).map_err(|error| error.to_string()));
+
+        let mut settings = format!(
+            "{settings}
+             cluster.shard_count = 1
+             capture.session_key.header = 'x-label'
+             storage.closing_lag = '3s'
+             replay.candidate = 'correct'
+             replay.control = 'correct'
+             replay.call_window = '200ms'
+             database.source_url = '{}'
+             database.addresses = ['{}']
+             database.snapshot.min_interval = '1s'
+             database.snapshot.address = '{}'\n",
+            production.format_url("reader"),
+            production.address,
+            allocate_address(),
+        );
+        for (name, variable, migration) in [
+            ("correct", "VARIANT = 'correct'", ""),
+            ("faulty", "VARIANT = 'faulty'", ""),
+            ("slow", "HOLD_SECONDS = '1.5'", ""),
+            ("constrained", "VARIANT = 'correct'", "ALTER TABLE items ADD CHECK (price < 1000)"),
+        ] {
+            settings += &format!(
+                "[service.{name}]
+                 command = ['{PYTHON}', '{SERVICE_PATH}']
+                 mounts = ['{SERVICE_PATH}']
+                 port = 8080
+                 environment.LISTEN_ADDRESS = '127.0.0.1:8080'
+                 environment.DATABASE_URL = '{url}'
+                 environment.PSQL = {psql:?}
+                 environment.{variable}\n"
+            );
+            if !migration.is_empty() {
+                settings +=
+                    &format!("migration_command = [{psql:?}, '-Xc', '{migration}', '{url}']\n");
+            }
+        }
+        cluster.start(service, allocate_address(), &settings, POLICY);
+        let path = cluster.path().join("workers.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("cluster.data_directory = 'worker-data'\n{config}")).unwrap();
+
+        let mut fixture = Self { cluster, production, runtime };
+        fixture.start_snapshot_node();
+        fixture.wait_for_generation(1);
+        fixture.cluster.start_worker("first");
+        fixture.cluster.read_output(&["run", "start"]);
+        fixture
+    }
+
+    pub fn start_snapshot_node(&mut self) {
+        let mut command = build_command(BINARY);
+        command.args(["snapshot", "serve"]).current_dir(self.cluster.path());
+        self.cluster.spawn("snapshot", &mut command);
+    }
+
+    pub fn execute(&self, script: &str) {
+        self.runtime.block_on(self.production.execute(script));
+    }
+
+    /// Commits `script` as another service would, and waits until the change log has it.
+    pub fn change_live_table(&self, script: &str) {
+        std::thread::sleep(CHANGE_MARGIN);
+        let previous_size = self.get_change_log_size();
+        self.execute(script);
+        self.wait_for_change_log(previous_size);
+    }
+
+    pub fn wait_for_change_log(&self, previous_size: u64) {
+        wait_until(|| {
+            let has_grown = self.get_change_log_size() > previous_size;
+            has_grown.then_some(()).ok_or("the change log has not grown".into())
+        });
+        std::thread::sleep(CHANGE_MARGIN);
+    }
+
+    pub fn get_change_log_size(&self) -> u64 {
+        let paths = self.list_directory("data/snapshots/changes");
+        paths.iter().map(|path| path.metadata().unwrap().len()).sum()
+    }
+
+    /// `path` is relative to the cluster's directory.
+    pub fn list_directory(&self, path: &str) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.cluster.path().join(path)).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Sends one request for each of `paths` through the gateway, in `session`.
+    pub fn post(&self, session: &str, paths: &[&str]) {
+        for path in paths {
+            let mut command = Command::new("curl");
+            command.args(["--silent", "--fail", "--noproxy", "*", "--request", "POST", "--header"]);
+            command.arg(format!("x-label: {session}"));
+            run_expecting(0, command.arg(format!("http://{}{path}", self.cluster.gateway)));
+        }
+    }
+
+    pub fn list_generations(&self) -> Vec<Generation> {
+        serde_json::from_value(self.cluster.read_json(&["snapshot", "list"])).unwrap()
+    }
+
+    pub fn wait_for_generation(&self, id: u64) -> Generation {
+        wait_until(|| {
+            let generation = self.list_generations().into_iter().find(|found| found.id.0 >= id);
+            generation.ok_or_else(|| self.cluster.read_stderr("snapshot"))
+        })
+    }
+
+    /// Returns once a new session of the live run starts on generation `id`. Until a generation's
+    /// sandboxes are ready, sessions use the previous one. It sends `/visit` in sessions `probe-N`.
+    pub fn wait_until_generation_is_used(&self, id: u64) {
+        self.wait_for_generation(id);
+        let mut probe_count = 0;
+        wait_until(|| {
+            probe_count += 1;
+            self.post(&format!("probe-{id}-{probe_count}"), &["/visit"]);
+            std::thread::sleep(Duration::from_millis(500));
+            let stderr = self.cluster.read_stderr("first");
+            if stderr.contains(&format!("generation {id} is ready")) { Ok(()) } else { Err(stderr) }
+        });
+    }
+
+    pub fn wait_for_stderr(&self, name: &str, expected: &str) {
+        wait_until(|| {
+            let stderr = self.cluster.read_stderr(name);
+            if stderr.contains(expected) { Ok(()) } else { Err(stderr) }
+        });
+    }
+
+    /// Waits for `expected_count` verdicts of `run`, and returns them in order, as `SESSION VERDICT`
+    /// with the reason in place of `inconclusive`. Probes and purged captures are left out.
+    pub fn wait_for_verdicts(&self, run: &str, expected_count: usize) -> Vec<String> {
+        wait_until(|| {
+            let text = self.cluster.read_output(&["report", "--run", run, "--format", "jsonl"]);
+            let format_verdict = |line: Value| {
+                let verdict = line["reason"].as_str().or(line["verdict"].as_str()).unwrap();
+                format!("{} {verdict}", line["headers"]["x-label"].as_str().unwrap_or("purged"))
+            };
+            let verdicts = text.lines().map(|line| format_verdict(line.parse().unwrap()));
+            let is_listed =
+                |line: &String| !line.starts_with("probe") && !line.starts_with("purged");
+            let verdicts: Vec<_> = verdicts.filter(is_listed).collect();
+            if verdicts.len() >= expected_count { Ok(verdicts) } else { Err(text) }
+        })
+    }
+
+    /// Replays the captures of run 1 against `candidate`.
+    pub fn replay_again(&self, candidate: &str) {
+        let arguments = ["run", "start", "--range-of", "1", "--candidate", candidate, "--wait"];
+        self.cluster.read_output(&arguments);
+    }
+}

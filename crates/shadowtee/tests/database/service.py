@@ -1,0 +1,43 @@
+"""A service whose state is in PostgreSQL, for the tests of whole runs.
+
+Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, and VARIANT (correct or faulty).
+"""
+
+import os
+import subprocess
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+SURCHARGE = 1 if os.environ.get("VARIANT") == "faulty" else 0
+QUERIES = {
+    "/total": f"SELECT sum(price) + {SURCHARGE} FROM items",
+    # Returns how often the session has called it.
+    "/visit": """INSERT INTO visits (label) VALUES (:'label');
+                 SELECT count(*) FROM visits WHERE label = :'label'""",
+    "/stock": "INSERT INTO items (price) VALUES (0); SELECT count(*) FROM items",
+    "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
+    # Returns how much the total changed during the request.
+    "/hold": r"""SELECT sum(price) AS before FROM items \gset
+                 SELECT FROM pg_sleep(:delay) \gset
+                 SELECT sum(price) - :before FROM items""",
+}
+
+
+class Handler(BaseHTTPRequestHandler):
+    def log_message(self, *_):
+        pass
+
+    def do_POST(self):
+        variables = [f"--set=label={self.headers['x-label']}"]
+        variables.append(f"--set=delay={os.environ.get('HOLD_SECONDS', 0)}")
+        command = [os.environ["PSQL"], "-XqAt", *variables, os.environ["DATABASE_URL"]]
+        value = subprocess.check_output(command, input=QUERIES[self.path], text=True)
+        content = f'{{"total": {int(value)}}}'.encode()
+        self.send_response(200)
+        self.send_header("content-type", "application/json")
+        self.send_header("content-length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+
+host, port = os.environ["LISTEN_ADDRESS"].split(":")
+ThreadingHTTPServer((host, int(port)), Handler).serve_forever()
