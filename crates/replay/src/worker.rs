@@ -12,7 +12,6 @@ use shadowtee_cluster::{
 use shadowtee_config::Config;
 use shadowtee_rpc::Transport;
 
-use crate::allocator::configure_allocator;
 use crate::error::format_error_chain;
 use crate::generations::filter_generations;
 use crate::partition::{PartitionPlan, PartitionThread};
@@ -32,7 +31,7 @@ pub async fn run_worker(
 ) -> Result<(), ReplayError> {
     let settings =
         config.workers.get(name).ok_or_else(|| ReplayError::UnknownWorker(name.into()))?;
-    configure_allocator();
+    shadowtee_allocator::set_thresholds(&crate::allocator::THRESHOLDS);
     let directory = config.get_node_directory("worker", name);
     let mut worker = Worker {
         id: WorkerId { name: name.into(), incarnation: rand::random() },
@@ -52,6 +51,7 @@ pub async fn run_worker(
     tokio::select! {
         () = shutdown => {}
         () = worker.follow_controller() => {}
+        () = shadowtee_allocator::run_trimming() => {}
     }
     worker.apply_plan(&WorkerPlan::default());
     for thread in worker.stopping_threads {

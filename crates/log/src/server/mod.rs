@@ -1,6 +1,5 @@
 //! A log node: one replica of each shard that it is a member of, behind one RPC server.
 
-mod allocator;
 mod dictionary;
 mod indexer;
 mod leader;
@@ -17,6 +16,7 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shadowtee_allocator::Thresholds;
 use shadowtee_capture::ShardId;
 use shadowtee_config::{Config, LogNodeConfig};
 use shadowtee_replication::{GroupOptions, Member, Node, StartError};
@@ -92,7 +92,11 @@ impl LogServer {
         name: &str,
         should_trust_disk: bool,
     ) -> Result<Self, ServerError> {
-        allocator::fix_allocator_thresholds();
+        shadowtee_allocator::set_thresholds(&Thresholds {
+            mmap_bytes: 2 << 20,
+            trim_bytes: 8 << 20,
+            padding_bytes: 128 << 10,
+        });
         let node_config =
             config.log_nodes.get(name).ok_or_else(|| ServerError::UnknownNode(name.into()))?;
         let transport = Transport::new(Role::Log, config.cluster.credentials_directory.as_deref())?;
@@ -119,7 +123,7 @@ impl LogServer {
             tasks.spawn(shard.clone().run_ticks());
             tasks.spawn(shard.clone().run_retention());
         }
-        tasks.spawn(allocator::run_trimming());
+        tasks.spawn(shadowtee_allocator::run_trimming());
         tasks.spawn(shards[0].clone().run_dictionary_training());
         let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
         let peers = peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
