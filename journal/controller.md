@@ -45,3 +45,15 @@ counts whenever they change. A run gets the difference over its range plus one c
 
 Results per version inside one run would need a version in every summary key. Stopping the run and
 starting the next at the same timestamp gives the same result with no new mechanism.
+
+## Changing the members
+
+The controller's group already had the log's membership change, so `controller reconfigure` shares the
+code of `shard rebalance`. An automatic replacement was rejected: a controller that is only cut off looks
+the same as a lost one.
+
+`status` first took each replica's lag from its leader. That missed a dead follower, whose last
+acknowledged index stays valid: it was reported only 10,000 entries later, which on an idle cluster is many
+minutes, and a dead controller never. The leader also cannot see a follower's backfill. So `status` now
+asks every node, and then the members that the answers name, because the controller's own file may
+predate a replacement. A paused node delays it by 2 s.

@@ -22,7 +22,7 @@ promises and the public commands, by an author who wrote none of the product.
 | A worker that wakes up commits nothing | `docs/replay.md` | No request has two verdicts, and `compared` equals their number. |
 | A failed database restarts its partition | `docs/replay.md` | P4, after a full disk and after killing PostgreSQL |
 | A wall clock step reorders nothing | `docs/log.md` | The order rules |
-| Our failures are not blamed on the candidate | `docs/replay.md` | Reported as `verdicts.wrong`, not asserted |
+| Our failures are not blamed on the candidate | `docs/replay.md` | Each verdict, against the regression that the candidate has at that step |
 | Appends resume in 2 s, slots move in 15 s, a dead log node costs no copy | Targets | Reported |
 
 ## Method
@@ -68,7 +68,7 @@ seed 1. With none enabled, the same build had no violation.
 | The agent discards 1 request in 1,000 without counting it | P5: 34 samples did not balance |
 
 All eight failed the test. Not tried: a shadow write to production's database, and a tee that
-undercounts `copied`. A missing `fsync` cannot be caught here.
+undercounts `copied`. A missing `fsync` is caught only on [separate machines](#power-cuts).
 
 ## Every run of the unbroken product
 
@@ -94,9 +94,27 @@ A reordered request also counts under P4, because its session then reads a write
 
 The 331 wrong verdicts were rows attributed to the session's next request. They looked like a product bug
 under load, but began at a step of a worker's clock. libfaketime moved the worker an hour back and not its
-sandboxed PostgreSQL, whose commit times the worker converts. A real step moves both. Without that one
-step, the same seed had none.
+sandboxed PostgreSQL, whose commit times the worker converts. Without that one step, the same seed had
+none. Calling it an artifact of the test was half wrong: see [wall-clock steps](wall-clock-steps.md).
 
 Two observations remain. A session that lost a copy before it was saved is inconclusive as
 `control_differs`, not `session_gap`, because the log has no trace of that copy; that was 11% and 14% of the
 requests of the last two runs. And a reboot of all log hosts drops the copies in flight as `clock_unsynced`.
+
+## Power cuts
+
+The first power cuts ran on the replication benchmark alone, which has no agent, ledger or export. So the
+workload and the checker were split from the simulated machines and run on 13 VMs (31 cores), with a
+development build, the default closing lag and rings, and 2,000 requests/s. A cut kills the processes and
+discards unsynced writes. The restart also cleared `/dev/shm`, as a reboot does.
+
+| Faults | Requests | Result |
+|---|---|---|
+| Cuts of one log node (twice), two (twice) and all three (three times; once staggered, with one disk erased), of all controllers and of a worker. Log nodes' packets had 3 to 5 ms of delay and 0.5% loss, later 10 to 15 ms and 2%. Eight clock steps, from 20 ms to a day, on every role. | 538,956 | 502,339 saved, exported in order and compared. No violation and no wrong verdict. The other 36,617 were counted as `clock_unsynced`. |
+| One cut of all log nodes, whose `fsync` did nothing (libeatmydata) | 88,958 | `saved` fell from 38,048 to 0. P3: 9, P5: 40. |
+
+The second run shows that the cuts do discard data and that the checker sees it. It first crashed the
+checker, which assumed that every ledger has the run; that is now a violation.
+
+`clock_unsynced` was the only drop reason. It is what a reboot of all
+log hosts costs: the copies that the agents queued meanwhile carry the old timeline.

@@ -36,7 +36,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.role }} {{ $labels.node }} sends no heartbeat."
+          summary: "{{ $labels.role }} {{ $labels.node }} is silent."
       - alert: ShadowteeDroppingCaptures
         expr: >-
           max by (reason) (rate(shadowtee_requests_dropped_total[5m]))

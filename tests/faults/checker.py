@@ -231,6 +231,9 @@ class Checker:
         """P3 and P5: the equations hold at every moment, and no total of results decreases."""
         previous = {"saved": 0, "compared": 0}
         for ledger in [*self.read_json_lines("ledgers.jsonl"), self.ledger]:
+            if "1" not in ledger["runs"]:
+                self.require(False, "P3", "the log has lost the run", ledger["cluster"])
+                continue
             cluster, run = ledger["cluster"], ledger["runs"]["1"]
             settled_count = cluster["saved"] + sum(cluster["dropped"].values())
             is_balanced = cluster["copied"] == settled_count + cluster["in_flight"]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Fingerprint, Timestamp};
 use shadowtee_log::ShardHealth;
 
-use crate::{AgentHeartbeat, Assignment, WorkerHeartbeat};
+use crate::{AgentHeartbeat, Assignment, ReplicaListing, WorkerHeartbeat};
 
 /// What the controllers' leader knows about every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,10 @@ pub struct ClusterStatus {
     pub is_capture_enabled: bool,
     /// Each shard's health, or `None` if it has no reachable leader.
     pub shards: Vec<Option<ShardHealth>>,
+    /// The members of the controllers' group.
+    pub controllers: ReplicaListing,
+    /// The members of the shards.
+    pub log_nodes: ReplicaListing,
     /// Each agent that has reported to this leader.
     pub agents: Vec<NodeStatus<AgentHeartbeat>>,
     /// Each worker that has reported to this leader.
@@ -33,6 +37,8 @@ pub struct ClusterStatus {
     pub masking_drops: BTreeMap<String, DropCounts>,
     /// Everything that is wrong, one sentence each, starting with the node or shard concerned.
     pub problems: Vec<String>,
+    /// The `problems` that concern a node or a shard, and not one run.
+    pub node_problems: Vec<String>,
 }
 
 /// A node's last heartbeat.

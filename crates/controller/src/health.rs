@@ -4,19 +4,26 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use shadowtee_capture::Fingerprint;
-use shadowtee_cluster::ClusterStatus;
+use shadowtee_cluster::{
+    ClusterStatus, PartitionFailure, Replica, ReplicaListing, list_controllers, list_log_nodes,
+};
 use shadowtee_config::Config;
-use shadowtee_log::{Ledger, ProducerState, ShardHealth, sum_ledgers};
-use shadowtee_rpc::Status;
+use shadowtee_log::{Ledger, ProducerState, sum_ledgers};
+use shadowtee_replication::{Member, ReplicaPhase};
+use shadowtee_rpc::{Role, Status};
 
-use crate::Controller;
+use crate::{Controller, LOG_TIMEOUT};
 
 /// A replica that lacks more entries than this is reported.
 const MAX_REPLICA_LAG: u64 = 10_000;
 
 impl Controller {
     pub(crate) async fn get_status(&self) -> Result<ClusterStatus, Status> {
-        let shards = self.read_shards().await;
+        let (shards, controllers, log_nodes) = tokio::join!(
+            self.read_shards(),
+            self.list_replicas(Role::Controller, list_controllers(&self.config)),
+            self.list_replicas(Role::Log, list_log_nodes(&self.config)),
+        );
         let (settings_version, fingerprint, is_enabled) = self
             .read_state(|state| match &state.settings {
                 Some(active) => (
@@ -28,16 +35,15 @@ impl Controller {
                 None => (0, None, false),
             })
             .await?;
-        let mut problems = Vec::new();
-        for (index, shard) in shards.iter().enumerate() {
+        let mut problems = find_replica_problems(Role::Controller, &controllers);
+        problems.extend(find_replica_problems(Role::Log, &log_nodes));
+        problems.extend(shards.iter().enumerate().filter_map(|(index, shard)| {
             match shard {
-                Ok(status) => problems.extend(
-                    find_shard_problems(&status.health)
-                        .map(|problem| format!("shard {index}: {problem}")),
-                ),
-                Err(error) => problems.push(error.to_string()),
+                Ok(status) => (status.health.is_full)
+                    .then(|| format!("shard {index}: the disk is full, so captures are dropped")),
+                Err(error) => Some(error.to_string()),
             }
-        }
+        }));
         let ledger = sum_ledgers(shards.iter().flatten());
         let (registry, now) = (self.registry.lock(), Instant::now());
         let mut status = ClusterStatus {
@@ -46,6 +52,8 @@ impl Controller {
             fingerprint,
             is_capture_enabled: is_enabled,
             shards: shards.into_iter().map(|shard| Some(shard.ok()?.health)).collect(),
+            controllers,
+            log_nodes,
             agents: registry.list_agents(now),
             workers: registry.list_workers(now),
             failures: registry.list_failures(),
@@ -53,6 +61,7 @@ impl Controller {
                 .map_or(Vec::new(), |fingerprint| registry.list_unclassified_fields(fingerprint)),
             masking_drops: ledger.cluster.masking_drops.clone(),
             problems: Vec::new(),
+            node_problems: Vec::new(),
         };
         if fingerprint.is_none() {
             problems.push("cluster: no masking policy is active; use `shadowtee apply`".into());
@@ -60,20 +69,48 @@ impl Controller {
         problems.extend(find_agent_problems(&self.config, &status));
         problems.extend(find_silent_mismatches(&ledger, &status));
         problems.extend(find_worker_problems(&self.config, &status));
+        status.node_problems = problems.clone();
+        problems.extend(status.failures.iter().map(
+            |PartitionFailure { assignment, reason, .. }| {
+                format!("run {}, slots {}: {reason}", assignment.run, assignment.slots)
+            },
+        ));
         status.problems = problems;
         Ok(status)
     }
+
+    async fn list_replicas(&self, role: Role, nodes: Vec<Member>) -> ReplicaListing {
+        let mut listing = ReplicaListing::fetch(&self.transport, role, nodes, LOG_TIMEOUT).await;
+        listing.retain_members();
+        listing
+    }
 }
 
-fn find_shard_problems(health: &ShardHealth) -> impl Iterator<Item = String> {
-    let replica_problems =
-        health.replicas.iter().filter_map(|replica| match replica.lag_entry_count {
-            None => Some(format!("the replica on {} does not answer", replica.node_name)),
-            Some(lag) => (lag > MAX_REPLICA_LAG)
-                .then(|| format!("the replica on {} is {lag} entries behind", replica.node_name)),
-        });
-    replica_problems
-        .chain(health.is_full.then(|| "the disk is full, so captures are dropped".into()))
+fn find_replica_problems(role: Role, listing: &ReplicaListing) -> Vec<String> {
+    let mut problems: Vec<_> = (listing.unreachable.iter())
+        .map(|(name, error)| format!("{role} {name}: no answer ({error})"))
+        .collect();
+    for replica @ Replica { node_name, status } in listing.list_replicas() {
+        let mut add_problem = |name: &str, problem: String| {
+            problems.push(format!("{role} {name}: its replica of {} {problem}", status.group));
+        };
+        if status.phase != ReplicaPhase::Active {
+            add_problem(node_name, format!("does not vote yet: {}", replica.describe_state()));
+        } else if let count @ 1.. = status.missing_entry_count {
+            add_problem(node_name, format!("has {count} entries left to backfill"));
+        }
+        if status.is_disk_full {
+            add_problem(node_name, "is out of disk space".into());
+        }
+        for member in status.members.iter().filter(|_| status.leadership.is_leader) {
+            let name = &member.member.name;
+            let lag = member.lag_entry_count.unwrap_or_default();
+            if lag > MAX_REPLICA_LAG && !listing.unreachable.contains_key(name) {
+                add_problem(name, format!("is {lag} entries behind"));
+            }
+        }
+    }
+    problems
 }
 
 fn find_agent_problems(config: &Config, status: &ClusterStatus) -> Vec<String> {
@@ -156,12 +193,6 @@ fn find_worker_problems(config: &Config, status: &ClusterStatus) -> Vec<String> 
                 .map(|problem| format!("worker {}: {problem}", worker.worker.name)),
         );
     }
-    for failure in &status.failures {
-        problems.push(format!(
-            "run {}, slots {}: {}",
-            failure.assignment.run, failure.assignment.slots, failure.reason
-        ));
-    }
     problems
 }
 
@@ -176,4 +207,47 @@ fn find_silent_nodes<'a>(
         .difference(&alive_names)
         .map(|name| format!("{role} {name}: no heartbeat"))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_replication::{GroupStatus, Leadership, MemberStatus};
+
+    use super::*;
+
+    fn build_status(members: &[(&str, u64)]) -> GroupStatus {
+        let build_member = |&(name, lag): &(&str, u64)| MemberStatus {
+            member: Member { name: name.into(), address: String::new() },
+            is_voter: true,
+            lag_entry_count: Some(lag),
+        };
+        let (group, members) = ("shard-0".into(), members.iter().map(build_member).collect());
+        GroupStatus { group, phase: ReplicaPhase::Active, members, ..Default::default() }
+    }
+
+    #[test]
+    fn names_each_member_that_is_down_behind_or_backfilling_and_no_former_member() {
+        let follower = build_status(&[("a", 0), ("b", 0), ("c", 20_000), ("d", 20_000), ("e", 0)]);
+        let leadership = Leadership { term: 2, leader: None, is_leader: true };
+        let statuses = [
+            ("a", GroupStatus { leadership, ..follower.clone() }),
+            ("b", GroupStatus { missing_entry_count: 7, ..follower.clone() }),
+            ("c", GroupStatus { is_disk_full: true, ..follower }),
+            ("e", GroupStatus { phase: ReplicaPhase::Consulting, ..build_status(&[]) }),
+            ("removed", GroupStatus { missing_entry_count: 9, ..build_status(&[("lost", 0)]) }),
+        ];
+        let mut listing = ReplicaListing {
+            replicas: statuses.map(|(name, status)| (name.into(), vec![status])).into(),
+            unreachable: ["d", "lost"].map(|name| (name.into(), "refused".into())).into(),
+        };
+        listing.retain_members();
+        let expected = [
+            "log d: no answer (refused)",
+            "log c: its replica of shard-0 is 20000 entries behind",
+            "log b: its replica of shard-0 has 7 entries left to backfill",
+            "log c: its replica of shard-0 is out of disk space",
+            "log e: its replica of shard-0 does not vote yet: consulting peers",
+        ];
+        assert_eq!(find_replica_problems(Role::Log, &listing), expected);
+    }
 }

@@ -16,17 +16,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shadowtee_capture::{RunId, Timestamp};
-use shadowtee_cluster::Run;
+use shadowtee_cluster::{CONTROLLER_GROUP, Run, list_controllers};
 use shadowtee_config::{Config, ControllerConfig};
 use shadowtee_log::{LogClient, LogError, ShardStatus};
-use shadowtee_replication::{Group, GroupOptions, Member, Node};
+use shadowtee_replication::{Group, GroupOptions, Node};
 use shadowtee_rpc::{Router, Status, Transport};
 use tokio::sync::Notify;
 
 use crate::registry::Registry;
 use crate::state::{Command, State};
 
-const GROUP_NAME: &str = "controller";
 /// Short enough that one shard without a leader delays neither the others nor a caller for long.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -46,16 +45,19 @@ struct Controller {
     config: Config,
     group: Group<State>,
     log: LogClient,
+    transport: Transport,
     registry: Mutex<Registry>,
     /// Wakes the reconciler after a change of the metadata.
     changed: Notify,
 }
 
-/// Runs the controller called `name` until `shutdown` completes.
+/// Runs the controller called `name` until `shutdown` completes. For `should_trust_disk`, see
+/// [`GroupOptions::should_trust_disk`].
 pub async fn run(
     config: &Config,
     name: &str,
     node_config: &ControllerConfig,
+    should_trust_disk: bool,
     transport: &Transport,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StartError> {
@@ -64,18 +66,15 @@ pub async fn run(
     let listener = transport.bind(&listen).await?;
 
     let node = Node::open(name, &config.get_node_directory("controller", name), transport)?;
-    let members = config
-        .controllers
-        .iter()
-        .map(|(name, node)| Member { name: name.clone(), address: node.address.clone() });
-    let group = node
-        .start_group(GroupOptions::new(GROUP_NAME, members.collect()), State::default())
-        .await?;
+    let defaults = GroupOptions::new(CONTROLLER_GROUP, list_controllers(config));
+    let options = GroupOptions { should_trust_disk, ..defaults };
+    let group = node.start_group(options, State::default()).await?;
     let controller = Arc::new(Controller {
         name: name.into(),
         log: LogClient::new(transport, config).with_timeout(LOG_TIMEOUT),
         config: config.clone(),
         group,
+        transport: transport.clone(),
         registry: Mutex::default(),
         changed: Notify::new(),
     });

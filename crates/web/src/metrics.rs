@@ -135,10 +135,14 @@ impl Metrics {
             .workers
             .iter()
             .map(|worker| ("worker", &worker.heartbeat.worker.name, worker.is_alive));
-        for (role, name, is_alive) in agents.chain(workers) {
+        let listings = [("controller", &status.controllers), ("log", &status.log_nodes)];
+        let replica_nodes = listings.into_iter().flat_map(|(role, listing)| {
+            listing.iter_nodes().map(move |(name, is_alive)| (role, name, is_alive))
+        });
+        for (role, name, is_alive) in agents.chain(workers).chain(replica_nodes) {
             self.add(
                 "node_up",
-                "Whether the node's heartbeat is recent.",
+                "Whether the node answers, or its heartbeat is recent.",
                 &[("role", role), ("node", name)],
                 is_alive,
             );

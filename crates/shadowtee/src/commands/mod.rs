@@ -6,6 +6,7 @@
 pub mod options;
 mod output;
 mod proxy;
+mod replicas;
 pub mod shutdown;
 
 use std::process::ExitCode;

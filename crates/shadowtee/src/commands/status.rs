@@ -7,6 +7,7 @@ use shadowtee_cluster::{ClusterStatus, Run};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
+use super::replicas::print_replicas;
 use super::run::print_runs;
 
 const MAX_FIELD_ROW_COUNT: usize = 20;
@@ -49,6 +50,7 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
             if status.is_capture_enabled { "on" } else { "off" }.into(),
         ]],
     )?;
+    print_replicas(&status.controllers)?;
     let shard_rows = status.shards.iter().enumerate().map(|(index, shard)| match shard {
         Some(health) => [
             index.to_string(),
@@ -59,6 +61,7 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
         None => [index.to_string(), "none".into(), String::new(), String::new()],
     });
     print_table(["Shard", "Leader", "Closed through", "Size"], shard_rows)?;
+    print_replicas(&status.log_nodes)?;
     let agent_rows = status.agents.iter().map(|agent| {
         let heartbeat = &agent.heartbeat;
         [

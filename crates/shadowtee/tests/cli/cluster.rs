@@ -85,7 +85,12 @@ fn starter_cluster_survives_failures_and_is_removed_by_teardown() {
     let paused_controller = find_node(&supervisor, "controller", old_leader.as_str().unwrap());
     paused_controller.send_signal(Signal::STOP);
     run(0, &["apply", "--disable"]);
-    let status = wait_for_status(directory, "every node reports to the new leader", is_healthy);
+    let expected_problem = format!("controller {}: no answer", old_leader.as_str().unwrap());
+    let status =
+        wait_for_status(directory, "every other node reports to the new leader", |status| {
+            let problems = status["problems"].as_array().unwrap();
+            problems.len() == 1 && problems[0].as_str().unwrap().starts_with(&expected_problem)
+        });
     assert_ne!(status["controller"], old_leader);
     assert_eq!(status["is_capture_enabled"], false);
     assert_eq!(status["agents"][0]["settings_version"], 2);

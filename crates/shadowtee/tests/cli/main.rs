@@ -2,6 +2,7 @@
 
 mod cluster;
 mod configuration;
+mod controllers;
 
 use std::path::Path;
 use std::process::Command;

@@ -6,6 +6,7 @@ use axum::extract::State;
 use bytesize::ByteSize;
 use maud::{Markup, html};
 use shadowtee_capture::Fingerprint;
+use shadowtee_cluster::ReplicaListing;
 
 use crate::Backend;
 use crate::error::PageError;
@@ -23,9 +24,8 @@ pub async fn show_nodes(State(backend): State<Arc<Backend>>) -> Result<Page, Pag
                 td { (health.leader) }
                 td { (health.closed) }
                 td.figure { (ByteSize(health.stored_bytes)) }
-                td { @for replica in &health.replicas { div { (replica.node_name) ": " (describe_lag(replica.lag_entry_count)) } } }
             } @else {
-                td.problem colspan="4" { "no leader" }
+                td.problem colspan="3" { "no leader" }
             }
         }
     });
@@ -51,7 +51,11 @@ pub async fn show_nodes(State(backend): State<Arc<Backend>>) -> Result<Page, Pag
             ul { @for problem in &status.problems { li { (problem) } } }
         }
         h2 { "Log shards" }
-        (render_table(&["shard", "leader", "closed through", "size", "replicas"], shard_rows, "None."))
+        (render_table(&["shard", "leader", "closed through", "size"], shard_rows, "None."))
+        h2 { "Log replicas" }
+        (render_replicas(&status.log_nodes))
+        h2 { "Controllers" }
+        (render_replicas(&status.controllers))
         h2 { "Agents" }
         (render_table(&["agent", "state", "tees", "fingerprint"], agent_rows, "No agent has reported."))
         h2 { "Workers" }
@@ -64,6 +68,15 @@ fn render_liveness(is_alive: bool) -> Markup {
     html! { @if is_alive { td { "up" } } @else { td.problem { "silent" } } }
 }
 
-fn describe_lag(lag_entry_count: Option<u64>) -> String {
-    lag_entry_count.map_or("no answer".into(), |count| format!("{count} entries behind"))
+fn render_replicas(listing: &ReplicaListing) -> Markup {
+    let rows = listing.list_replicas().into_iter().map(|replica| {
+        html! {
+            td { (replica.status.group) }
+            td { (replica.node_name) }
+            td { (replica.describe_state()) }
+            td.figure { (replica.status.applied_end_index) }
+            td.figure { (replica.status.missing_entry_count) }
+        }
+    });
+    render_table(&["group", "node", "state", "applied", "to backfill"], rows, "No node answers.")
 }

@@ -120,7 +120,7 @@ async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result
         admin.controller.apply_settings(settings.clone()).await?;
         let status = admin.controller.get_status().await?;
         // An earlier run whose candidate fails must not keep the cluster from starting.
-        Ok(status.problems.into_iter().filter(|problem| !problem.starts_with("run ")).collect())
+        Ok(status.node_problems)
     };
     loop {
         let problems: Vec<String> = match find_problems().await {

@@ -1,0 +1,136 @@
+//! Shows and changes the members of the log's and the controller's Raft groups.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use shadowtee_cluster::ReplicaListing;
+use shadowtee_config::Config;
+use shadowtee_replication::{Member, admin};
+use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
+use tokio::time::{Instant, sleep};
+
+use super::output::{print_json, print_table};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const STEP_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Calls the nodes of one role.
+pub struct ReplicaAdmin {
+    role: Role,
+    transport: Transport,
+    /// Every configured node's, since a drained one may still lead.
+    addresses: Vec<String>,
+}
+
+impl ReplicaAdmin {
+    pub fn connect(config: &Config, role: Role, nodes: Vec<Member>) -> anyhow::Result<Self> {
+        let credentials = config.cluster.credentials_directory.as_deref();
+        let addresses = nodes.into_iter().map(|node| node.address).collect();
+        Ok(Self { role, transport: Transport::new(Role::Admin, credentials)?, addresses })
+    }
+
+    /// Removes the `drained_names` from the configured `nodes`, unless too few would remain.
+    pub fn drain_nodes<T>(
+        &self,
+        nodes: &mut BTreeMap<String, T>,
+        drained_names: &[String],
+    ) -> anyhow::Result<()> {
+        let role = self.role;
+        for name in drained_names {
+            ensure!(
+                nodes.contains_key(name),
+                "--drain {name}: there is no [{role}.{name}] section"
+            );
+        }
+        let required_count = nodes.len().clamp(1, 3);
+        nodes.retain(|name, _| !drained_names.contains(name));
+        let remaining_count = nodes.len();
+        ensure!(
+            remaining_count >= required_count,
+            "only {remaining_count} {role} nodes would remain for {required_count} replicas; add a \
+             [{role}.NAME] first"
+        );
+        Ok(())
+    }
+
+    /// Fails unless each of `nodes` answers.
+    pub async fn check_nodes(&self, nodes: Vec<Member>) -> anyhow::Result<()> {
+        let (role, listing) = (self.role, self.list_replicas(nodes.clone()).await);
+        for Member { name, .. } in nodes {
+            if let Some(error) = listing.unreachable.get(&name) {
+                bail!(
+                    "the {role} node {name} does not answer ({error}); start it, or pass --drain {name}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `members` the voters of `group`, and prints what the change is waiting for.
+    pub async fn change_members(
+        &self,
+        group: &str,
+        members: Vec<Member>,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let leader = LeaderClient::new(&self.transport, self.role, &self.addresses);
+        let (leader, request) =
+            (leader.with_attempt_timeout(STEP_TIMEOUT), (group.into(), members));
+        let (start_time, mut last_message) = (Instant::now(), String::new());
+        loop {
+            let error = match leader.call(admin::CHANGE_MEMBERS, &request, STEP_TIMEOUT).await {
+                Ok(None) => return Ok(()),
+                Ok(Some(obstacle)) => Status::Unavailable(obstacle).into(),
+                Err(error) => error,
+            };
+            if !error.is_transient() || start_time.elapsed() >= timeout {
+                return Err(error).with_context(|| format!("cannot change the members of {group}"));
+            }
+            let message = match error {
+                CallError::Status(Status::Unavailable(obstacle)) => obstacle,
+                error => error.to_string(),
+            };
+            if message != last_message {
+                eprintln!("{group}: {message}");
+                last_message = message;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Prints the replicas on `nodes`. The exit code is 1 if a node does not answer.
+    pub async fn show_replicas(&self, nodes: Vec<Member>, json: bool) -> anyhow::Result<ExitCode> {
+        let listing = self.list_replicas(nodes).await;
+        if json {
+            print_json(&listing)?;
+        } else {
+            print_replicas(&listing)?;
+            listing.unreachable.iter().for_each(|(name, error)| eprintln!("{name}: {error}"));
+        }
+        Ok(if listing.unreachable.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn list_replicas(&self, nodes: Vec<Member>) -> ReplicaListing {
+        ReplicaListing::fetch(&self.transport, self.role, nodes, STATUS_TIMEOUT).await
+    }
+}
+
+pub fn print_replicas(listing: &ReplicaListing) -> anyhow::Result<()> {
+    let rows = listing.list_replicas().into_iter().map(|replica| {
+        let status = replica.status;
+        [
+            status.group.clone(),
+            replica.node_name.into(),
+            replica.describe_state(),
+            status.leadership.term.to_string(),
+            status.applied_end_index.to_string(),
+            status.missing_entry_count.to_string(),
+            ByteSize(status.stored_bytes).to_string(),
+        ]
+    });
+    print_table(["Group", "Node", "State", "Term", "Applied", "To backfill", "Size"], rows)
+}
