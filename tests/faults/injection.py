@@ -20,7 +20,7 @@ from faults.deployment import (
     PRODUCER_TIMEOUT_SECONDS,
     Deployment,
 )
-from faults.machines import Node, clear_directory
+from faults.machines import Node, clear_directory, copy_directory
 
 # Exceeds the timeouts after which a producer is fenced and a worker's partitions move.
 LONG_SECONDS = CLOSING_LAG_SECONDS + PRODUCER_TIMEOUT_SECONDS + 2
@@ -139,11 +139,12 @@ class Injector:
         node = self.choose_node_to_erase()
         backup = self.deployment.host.directory / "backups" / self.role
         with node.freeze():
-            shutil.copytree(node.disk, backup, symlinks=True, ignore=lambda *_: ["tee.sock"])
+            # A worker's databases keep running, so their files may vanish during the copy.
+            copy_directory(node.disk, backup, allows_errors=self.role == "worker")
         self.hold_fault(2)
         with self.stop_nodes("old_disk", node):
             clear_directory(node.disk)
-            shutil.copytree(backup, node.disk, symlinks=True, dirs_exist_ok=True)
+            copy_directory(backup, node.disk)
             if self.role != "agent" and self.random.random() < 0.5:
                 self.reboot_machine(node)
         shutil.rmtree(backup)
@@ -160,6 +161,7 @@ class Injector:
             self.fill_disk,
             self.step_clock,
             self.empty_disk,
+            self.restore_old_disk,
         ]
 
     def list_first_faults(self) -> list[Callable[[], None]]:
@@ -183,12 +185,31 @@ class Injector:
 class ReplicaInjector(Injector):
     """For the roles that run Raft groups."""
 
+    list_command: str
+    group_count: int
+
     def find_leader(self) -> Node:
         raise NotImplementedError
 
     def choose_node(self) -> Node:
         is_leader, node = self.random.random() < 0.6, super().choose_node()
         return self.find_leader() if is_leader else node
+
+    def is_caught_up(self) -> bool:
+        listing = self.deployment.query(self.list_command)
+        replicas = list(itertools.chain.from_iterable(listing["replicas"].values()))
+        return len(replicas) == self.group_count * len(self.nodes) and all(
+            replica["phase"] == "active" and replica["missing_entry_count"] == 0
+            for replica in replicas
+        )
+
+    def wait_for_replicas(self) -> None:
+        """A group tolerates the loss of one replica's data at a time."""
+        wait_until(self.is_caught_up, f"every {self.role} replica to catch up")
+
+    def choose_node_to_erase(self) -> Node:
+        self.wait_for_replicas()
+        return self.choose_node()
 
     def list_peer_links(self, node: Node) -> list[tuple[str, str]]:
         links = itertools.permutations(list_hosts(self.role), 2)
@@ -215,7 +236,6 @@ class ReplicaInjector(Injector):
     def list_faults(self) -> list[Callable[[], None]]:
         return [
             *super().list_faults(),
-            self.restore_old_disk,
             self.isolate_leader,
             self.kill_majority,
             self.kill_all_nodes,
@@ -224,15 +244,15 @@ class ReplicaInjector(Injector):
 
 
 class ControllerInjector(ReplicaInjector):
+    list_command, group_count = "controller list", 1
+
     def find_leader(self) -> Node:
         return self.deployment.nodes["controller"][self.deployment.query("status")["controller"]]
 
-    def choose_node_to_erase(self) -> Node:
-        """Always the same one, because `status` does not say when a controller has caught up."""
-        return self.nodes[self.deployment.seed % len(self.nodes)]
-
 
 class LogInjector(ReplicaInjector):
+    list_command, group_count = "shard list", SHARD_COUNT
+
     def read_shards(self) -> list[dict[str, Any]]:
         def read_complete_list() -> list[dict[str, Any]]:
             shards = self.deployment.query("status")["shards"]
@@ -242,22 +262,6 @@ class LogInjector(ReplicaInjector):
 
     def find_leader(self) -> Node:
         return self.deployment.nodes["log"][self.random.choice(self.read_shards())["leader"]]
-
-    def is_caught_up(self) -> bool:
-        listing = self.deployment.query("shard list")
-        replicas = list(itertools.chain.from_iterable(listing["replicas"].values()))
-        return len(replicas) == SHARD_COUNT * len(self.nodes) and all(
-            replica["phase"] == "active" and replica["missing_entry_count"] == 0
-            for replica in replicas
-        )
-
-    def wait_for_replicas(self) -> None:
-        """P3 tolerates the loss of one replica's data at a time."""
-        wait_until(self.is_caught_up, "every log replica to catch up")
-
-    def choose_node_to_erase(self) -> Node:
-        self.wait_for_replicas()
-        return self.choose_node()
 
     def corrupt_disk(self) -> None:
         node = self.choose_node_to_erase()
@@ -339,7 +343,6 @@ class AgentInjector(Injector):
         return [
             *super().list_faults(),
             *self.list_first_faults(),
-            self.restore_old_disk,
             self.kill_all_nodes,
             self.partition_node_for_long,
             self.kill_proxy,

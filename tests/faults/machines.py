@@ -52,6 +52,11 @@ def clear_directory(directory: Path) -> None:
         shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
 
 
+def copy_directory(source: Path, target: Path, allows_errors: bool = False) -> None:
+    target.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["cp", "--archive", f"{source}/.", target], check=not allows_errors)
+
+
 class Machine:
     def __init__(self, host: Host, name: str, uptime_offset_seconds: int) -> None:
         self.host, self.name, self.uptime_offset_seconds = host, name, uptime_offset_seconds
