@@ -1,0 +1,1 @@
+"""Measures what grows with the number of gateway hosts, on one machine."""
