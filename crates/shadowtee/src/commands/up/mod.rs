@@ -10,6 +10,7 @@ use anyhow::{bail, ensure};
 use serde_json::json;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::{ControllerError, Settings};
+use shadowtee_config::SnapshotMethod;
 use tokio::time::{Instant, sleep};
 
 use self::nodes::{Nodes, build_own_command};
@@ -55,11 +56,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shutdown = listen_for_shutdown()?;
     let mut nodes = Nodes::spawn(&admin.config, &config_path)?;
     let supervise = async {
-        let run = tokio::select! {
-            result = prepare_cluster(&admin, settings, &config_path, arguments.no_run) => result?,
-            result = nodes.watch_startup() => result?,
-        };
-        if run.is_some() && admin.config.database.is_some() {
+        let mut run = nodes.watch_during(prepare_cluster(&admin, settings)).await?;
+        let starts_run =
+            run.is_none() && !arguments.no_run && admin.config.replay.candidate.is_some();
+        if starts_run {
+            start_snapshots(&admin, &mut nodes, &config_path).await?;
+            run = Some(nodes.watch_during(start_run(&admin, &StartArguments::default())).await?.id);
+        } else if run.is_some() && admin.config.database.is_some() {
             nodes.spawn_snapshot_node(&admin.config)?;
         }
         if arguments.json {
@@ -82,12 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Returns the live run, if there is one.
-async fn prepare_cluster(
-    admin: &Admin,
-    settings: Settings,
-    config_path: &Path,
-    no_run: bool,
-) -> anyhow::Result<Option<RunId>> {
+async fn prepare_cluster(admin: &Admin, settings: Settings) -> anyhow::Result<Option<RunId>> {
     let Admin { config, controller, .. } = admin;
     eprintln!(
         "Starting {} nodes; their output is in {}/output",
@@ -100,18 +98,35 @@ async fn prepare_cluster(
         .await?
         .into_iter()
         .rfind(|run| run.is_running() && run.end.is_none());
-    if no_run || live_run.is_some() || config.replay.candidate.is_none() {
-        return Ok(live_run.map(|run| run.id));
+    Ok(live_run.map(|run| run.id))
+}
+
+/// Creates a generation for a new run, and starts the snapshot node.
+async fn start_snapshots(
+    admin: &Admin,
+    nodes: &mut Nodes,
+    config_path: &Path,
+) -> anyhow::Result<()> {
+    let Some(database) = &admin.config.database else { return Ok(()) };
+    eprintln!("Creating a masked snapshot");
+    let has_generation =
+        async || anyhow::Ok(!admin.controller.list_generations().await?.is_empty());
+    // Loading the follower reads every table, and gives a first generation with live tables.
+    if database.snapshot.method == SnapshotMethod::Follow && !has_generation().await? {
+        nodes.spawn_snapshot_node(&admin.config)?;
+        let wait_for_generation = async {
+            while !has_generation().await? {
+                sleep(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        return nodes.watch_during(wait_for_generation).await;
     }
-    if config.database.is_some() {
-        eprintln!("Creating a masked snapshot");
-        let status = build_own_command(&["snapshot", "create"], config_path)?
-            .stdout(std::io::stderr())
-            .status()
-            .await?;
-        ensure!(status.success(), "`shadowtee snapshot create` ended with {status}");
-    }
-    Ok(Some(start_run(admin, &StartArguments::default()).await?.id))
+    let mut command = build_own_command(&["snapshot", "create"], config_path)?;
+    let create = async { Ok(command.stdout(std::io::stderr()).status().await?) };
+    let status = nodes.watch_during(create).await?;
+    ensure!(status.success(), "`shadowtee snapshot create` ended with {status}");
+    nodes.spawn_snapshot_node(&admin.config)
 }
 
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {

@@ -59,8 +59,18 @@ impl Nodes {
         self.nodes.iter().map(describe_node).collect()
     }
 
-    /// Fails, with the end of the node's output, as soon as a node has exited.
-    pub async fn watch_startup<T>(&mut self) -> anyhow::Result<T> {
+    /// Runs `task`. Fails, with the end of the node's output, as soon as a node has exited.
+    pub async fn watch_during<T>(
+        &mut self,
+        task: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            result = task => result,
+            result = self.wait_for_exit() => result,
+        }
+    }
+
+    async fn wait_for_exit<T>(&mut self) -> anyhow::Result<T> {
         loop {
             for Node { role, name, log_path, child } in &mut self.nodes {
                 if let Some(status) = child.try_wait()? {
