@@ -215,8 +215,8 @@ def measure_size(arguments: argparse.Namespace, host_count: int) -> dict[str, An
             return bool(settled_count >= cluster.request_count)
 
         report = cluster.wait_for("report", is_settled)
-        match_count = report["verdicts"]["match"]
-        return figures | {"request_count": cluster.request_count, "match_count": match_count}
+        figures |= {"verdicts": report["verdicts"], "dropped": report["ledger"]["dropped"]}
+        return figures | {"request_count": cluster.request_count}
 
 
 def main() -> int:
@@ -233,7 +233,7 @@ def main() -> int:
         results[host_count] = measure_size(arguments, host_count)
         show_progress(f"{host_count} hosts: {json.dumps(results[host_count])}")
     print(json.dumps(results))
-    return int(any(item["match_count"] != item["request_count"] for item in results.values()))
+    return int(any(it["verdicts"]["match"] != it["request_count"] for it in results.values()))
 
 
 if __name__ == "__main__":

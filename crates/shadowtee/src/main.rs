@@ -6,6 +6,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The exit status of a command that could not do its job. Status 1 is a negative result, such as
 /// a difference or a failed check.
@@ -37,8 +38,18 @@ fn main() -> ExitCode {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
+    raise_descriptor_limit();
     cli.command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(ERROR_STATUS)
     })
+}
+
+/// The usual soft limit of 1,024 is too low: a log node and a controller hold connections from every
+/// agent, and a worker holds `replay.concurrency` connections to each sandbox.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
 }

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
 use shadowtee_testing::processes::ChildGuard;
@@ -180,4 +184,28 @@ fn a_rebooted_controller_waits_for_a_lost_one_unless_it_may_trust_its_disk() {
     let status =
         cluster.wait_for_problems("shadowtee.toml", &["controller controller-1: no answer"]);
     assert_eq!(status["settings_version"], 1);
+}
+
+#[test]
+fn a_controller_serves_more_connections_than_its_inherited_soft_limit() {
+    const SOFT_LIMIT: usize = 64;
+    let mut cluster = Cluster::start(&["controller-1"]);
+    cluster.kill_node("controller-1");
+    let address = allocate_address();
+    cluster
+        .edit_config(|text| format!("{text}controller.controller-1.metrics_listen = '{address}'"));
+    let mut command = Command::new("prlimit");
+    command.arg(format!("--nofile={SOFT_LIMIT}:")).arg(env!("CARGO_BIN_EXE_shadowtee"));
+    command.args(["controller", "--config", "shadowtee.toml", "--name", "controller-1"]);
+    let _controller = ChildGuard(command.current_dir(cluster.path()).spawn().unwrap());
+    let mut connections = Vec::new();
+    for _ in 0..2 * SOFT_LIMIT {
+        let mut stream = wait_until("the controller listens", || TcpStream::connect(address).ok());
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stream.write_all(b"GET /livez HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 200");
+        connections.push(stream);
+    }
 }
