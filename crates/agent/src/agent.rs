@@ -10,10 +10,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId};
+use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId, Timestamp};
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_config::{Config, StorageConfig};
-use shadowtee_log::LogClient;
+use shadowtee_log::{ActiveDictionary, LogClient};
 use shadowtee_masking::{Key, KeyError, Policy};
 use shadowtee_rpc::{CredentialsError, Role, Transport};
 use shadowtee_tee::{ShedController, TeeListener, TeeReader, read_monotonic_clock};
@@ -65,7 +65,7 @@ pub enum AgentError {
 
 enum Event {
     Append(ProducerId, AppendResult),
-    Dictionary(Option<Bytes>),
+    Dictionary(Option<Bytes>, Timestamp),
 }
 
 /// One host's agent.
@@ -213,7 +213,10 @@ impl Agent {
 
     fn accept_tees(&mut self) {
         self.refused_tees.retain_mut(|(reader, _)| !reader.poll_exit());
-        let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(self.storage.producer_timeout / 4);
+        // A shard must hear from an idle producer before it fences it, and before it closes the
+        // timestamps since the last append.
+        let silence_limit = self.storage.producer_timeout.min(self.storage.closing_lag);
+        let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(silence_limit / 4);
         loop {
             let reader = match self.listener.accept() {
                 Ok(Some(reader)) => reader,
@@ -297,7 +300,7 @@ impl Agent {
             Event::Append(id, result) => {
                 let shard = result.shard;
                 if let (ShardId(0), Ok(reply)) = (shard, &result.reply) {
-                    self.fetch_dictionary(reply.dictionary_id);
+                    self.fetch_dictionary(reply.dictionary);
                 }
                 let Some(producer) = self.producers.get_mut(&id) else { return };
                 let (now, has_succeeded) = (Instant::now(), result.reply.is_ok());
@@ -306,22 +309,23 @@ impl Agent {
                     self.events.push(send_append(&self.log, append));
                 }
             }
-            Event::Dictionary(dictionary) => match (&mut self.encoder, dictionary) {
-                (Some(encoder), Some(dictionary)) => encoder.set_dictionary(dictionary),
+            Event::Dictionary(dictionary, expires_at) => match (&mut self.encoder, dictionary) {
+                (Some(encoder), Some(dictionary)) => encoder.set_dictionary(dictionary, expires_at),
                 _ => self.dictionary_id = None,
             },
         }
     }
 
-    fn fetch_dictionary(&mut self, id: Option<DictionaryId>) {
-        match (std::mem::replace(&mut self.dictionary_id, id), id) {
-            (previous, Some(id)) if previous != Some(id) => {
+    fn fetch_dictionary(&mut self, active: Option<ActiveDictionary>) {
+        match (std::mem::replace(&mut self.dictionary_id, active.map(|active| active.id)), active) {
+            (previous, Some(ActiveDictionary { id, expires_at })) if previous != Some(id) => {
                 let log = self.log.clone();
-                let fetch =
-                    async move { Event::Dictionary(log.get_dictionary(id).await.ok().flatten()) };
+                let fetch = async move {
+                    Event::Dictionary(log.get_dictionary(id).await.ok().flatten(), expires_at)
+                };
                 self.events.push(fetch.boxed());
             }
-            // The log was recreated, and does not have the dictionary in use.
+            // The dictionary has expired, or the log was recreated without it.
             (Some(_), None) => self.control.settings.mark_changed(),
             _ => {}
         }
@@ -364,11 +368,11 @@ impl Agent {
 }
 
 fn send_append(log: &LogClient, append: Append) -> BoxFuture<'static, Event> {
-    let (log, Append { shard, header, batch }) = (log.clone(), append);
+    let (log, Append { tee, shard, header, batch }) = (log.clone(), append);
     let producer = header.producer;
     let report = header.report.as_ref().map(|report| (report.version, report.lease_limit));
     Box::pin(async move {
         let reply = log.append(shard, header, batch).await;
-        Event::Append(producer, AppendResult { shard, report, reply })
+        Event::Append(tee, AppendResult { producer, shard, report, reply })
     })
 }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shadowtee_capture::{DropReason, RawCapture, RecordHeader};
+use shadowtee_capture::{DropReason, RawCapture, RecordHeader, Timestamp};
 use shadowtee_log::{ClockEstimate, Stamp, encode_record};
 use shadowtee_masking::{Key, Masker, Policy};
 
@@ -18,7 +18,8 @@ pub(crate) struct EncodeError {
 /// The active masker, and the buffer of its last record.
 pub(crate) struct Encoder {
     masker: Masker,
-    dictionary: Option<Bytes>,
+    /// The dictionary, and the last timestamp that may use it.
+    dictionary: Option<(Bytes, Timestamp)>,
     record: Vec<u8>,
     max_clock_error: Duration,
 }
@@ -37,18 +38,18 @@ impl Encoder {
         &self.masker
     }
 
-    pub fn set_dictionary(&mut self, dictionary: Bytes) {
+    pub fn set_dictionary(&mut self, dictionary: Bytes, expires_at: Timestamp) {
         if let Err(error) = self.masker.set_dictionary(&dictionary) {
             tracing::warn!(%error, "cannot use the compression dictionary");
         }
-        self.dictionary = Some(dictionary);
+        self.dictionary = Some((dictionary, expires_at));
     }
 
     /// Replaces the masker, whose buffers a panic may have left in any state, with a fresh clone.
     fn reset_masker(&mut self) {
         self.masker = self.masker.clone();
-        if let Some(dictionary) = self.dictionary.take() {
-            self.set_dictionary(dictionary);
+        if let Some((dictionary, expires_at)) = self.dictionary.take() {
+            self.set_dictionary(dictionary, expires_at);
         }
     }
 
@@ -62,20 +63,26 @@ impl Encoder {
         capture: &RawCapture,
         clock: &ClockEstimate,
     ) -> Result<(RecordHeader, &[u8]), EncodeError> {
-        if clock.get_error(capture.responded_at) > self.max_clock_error {
+        let clock_error = clock.get_error(capture.responded_at);
+        if clock_error > self.max_clock_error {
             return Err(EncodeError { reason: DropReason::ClockUnsynced, route: None });
         }
         let timestamp = clock.convert(capture.responded_at);
+        if self.dictionary.take_if(|(_, expires_at)| timestamp > *expires_at).is_some() {
+            self.reset_masker();
+        }
         // A restart would read the same capture again, so a panic must cost only that capture.
         let result =
             catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
-        let masked = result
+        let mut masked = result
             .map_err(|_| {
                 let route = Some(self.masker.get_last_route().into());
                 self.reset_masker();
                 EncodeError { reason: DropReason::Undecodable, route }
             })?
             .map_err(|error| EncodeError { reason: error.reason, route: Some(error.route) })?;
+        let clock_error_us = clock_error.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        masked.set_header(RecordHeader { clock_error_us, ..masked.record().header });
         self.record.clear();
         self.record.shrink_to(1 << 16);
         encode_record(&masked, &mut self.record);

@@ -10,7 +10,7 @@ use std::sync::atomic::{Ordering, fence};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::MonotonicTime;
+use shadowtee_capture::{MonotonicTime, Timestamp};
 use shadowtee_log::Stamp;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,7 +27,7 @@ const SEGMENT_HEADER_BYTES: usize = 80;
 /// A queue may grow to this multiple of the free space, so a stalled shard leaves room for others.
 const QUEUE_TO_FREE_RATIO: usize = 4;
 
-/// The region was written by an agent with another format or configuration.
+/// The region was written by an agent with another format.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}; restart the process that contains the tee")]
 pub(crate) struct IncompatibleRegion(String);
@@ -40,6 +40,7 @@ struct SegmentHeader {
     record_count: u64,
     inbound_sequence: u64,
     enqueued_at: u64,
+    complete_through: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub(crate) struct Batch {
     pub stamp: Stamp,
     pub first_sequence: u64,
     pub inbound_sequence: u64,
+    /// `None` if the batch is the whole queue.
+    pub complete_through: Option<Timestamp>,
     pub records: Vec<u8>,
 }
 
@@ -108,7 +111,8 @@ where
     Region: DerefMut<Target = [u8]>,
     State: Default + Serialize + DeserializeOwned,
 {
-    /// Recovers the last committed state of `region`, which is zero-filled at first.
+    /// Recovers the last committed state of `region`, which is zero-filled at first. Only a new
+    /// outbox is certain to have `shard_count` queues.
     pub fn open(region: Region, shard_count: usize) -> Result<Self, IncompatibleRegion> {
         let slots = region[..LINKS_OFFSET].chunks(SLOT_BYTES).filter_map(read_slot);
         let slots = slots.filter_map(|slot| postcard::take_from_bytes::<(u64, u32)>(slot).ok());
@@ -121,10 +125,6 @@ where
                 (generation, content.ok_or_else(|| IncompatibleRegion(reason()))?)
             }
         };
-        if queues.len() != shard_count {
-            let reason = format!("cluster.shard_count was {}, not {shard_count}", queues.len());
-            return Err(IncompatibleRegion(reason));
-        }
         let page_count = ((region.len() - PAGES_OFFSET) / PAGE_BYTES).min(MAX_PAGE_COUNT);
         let mut outbox = Self {
             region,
@@ -132,8 +132,8 @@ where
             capacity: usize::MAX,
             page_count,
             generation,
+            staged: vec![Staged::default(); queues.len()],
             queues,
-            staged: vec![Staged::default(); shard_count],
             reserved_bytes: 0,
             free_pages: Vec::new(),
             released_pages: Vec::new(),
@@ -145,6 +145,14 @@ where
         outbox.free_pages =
             (0..page_count as u32).rev().filter(|&page| is_free[page as usize]).collect();
         Ok(outbox)
+    }
+
+    /// Discards every record, restarts the sequence numbers of `shard_count` queues, and commits.
+    pub fn reset(&mut self, shard_count: usize) {
+        (0..self.queues.len()).for_each(|shard| _ = self.acknowledge(shard, u64::MAX));
+        self.queues = vec![Queue::default(); shard_count];
+        self.staged = vec![Staged::default(); shard_count];
+        self.commit();
     }
 
     /// Adds `record` to the next [`Outbox::enqueue_staged`]. Returns false if there is no room.
@@ -167,8 +175,14 @@ where
         true
     }
 
-    /// Moves the staged records, which were all built under `stamp`, to their queues.
-    pub fn enqueue_staged(&mut self, stamp: Stamp, now: MonotonicTime) {
+    /// Moves the staged records, which were all built under `stamp`, to their queues. Every
+    /// request that the tee had finished by `complete_through` must have been staged.
+    pub fn enqueue_staged(
+        &mut self,
+        stamp: Stamp,
+        now: MonotonicTime,
+        complete_through: Timestamp,
+    ) {
         for shard in 0..self.queues.len() {
             if self.staged[shard].record_count == 0 {
                 continue;
@@ -182,6 +196,7 @@ where
                 record_count,
                 inbound_sequence: self.queues[shard].inbound_count,
                 enqueued_at: now.0,
+                complete_through,
             };
             let mut encoded_header = [0; SEGMENT_HEADER_BYTES];
             postcard::to_slice(&header, &mut encoded_header).expect("the largest header fits");
@@ -229,6 +244,7 @@ where
                 batch.records.extend_from_slice(&self.region[range]);
             });
             byte_count -= SEGMENT_HEADER_BYTES + header.byte_count;
+            batch.complete_through = (byte_count > 0).then_some(header.complete_through);
         }
         batch
     }
@@ -390,7 +406,7 @@ mod tests {
         if outbox.stage(shard, &record, true) {
             records.push_back(record);
         }
-        outbox.enqueue_staged(Stamp::default(), MonotonicTime(u64::MAX));
+        outbox.enqueue_staged(Stamp::default(), MonotonicTime(u64::MAX), Timestamp::MAX);
     }
 
     #[test]
@@ -426,7 +442,7 @@ mod tests {
     fn a_stalled_shard_leaves_room_for_the_others() {
         let mut outbox = create_outbox(100);
         while outbox.stage(0, &[0; 600], true) {
-            outbox.enqueue_staged(Stamp::default(), MonotonicTime(0));
+            outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), Timestamp(7));
         }
         assert!(outbox.get_queued_bytes(0) > 70 * PAGE_BYTES);
         assert!(outbox.stage(1, &[0; 10 * PAGE_BYTES], true));
@@ -437,19 +453,29 @@ mod tests {
         let mut outbox = create_outbox(4);
         for timeline in [1, 1, u64::MAX] {
             assert!(outbox.stage(0, b"record", true));
-            outbox.enqueue_staged(Stamp { timeline, ..Stamp::default() }, MonotonicTime(0));
+            outbox.enqueue_staged(
+                Stamp { timeline, ..Stamp::default() },
+                MonotonicTime(0),
+                Timestamp(7),
+            );
         }
         let batch = outbox.read_batch(0, usize::MAX);
         assert_eq!((batch.records.as_slice(), batch.inbound_sequence), (&b"recordrecord"[..], 2));
+        assert_eq!(batch.complete_through, Some(Timestamp(7)));
         outbox.acknowledge(0, 2);
         assert_eq!(outbox.read_batch(0, usize::MAX).stamp.timeline, u64::MAX);
     }
 
     #[test]
-    fn refuses_a_region_with_another_shard_count() {
-        let mut outbox = create_outbox(1);
+    fn a_reset_changes_the_shard_count_and_frees_every_page() {
+        let mut outbox = create_outbox(4);
+        assert!(outbox.stage(2, b"record", true));
+        outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), Timestamp(0));
         outbox.commit();
-        let error = TestOutbox::open(outbox.region, 5).err().unwrap();
-        assert!(error.to_string().contains("cluster.shard_count was 3, not 5"));
+        let mut outbox = TestOutbox::open(outbox.region, 5).unwrap();
+        assert_eq!(outbox.get_inbound_counts(), [0, 0, 1]);
+        outbox.reset(5);
+        assert_eq!(outbox.get_free_bytes(), 4 * PAGE_BYTES);
+        assert_eq!(TestOutbox::open(outbox.region, 5).unwrap().get_inbound_counts(), [0; 5]);
     }
 }

@@ -3,9 +3,14 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shadowtee_capture::{CaptureKind, DropReason, Fingerprint, RawOrigin, ShardId, ShardMap};
-use shadowtee_log::{AppendHeader, AppendReply, ClockEstimate, LogError, ProducerReport};
-use shadowtee_tee::{AgentRegion, TeeReader, read_monotonic_clock};
+use shadowtee_capture::{
+    CaptureKind, DropReason, Fingerprint, MonotonicTime, ProducerId, RawOrigin, SessionHash,
+    ShardId, ShardMap, Timestamp,
+};
+use shadowtee_log::{
+    AppendHeader, AppendReply, ClockEstimate, LogError, ProducerReport, SessionGap, encode_gap,
+};
+use shadowtee_tee::{AgentRegion, DroppedRequest, TeeReader, read_monotonic_clock};
 
 use crate::encoder::{EncodeError, Encoder};
 use crate::outbox::Outbox;
@@ -20,6 +25,7 @@ const FULL_BATCH_BYTES: usize = 128 << 10;
 
 /// An append to start.
 pub(crate) struct Append {
+    pub tee: ProducerId,
     pub shard: ShardId,
     pub header: AppendHeader,
     pub batch: Bytes,
@@ -27,6 +33,7 @@ pub(crate) struct Append {
 
 /// An append that ended.
 pub(crate) struct AppendResult {
+    pub producer: ProducerId,
     pub shard: ShardId,
     /// The version and the lease of the report that it carried.
     pub report: Option<(u64, u64)>,
@@ -42,6 +49,8 @@ pub(crate) struct Producer {
     senders: Vec<Sender>,
     /// The highest lease that a shard has committed since this process started.
     granted_lease_limit: u64,
+    /// Every request that the tee had finished or dropped by this time is queued or counted.
+    complete_through: Timestamp,
 }
 
 impl Producer {
@@ -63,14 +72,34 @@ impl Producer {
         };
         reader.seek(outbox.state.cursor);
         reader.release(outbox.state.cursor);
-        Ok(Self {
+        reader.release_dropped_requests(outbox.state.dropped_position);
+        let mut producer = Self {
             outbox,
             reader,
             shard_map,
             reporter: Reporter::new(Instant::now(), heartbeat_interval),
             senders: vec![Sender::default(); shard_count],
             granted_lease_limit: 0,
-        })
+            complete_through: Timestamp(0),
+        };
+        if producer.outbox.get_inbound_counts().len() != shard_count {
+            producer.reset();
+        }
+        Ok(producer)
+    }
+
+    /// Continues as a new producer, because the log that had the earlier copies was removed.
+    fn reset(&mut self) {
+        tracing::info!(tee = self.reader.name(), "the log was replaced; counting from zero");
+        self.outbox.state.reset(self.reader.read_counters());
+        self.outbox.reset(self.senders.len());
+        self.senders.fill(Sender::default());
+        self.reporter.reset();
+        self.granted_lease_limit = 0;
+    }
+
+    fn get_id(&self) -> ProducerId {
+        self.outbox.state.get_producer_id(self.reader.producer())
     }
 
     /// Masks and queues some captures in one commit. Returns whether more are waiting.
@@ -81,6 +110,12 @@ impl Producer {
         queue_capacity: usize,
     ) -> bool {
         self.outbox.capacity = queue_capacity;
+        let started_at = read_monotonic_clock();
+        let mut dropped_position = self.outbox.state.dropped_position;
+        while let Some(request) = self.reader.get_dropped_request(dropped_position) {
+            self.stage_gap(request, encoder, clock);
+            dropped_position += 1;
+        }
         let (mut capture_count, mut byte_count) = (0, 0);
         let has_more = loop {
             if capture_count == MAX_DRAIN_COUNT || byte_count >= MAX_DRAIN_BYTES {
@@ -107,16 +142,42 @@ impl Producer {
             });
             if let Err(error) = result {
                 self.outbox.state.count_drop(is_inbound, error);
+                if let RawOrigin::Inbound { session, .. } = capture.origin
+                    && session != SessionHash::from_key(&capture.id.0)
+                {
+                    let request = DroppedRequest { session, started_at: capture.started_at };
+                    self.stage_gap(request, encoder, clock);
+                }
             }
         };
         let cursor = self.reader.cursor();
-        if cursor != self.outbox.state.cursor {
-            self.outbox.enqueue_staged(encoder.get_stamp(clock), read_monotonic_clock());
-            self.outbox.state.cursor = cursor;
+        let (backlog_age, now) = (self.reader.get_backlog_age(), read_monotonic_clock());
+        let oldest_unread = MonotonicTime(now.0.saturating_sub(backlog_age.as_nanos() as u64));
+        self.complete_through = clock.convert(started_at).min(clock.convert(oldest_unread));
+        let state = &mut self.outbox.state;
+        if (cursor, dropped_position) != (state.cursor, state.dropped_position) {
+            (state.cursor, state.dropped_position) = (cursor, dropped_position);
+            self.outbox.enqueue_staged(encoder.get_stamp(clock), now, self.complete_through);
             self.outbox.commit();
             self.reader.release(cursor);
+            self.reader.release_dropped_requests(dropped_position);
         }
         has_more
+    }
+
+    /// Records that the session of `request` lacks it.
+    fn stage_gap(&mut self, request: DroppedRequest, encoder: &Encoder, clock: &ClockEstimate) {
+        let DroppedRequest { session, started_at } = request;
+        let gap = SessionGap {
+            timestamp: clock.convert(started_at) - clock.get_error(started_at),
+            slot: session.slot(),
+            session: encoder.masker().derive_session_id(session),
+        };
+        let (shard_index, mut record) = (self.shard_map.get_shard(gap.slot).0.into(), Vec::new());
+        encode_gap(gap, &mut record);
+        if !self.outbox.stage(shard_index, &record, false) {
+            *self.outbox.state.untraced_drop_counts.entry(shard_index).or_default() += 1;
+        }
     }
 
     /// Builds a new report if one is due.
@@ -153,20 +214,28 @@ impl Producer {
         }
         sender.is_in_flight = true;
         let batch = self.outbox.read_batch(shard_index, sender.get_max_batch_bytes());
+        let untraced_count = self.outbox.state.untraced_drop_counts.get(&shard_index);
         let header = AppendHeader {
-            producer: self.reader.producer(),
+            producer: self.get_id(),
+            known_timeline: self.outbox.state.known_timeline,
             stamp: batch.stamp,
             first_sequence: batch.first_sequence,
             inbound_sequence: batch.inbound_sequence,
+            complete_through: batch.complete_through.unwrap_or(self.complete_through),
+            untraced_drop_count: self.reader.count_untraced_drops() + untraced_count.unwrap_or(&0),
             report: needs_report.then(|| report.clone()),
         };
-        Some(Append { shard, header, batch: batch.records.into() })
+        Some(Append { tee: self.reader.producer(), shard, header, batch: batch.records.into() })
     }
 
     pub fn finish_append(&mut self, result: AppendResult, now: Instant) {
+        if result.producer != self.get_id() {
+            return;
+        }
         let shard_index = usize::from(result.shard.0);
         let sender = &mut self.senders[shard_index];
         let reply = match result.reply {
+            Ok(reply) if reply.is_from_previous_log => return self.reset(),
             Ok(reply) => reply,
             Err(error) => {
                 if sender.error.is_none() {
@@ -175,6 +244,10 @@ impl Producer {
                 return sender.record_failure(now, error.to_string(), error.is_transient());
             }
         };
+        if self.outbox.state.known_timeline < Some(reply.timeline) {
+            self.outbox.state.known_timeline = Some(reply.timeline);
+            self.outbox.commit();
+        }
         let mut delay = Duration::ZERO;
         if let Some(enqueued_at) = self.outbox.acknowledge(shard_index, reply.next_sequence) {
             self.outbox.commit();
@@ -187,7 +260,8 @@ impl Producer {
         } else if let Some((version, lease_limit)) = result.report {
             sender.reported_version = version;
             self.granted_lease_limit = self.granted_lease_limit.max(lease_limit);
-            self.reader.set_lease_limit(self.granted_lease_limit);
+            self.reader
+                .set_lease_limit(self.outbox.state.get_tee_lease_limit(self.granted_lease_limit));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason};
+use shadowtee_capture::{DropCounts, DropReason, ProducerId};
 use shadowtee_log::ProducerReport;
 use shadowtee_tee::{Cursor, TeeCounters};
 
@@ -28,15 +28,64 @@ const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Accounts {
     /// Every capture before this position is queued or counted below.
     pub cursor: Cursor,
+    /// Every request that the tee dropped before this position has a queued gap or is counted below.
+    pub dropped_position: u64,
+    /// The drops for which no gap was queued, by shard index.
+    pub untraced_drop_counts: BTreeMap<usize, u64>,
     inbound_dropped: DropCounts,
     calls_dropped: DropCounts,
     masking_drops: BTreeMap<String, DropCounts>,
     /// The version and the lease of the last report. Neither may ever decrease.
     report_version: u64,
     lease_limit: u64,
+    /// The highest timeline in a reply of the log.
+    pub known_timeline: Option<u64>,
+    /// How often the log was replaced while the tee was running.
+    reset_count: u64,
+    /// The tee's counters at the last reset, less the copies that were in the tee.
+    baseline: ProducerReport,
+}
+
+fn subtract_drops(drops: &DropCounts, baseline: &DropCounts) -> DropCounts {
+    let mut difference = DropCounts::default();
+    drops.iter().for_each(|(reason, count)| {
+        difference.add(reason, count.saturating_sub(baseline.get(reason)))
+    });
+    difference
 }
 
 impl Accounts {
+    /// Starts the accounts of a new producer, for a log that knows nothing of the earlier copies.
+    pub fn reset(&mut self, tee: TeeCounters) {
+        let TeeCounters { inbound, calls } = tee;
+        let baseline = ProducerReport {
+            copied: inbound.read + inbound.dropped.total(),
+            dropped: inbound.dropped,
+            ineligible: inbound.ineligible,
+            calls_copied: calls.read + calls.dropped.total(),
+            calls_dropped: calls.dropped,
+            ..ProducerReport::default()
+        };
+        let Self { cursor, dropped_position, reset_count, .. } = *self;
+        *self = Self {
+            cursor,
+            dropped_position,
+            reset_count: reset_count + 1,
+            baseline,
+            ..Self::default()
+        };
+    }
+
+    /// Returns the identity under which the log knows `tee`.
+    pub fn get_producer_id(&self, tee: ProducerId) -> ProducerId {
+        ProducerId((u64::from_be_bytes(tee.0) ^ self.reset_count).to_be_bytes())
+    }
+
+    /// Converts a lease from the log to the tee's counters.
+    pub fn get_tee_lease_limit(&self, lease_limit: u64) -> u64 {
+        self.baseline.copied - self.baseline.dropped.get(DropReason::NoLease) + lease_limit
+    }
+
     pub fn count_drop(&mut self, is_inbound: bool, error: EncodeError) {
         let drops = if is_inbound { &mut self.inbound_dropped } else { &mut self.calls_dropped };
         drops.add(error.reason, 1);
@@ -55,16 +104,22 @@ impl Accounts {
     pub fn build_counters(&self, tee: TeeCounters) -> ProducerReport {
         let TeeCounters { mut inbound, mut calls } = tee;
         let in_tee = inbound.copied.saturating_sub(inbound.read + inbound.dropped.total());
+        inbound.dropped = subtract_drops(&inbound.dropped, &self.baseline.dropped);
+        calls.dropped = subtract_drops(&calls.dropped, &self.baseline.calls_dropped);
+        inbound.ineligible.retain(|reason, count| {
+            *count = count.saturating_sub(*self.baseline.ineligible.get(reason).unwrap_or(&0));
+            *count > 0
+        });
         inbound.dropped.merge(&self.inbound_dropped);
         calls.dropped.merge(&self.calls_dropped);
         ProducerReport {
             version: self.report_version,
             lease_limit: self.lease_limit,
-            copied: inbound.copied,
+            copied: inbound.copied.saturating_sub(self.baseline.copied),
             dropped: inbound.dropped,
             in_tee,
             ineligible: inbound.ineligible,
-            calls_copied: calls.copied,
+            calls_copied: calls.copied.saturating_sub(self.baseline.calls_copied),
             calls_dropped: calls.dropped,
             masking_drops: self.masking_drops.clone(),
             ..ProducerReport::default()
@@ -94,6 +149,11 @@ impl Reporter {
     pub fn new(now: Instant, heartbeat_interval: Duration) -> Self {
         let latest = ProducerReport::default();
         Self { latest, latest_at: now, lease_size: MIN_LEASE_SIZE, heartbeat_interval }
+    }
+
+    /// Makes the next report a first one.
+    pub fn reset(&mut self) {
+        self.latest = ProducerReport::default();
     }
 
     pub fn latest(&self) -> &ProducerReport {

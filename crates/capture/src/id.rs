@@ -124,6 +124,11 @@ impl CaptureId {
         bytes[8..].copy_from_slice(&sequence.to_be_bytes());
         Self(bytes)
     }
+
+    /// The tee process that assigned the ID.
+    pub fn producer(self) -> ProducerId {
+        ProducerId(self.0.as_chunks().0[0])
+    }
 }
 
 /// An unkeyed hash of a session key, which the tee computes without the masking key.

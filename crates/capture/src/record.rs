@@ -3,7 +3,7 @@
 //! Each record is compressed alone and has an uncompressed header, so the log can filter, order
 //! and index records without decompressing any.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
@@ -22,6 +22,8 @@ use crate::{
 const PAYLOAD_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_PAYLOAD_BYTES: u64 = 256 << 20;
+/// Twice what the log keeps at once.
+const MAX_DICTIONARY_COUNT: usize = 512;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// An unmasked exchange, as the tee copied it. It implements neither `Serialize` nor `Debug`.
@@ -84,6 +86,8 @@ pub enum CaptureKind {
 pub struct RecordHeader {
     /// When the response head arrived from upstream. Replay order is `(timestamp, id)`.
     pub timestamp: Timestamp,
+    /// The bound on the error of `timestamp`, in microseconds.
+    pub clock_error_us: u32,
     /// Unique in the cluster.
     pub id: CaptureId,
     /// Determines the shard and the sandbox.
@@ -153,16 +157,21 @@ impl Record {
     }
 }
 
-/// The dictionaries of a [`PayloadDecoder`]. Clones share them.
+/// The dictionaries of a [`PayloadDecoder`]. Clones share them. Only the newest 512 are kept.
 #[derive(Clone, Default)]
-pub struct Dictionaries(Arc<RwLock<HashMap<DictionaryId, Arc<DecoderDictionary<'static>>>>>);
+pub struct Dictionaries(Arc<RwLock<VecDeque<(DictionaryId, PreparedDictionary)>>>);
+
+type PreparedDictionary = Arc<DecoderDictionary<'static>>;
 
 impl Dictionaries {
     /// Adds `dictionary`, unless it is not a zstd dictionary.
     pub fn insert(&self, dictionary: &[u8]) {
         if let Some(id) = get_dictionary_id(dictionary) {
             let prepared = Arc::new(DecoderDictionary::copy(dictionary));
-            self.0.write().unwrap_or_else(PoisonError::into_inner).insert(id, prepared);
+            let mut newest_first = self.0.write().unwrap_or_else(PoisonError::into_inner);
+            newest_first.retain(|(known_id, _)| *known_id != id);
+            newest_first.push_front((id, prepared));
+            newest_first.truncate(MAX_DICTIONARY_COUNT);
         }
     }
 
@@ -171,8 +180,9 @@ impl Dictionaries {
         self.get(id).is_some()
     }
 
-    fn get(&self, id: DictionaryId) -> Option<Arc<DecoderDictionary<'static>>> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
+    fn get(&self, id: DictionaryId) -> Option<PreparedDictionary> {
+        let newest_first = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        newest_first.iter().find(|(known_id, _)| *known_id == id).map(|(_, found)| found.clone())
     }
 }
 
@@ -275,6 +285,7 @@ mod tests {
         Capture {
             header: RecordHeader {
                 timestamp: Timestamp(5),
+                clock_error_us: 40,
                 id: CaptureId([1; 16]),
                 slot: Slot::from_hash(9),
                 kind: CaptureKind::Call { parent: CaptureId([2; 16]) },

@@ -45,6 +45,7 @@ fn build_capture(outcome: Outcome) -> Capture {
     let kind = CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
     let header = RecordHeader {
         timestamp: Timestamp(1),
+        clock_error_us: 0,
         id: CaptureId::default(),
         slot: Slot::default(),
         kind,

@@ -369,7 +369,10 @@ fn track_divergence(
 
 /// Stops blaming the candidate for what an imperfect replay can explain.
 fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats: Caveats) {
-    let is_state_wrong = caveats.session_gap || caveats.stale_state || caveats.assumed_signature;
+    let is_state_wrong = caveats.session_gap
+        || caveats.uncertain_order
+        || caveats.stale_state
+        || caveats.assumed_signature;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
             _ if caveats.unequal_answers => true,
@@ -417,6 +420,7 @@ fn decide_verdict(
         (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
         (caveats.assumed_signature, InconclusiveReason::UnknownSignature),
         (caveats.session_gap, InconclusiveReason::SessionGap),
+        (caveats.uncertain_order, InconclusiveReason::UncertainOrder),
         (caveats.stale_state, InconclusiveReason::StaleState),
     ];
     let reason = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));

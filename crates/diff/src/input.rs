@@ -136,6 +136,8 @@ pub enum CallAnswer {
 pub struct Caveats {
     /// An earlier request of the session was not captured or not replayed.
     pub session_gap: bool,
+    /// Two requests of the session were closer than their hosts' clock errors.
+    pub uncertain_order: bool,
     /// The session began before the snapshot.
     pub stale_state: bool,
     /// One of production's calls may be missing.

@@ -110,7 +110,7 @@ pub(crate) mod tests {
         let kind = CaptureKind::UncorrelatedCall;
         let (timestamp, id, slot) = (Timestamp(0), CaptureId::default(), Slot::default());
         Capture {
-            header: RecordHeader { timestamp, id, slot, kind },
+            header: RecordHeader { timestamp, clock_error_us: 0, id, slot, kind },
             route: route.into(),
             latency: Default::default(),
             exchange: Exchange { request, outcome: Outcome::Failure(Failure::Reset) },

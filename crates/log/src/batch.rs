@@ -1,20 +1,29 @@
 //! The encoding of consecutive records, on the wire and in a log entry.
 //!
 //! A record is a tag from 0 to 3 (its kind), then in little-endian order: timestamp (8 bytes), ID
-//! (16), slot (2), call slot (2), session or parent (16), payload length (4), and the payload. A
-//! refusal is a tag from 4 to 6 (its class) and the reason's index.
+//! (16), slot (2), call slot (2), session or parent (16), clock error (4), payload length (4),
+//! and the payload. A refusal is a tag from 4 to 7 (its class) and the reason's index. A gap is the
+//! tag 8, or 9 in place of a late request, then timestamp, slot and session.
 
 use shadowtee_capture::{
     CaptureId, CaptureKind, DropReason, Record, RecordHeader, SessionId, Slot, Timestamp,
 };
 use shadowtee_masking::MaskedCapture;
 
+use crate::SessionGap;
+
 const FIRST_REFUSAL_TAG: u8 = 4;
+const FIRST_GAP_TAG: u8 = 8;
 
 /// Appends `capture` to `batch`. This is the only public encoder of the log's records, so only
 /// what has passed the masker can be appended.
 pub fn encode_record(capture: &MaskedCapture, batch: &mut Vec<u8>) {
     BatchItem::from_record(capture.record()).append_to(batch);
+}
+
+/// Appends `gap` to `batch`. It has a sequence number, and is not counted in the ledger.
+pub fn encode_gap(gap: SessionGap, batch: &mut Vec<u8>) {
+    BatchItem::Gap { gap, replaces_late_request: false }.append_to(batch);
 }
 
 /// One sequence number of a batch, borrowed from its encoding.
@@ -23,6 +32,10 @@ pub(crate) enum BatchItem<'a> {
     Record(RecordHeader, &'a [u8]),
     /// The leader's two-byte replacement of a record, so refused data never reaches a disk.
     Refused(RecordClass, DropReason),
+    Gap {
+        gap: SessionGap,
+        replaces_late_request: bool,
+    },
 }
 
 /// What the ledger counts a record as.
@@ -32,6 +45,8 @@ pub(crate) enum RecordClass {
     Call,
     /// A call without a parent, which every shard gets.
     Broadcast,
+    /// A [`SessionGap`], which the ledger does not count.
+    Gap,
 }
 
 impl From<CaptureKind> for RecordClass {
@@ -57,11 +72,34 @@ impl<'a> BatchItem<'a> {
         Self::Record(record.header, &record.payload)
     }
 
+    /// The item's position in the shard. A refusal has none.
+    pub fn get_position(&self) -> Option<(Timestamp, Slot)> {
+        match self {
+            Self::Record(header, _) => Some((header.timestamp, header.slot)),
+            Self::Gap { gap, .. } => Some((gap.timestamp, gap.slot)),
+            Self::Refused(..) => None,
+        }
+    }
+
+    pub fn get_class(&self) -> RecordClass {
+        match *self {
+            Self::Record(header, _) => header.kind.into(),
+            Self::Gap { .. } => RecordClass::Gap,
+            Self::Refused(class, _) => class,
+        }
+    }
+
     pub fn append_to(&self, batch: &mut Vec<u8>) {
         let (header, payload) = match *self {
             Self::Record(header, payload) => (header, payload),
             Self::Refused(class, reason) => {
                 return batch.extend([FIRST_REFUSAL_TAG + class as u8, reason as u8]);
+            }
+            Self::Gap { gap, replaces_late_request } => {
+                batch.push(FIRST_GAP_TAG + u8::from(replaces_late_request));
+                batch.extend(gap.timestamp.0.to_le_bytes());
+                batch.extend(gap.slot.index().to_le_bytes());
+                return batch.extend(gap.session.0);
             }
         };
         let (tag, call_slot, key) = match header.kind {
@@ -76,6 +114,7 @@ impl<'a> BatchItem<'a> {
         batch.extend(header.slot.index().to_le_bytes());
         batch.extend(call_slot.index().to_le_bytes());
         batch.extend(key);
+        batch.extend(header.clock_error_us.to_le_bytes());
         batch.extend((payload.len() as u32).to_le_bytes());
         batch.extend_from_slice(payload);
     }
@@ -83,8 +122,15 @@ impl<'a> BatchItem<'a> {
     /// Removes the first item from `bytes`. Returns `None` if it is malformed.
     pub fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let [tag] = take(bytes)?;
+        if let Some(flag @ (0 | 1)) = tag.checked_sub(FIRST_GAP_TAG) {
+            let timestamp = Timestamp(u64::from_le_bytes(take(bytes)?));
+            let gap =
+                SessionGap { timestamp, slot: take_slot(bytes)?, session: SessionId(take(bytes)?) };
+            return Some(Self::Gap { gap, replaces_late_request: flag == 1 });
+        }
         if let Some(class_index) = tag.checked_sub(FIRST_REFUSAL_TAG) {
-            let classes = [RecordClass::Inbound, RecordClass::Call, RecordClass::Broadcast];
+            let classes =
+                [RecordClass::Inbound, RecordClass::Call, RecordClass::Broadcast, RecordClass::Gap];
             let [reason_index] = take(bytes)?;
             let reason = DropReason::ALL.get(usize::from(reason_index))?;
             return Some(Self::Refused(*classes.get(usize::from(class_index))?, *reason));
@@ -98,8 +144,12 @@ impl<'a> BatchItem<'a> {
             2 => CaptureKind::ContextFreeCall,
             _ => CaptureKind::UncorrelatedCall,
         };
+        let clock_error_us = u32::from_le_bytes(take(bytes)?);
         let length = u32::from_le_bytes(take(bytes)?) as usize;
-        Some(Self::Record(RecordHeader { timestamp, id, slot, kind }, bytes.split_off(..length)?))
+        Some(Self::Record(
+            RecordHeader { timestamp, clock_error_us, id, slot, kind },
+            bytes.split_off(..length)?,
+        ))
     }
 }
 
@@ -126,11 +176,20 @@ mod tests {
         let (timestamp, id, slot) = (Timestamp(1 << 60), CaptureId([2; 16]), Slot::from_hash(300));
         let mut items = Vec::new();
         for kind in kinds {
-            items.push(BatchItem::Record(RecordHeader { timestamp, id, slot, kind }, b"payload"));
+            items.push(BatchItem::Record(
+                RecordHeader { timestamp, clock_error_us: 70_000, id, slot, kind },
+                b"payload",
+            ));
             items.extend(
                 DropReason::ALL.iter().map(|&reason| BatchItem::Refused(kind.into(), reason)),
             );
         }
+        let gap = SessionGap { timestamp, slot, session: SessionId([5; 16]) };
+        items.extend(
+            [false, true]
+                .map(|replaces_late_request| BatchItem::Gap { gap, replaces_late_request }),
+        );
+        items.push(BatchItem::Refused(RecordClass::Gap, DropReason::LogFull));
         let mut batch = Vec::new();
         items.iter().for_each(|item| item.append_to(&mut batch));
         assert!(decode_batch(&batch).map(|(item, _)| item).eq(items));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
 use crate::protocol::{AppendHeader, EncodedCommit, Management};
-use crate::{PartitionId, RetiredProducers, TimeRange};
+use crate::{ActiveDictionary, PartitionId, RetiredProducers, TimeRange};
 
 /// The first byte of an entry. Version 1 is a postcard-encoded [`Command`], then a batch.
 const ENTRY_VERSION: u8 = 1;
@@ -22,7 +22,9 @@ pub(crate) enum Command {
     Commit(Box<EncodedCommit>),
     Manage(Management),
     Purge(Purge),
-    AddDictionary(Bytes),
+    AddDictionary(ActiveDictionary, Bytes),
+    /// Removes the dictionaries that expired at or before this timestamp.
+    PurgeDictionaries(Timestamp),
     Retire(Box<RetiredProducers>),
 }
 

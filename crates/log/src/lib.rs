@@ -7,6 +7,7 @@ mod batch;
 mod client;
 mod clock;
 mod command;
+mod gap;
 mod index;
 mod ledger;
 mod producer;
@@ -18,15 +19,16 @@ mod status;
 #[cfg(test)]
 mod tests;
 
-pub use crate::batch::encode_record;
+pub use crate::batch::{encode_gap, encode_record};
 pub use crate::client::{Chunk, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage};
 pub use crate::clock::ClockEstimate;
+pub use crate::gap::{RangeSet, SessionGap, ShardGaps};
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RetiredProducers, RunLedger,
     sum_ledgers,
 };
 pub use crate::producer::{ProducerReport, ProducerStatus, ReceivedCounts};
-pub use crate::protocol::{AppendHeader, AppendReply, Stamp, VerdictPageToken};
+pub use crate::protocol::{ActiveDictionary, AppendHeader, AppendReply, Stamp, VerdictPageToken};
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };

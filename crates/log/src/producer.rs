@@ -60,6 +60,10 @@ pub struct ProducerStatus {
     pub inbound: ReceivedCounts,
     /// The outbound calls. A call without a parent is counted in shard 0 only.
     pub calls: ReceivedCounts,
+    /// The highest [`AppendHeader::complete_through`](crate::AppendHeader::complete_through).
+    pub complete_through: Timestamp,
+    /// The highest [`AppendHeader::untraced_drop_count`](crate::AppendHeader::untraced_drop_count).
+    pub untraced_drop_count: u64,
     /// When the shard last applied an append of this producer.
     pub last_seen: Timestamp,
     /// Whether the producer was silent for `storage.producer_timeout`. The shard refuses its

@@ -11,7 +11,7 @@ use shadowtee_verdict::RunSummary;
 
 use crate::{
     ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport,
-    RetiredProducers, ShardStatus, TimeRange,
+    RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
@@ -70,12 +70,19 @@ pub struct Stamp {
 pub struct AppendHeader {
     /// The tee process.
     pub producer: ProducerId,
+    /// The highest [`AppendReply::timeline`] that the producer has received.
+    pub known_timeline: Option<u64>,
     /// The stamp of every record.
     pub stamp: Stamp,
     /// The number of records that the producer queued for this shard before the batch.
     pub first_sequence: u64,
     /// The number of inbound requests that it queued for this shard, through the batch.
     pub inbound_sequence: u64,
+    /// Every request that the tee had finished or dropped by this time is in the sequence through
+    /// the batch, or in `untraced_drop_count`.
+    pub complete_through: Timestamp,
+    /// The cumulative number of the shard's possible drops that have no [`SessionGap`].
+    pub untraced_drop_count: u64,
     /// The producer's counters. A committed report grants the lease that it requests.
     pub report: Option<ProducerReport>,
 }
@@ -90,7 +97,20 @@ pub struct AppendReply {
     /// The producer's share of the bytes that may be in flight to the shard. It limits the next batch.
     pub max_batch_bytes: usize,
     /// The compression dictionary for new records. Only shard 0 names one.
-    pub dictionary_id: Option<DictionaryId>,
+    pub dictionary: Option<ActiveDictionary>,
+    /// The shard's timeline.
+    pub timeline: u64,
+    /// The append was ignored because the producer's counters belong to a log that was removed.
+    pub is_from_previous_log: bool,
+}
+
+/// A dictionary that agents may compress with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActiveDictionary {
+    /// The dictionary.
+    pub id: DictionaryId,
+    /// No later record may use it, because it is purged with the records up to this timestamp.
+    pub expires_at: Timestamp,
 }
 
 /// One reading of a node's cluster clock.
@@ -133,6 +153,9 @@ pub(crate) type RecordPage = WithPayloads<PageHeader>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PageHeader {
     pub headers: Vec<RecordHeader>,
+    /// In timestamp order.
+    pub session_gaps: Vec<SessionGap>,
+    pub shard_gaps: ShardGaps,
     /// The page has every retained match from the start of the range through this timestamp.
     pub through: Timestamp,
     pub closed: Timestamp,

@@ -159,7 +159,7 @@ impl Masker {
             .mask_exchange(direction, route, &capture.exchange);
         let is_route_declared = route.is_some();
         let record = exchange.and_then(|exchange| {
-            let header = RecordHeader { timestamp, id: capture.id, slot, kind };
+            let header = RecordHeader { timestamp, clock_error_us: 0, id: capture.id, slot, kind };
             let latency =
                 Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));
             self.encode_capture(&Capture { header, route: template, latency, exchange })

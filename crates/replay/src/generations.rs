@@ -72,7 +72,7 @@ impl Generations {
                 && entry.timestamp <= preferred.timestamp
         });
         let entry = ready_entries.max_by_key(|entry| entry.timestamp).unwrap_or(preferred);
-        (Session::new(entry.lease.clone(), started_at < entry.timestamp), entry.timestamp)
+        (Session::new(entry.lease.clone(), started_at, entry.timestamp), entry.timestamp)
     }
 
     /// Waits until the environment of `session` is ready. A failed start fails the partition.

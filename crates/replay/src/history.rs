@@ -1,5 +1,7 @@
 //! Finds the requests that a session made before a cursor, through the log's per-session index.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use shadowtee_capture::{SessionId, Timestamp};
 use shadowtee_log::TimeRange;
@@ -21,6 +23,8 @@ pub(crate) struct SessionHistory {
     pub requests: Vec<RecordedRequest>,
     /// The session may have made further requests up to this timestamp, which are not available.
     pub missing_through: Timestamp,
+    /// The newest time at which a request of the session was dropped before it was saved.
+    pub last_gap_at: Timestamp,
 }
 
 /// Returns, for the session of each of `next_requests`, its requests at or before `cursor`.
@@ -41,6 +45,10 @@ pub(crate) async fn fetch_histories(
         let lookup = log.fetch_session_captures(&keys, range).await?;
         for request in lookup.records.into_iter().rev().filter_map(RecordedRequest::from_record) {
             histories.entry(request.session).or_default().requests.push(request);
+        }
+        for gap in lookup.session_gaps {
+            let history = histories.entry(gap.session).or_default();
+            history.last_gap_at = history.last_gap_at.max(gap.timestamp);
         }
         let searched_after = lookup.purged_through.unwrap_or(range.after);
         unfinished.retain(|next| {
@@ -73,6 +81,10 @@ pub(crate) async fn fetch_histories(
         let start_index = limits.find_session_start(&timestamps, next.timestamp());
         history.started_at = timestamps.get(start_index).copied();
         let oldest = history.started_at.unwrap_or(next.timestamp()) - limits.idle_timeout;
+        if history.last_gap_at < oldest {
+            history.last_gap_at = Timestamp(0);
+        }
+        mark_uncertain_order(&mut history.requests, next);
         requests.extend(
             history.requests.drain(..).rev().filter(|request| request.timestamp() >= oldest),
         );
@@ -86,5 +98,18 @@ pub(crate) async fn fetch_histories(
     Ok(histories)
 }
 
+fn mark_uncertain_order(newest_first: &mut [RecordedRequest], next: &RecordedRequest) {
+    let mut later_headers = vec![next.record.header];
+    let mut max_error_us = next.record.header.clock_error_us;
+    for request in newest_first {
+        max_error_us = max_error_us.max(request.record.header.clock_error_us);
+        let newest = request.timestamp() + Duration::from_micros(max_error_us.into()) * 2;
+        for later in later_headers.iter().rev().take_while(|later| later.timestamp < newest) {
+            request.add_later_request(later);
+        }
+        later_headers.push(request.record.header);
+    }
+}
+
 /// The calls that a request made longer than this before its response are not rebuilt.
-pub(crate) const MAX_LATENCY: std::time::Duration = std::time::Duration::from_mins(5);
+pub(crate) const MAX_LATENCY: Duration = Duration::from_mins(5);

@@ -25,6 +25,7 @@ const LOCK_FILE: &str = "lock";
 pub(crate) struct Host {
     pub key: Key,
     pub key_file: PathBuf,
+    pub(crate) max_clock_error: std::time::Duration,
     pub log: LogClient,
     pub snapshots: SnapshotStore,
     pub images: ImageCache,
@@ -78,6 +79,7 @@ impl Host {
         Ok(Self {
             key,
             key_file: config.masking.key_file.clone(),
+            max_clock_error: config.storage.max_clock_error,
             log: LogClient::new(transport, config),
             snapshots: SnapshotStore::new(config),
             images: ImageCache::default(),

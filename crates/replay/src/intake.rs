@@ -11,6 +11,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use shadowtee_capture::{CaptureId, CaptureKind, Record, SessionId, Slot, Timestamp};
 
+use crate::gaps::Continuity;
+
 /// A call whose parent has not arrived after this long is evicted. The parent was dropped, belongs
 /// to another partition, or is slow and has its calls fetched from the log.
 pub(crate) const CALL_RETENTION: Duration = Duration::from_secs(30);
@@ -24,13 +26,21 @@ pub(crate) struct RecordedRequest {
     pub calls: Vec<Record>,
     /// Retention has purged the calls up to this timestamp.
     pub purged_through: Timestamp,
+    pub continuity: Continuity,
 }
 
 impl RecordedRequest {
     /// Returns `None` unless `record` is inbound.
     pub fn from_record(record: Record) -> Option<Self> {
         let CaptureKind::Inbound { session, call_slot } = record.header.kind else { return None };
-        Some(Self { record, session, call_slot, calls: Vec::new(), purged_through: Timestamp(0) })
+        Some(Self {
+            record,
+            session,
+            call_slot,
+            calls: Vec::new(),
+            purged_through: Timestamp(0),
+            continuity: Continuity::default(),
+        })
     }
 
     pub fn timestamp(&self) -> Timestamp {
@@ -48,6 +58,9 @@ fn get_record_size(record: &Record) -> usize {
 
 pub(crate) struct Intake {
     call_window: Duration,
+    release_delay: Duration,
+    /// The largest clock error among the newest `requests`, in microseconds.
+    max_clock_error_us: u32,
     read_through: Timestamp,
     requests: VecDeque<RecordedRequest>,
     calls: HashMap<CaptureId, Vec<Record>>,
@@ -57,9 +70,12 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(call_window: Duration) -> Self {
+    /// Two requests that are further apart than `order_window` are certainly in order.
+    pub fn new(call_window: Duration, order_window: Duration) -> Self {
         Self {
             call_window,
+            release_delay: call_window.max(order_window),
+            max_clock_error_us: 0,
             read_through: Timestamp(0),
             requests: VecDeque::new(),
             calls: HashMap::default(),
@@ -80,9 +96,20 @@ impl Intake {
             calls.push(Record { payload: Bytes::copy_from_slice(&record.payload), ..record });
             self.byte_count += size;
         } else if let Some(request) = RecordedRequest::from_record(record) {
+            self.check_order(&request);
             self.requests.push_back(request);
             self.byte_count += size;
         }
+    }
+
+    /// Marks the earlier requests that `later` may have preceded in production.
+    fn check_order(&mut self, later: &RecordedRequest) {
+        self.max_clock_error_us = self.max_clock_error_us.max(later.record.header.clock_error_us);
+        let oldest = later.timestamp() - Duration::from_micros(self.max_clock_error_us.into()) * 2;
+        (self.requests.iter_mut().rev())
+            .take_while(|request| request.timestamp() > oldest)
+            .filter(|request| request.session == later.session)
+            .for_each(|request| request.add_later_request(&later.record.header));
     }
 
     /// Declares that every record up to `read_through` has been added, and returns the requests
@@ -100,13 +127,18 @@ impl Intake {
             let window_end = request.timestamp() + self.call_window;
             request.calls.retain(|call| call.header.timestamp <= window_end);
         }
+        let newest_first = self.requests.iter().rev().map(|request| &request.record.header);
+        let oldest = self.read_through - Duration::from_micros(self.max_clock_error_us.into()) * 2;
+        let recent_headers = newest_first.take_while(|header| header.timestamp > oldest);
+        self.max_clock_error_us =
+            recent_headers.map(|header| header.clock_error_us).max().unwrap_or(0);
         self.evict_calls(released_through - CALL_RETENTION);
         released
     }
 
     /// Every request up to this timestamp has been released.
     pub fn released_through(&self) -> Timestamp {
-        self.read_through - self.call_window
+        self.read_through - self.release_delay
     }
 
     pub fn byte_count(&self) -> usize {
@@ -137,14 +169,19 @@ mod tests {
             Some(parent) => CaptureKind::Call { parent: CaptureId([parent; 16]) },
             None => CaptureKind::Inbound { session: SessionId::default(), call_slot: slot },
         };
-        let header =
-            RecordHeader { timestamp: to_timestamp(seconds), id: CaptureId([id; 16]), slot, kind };
+        let header = RecordHeader {
+            timestamp: to_timestamp(seconds),
+            clock_error_us: 0,
+            id: CaptureId([id; 16]),
+            slot,
+            kind,
+        };
         Record { header, payload: Bytes::from_static(b"payload") }
     }
 
     #[test]
     fn joins_the_calls_before_and_within_the_call_window() {
-        let mut intake = Intake::new(Duration::from_secs(5));
+        let mut intake = Intake::new(Duration::from_secs(5), Duration::ZERO);
         intake.add_record(build_record(10, 99, Some(1)));
         intake.add_record(build_record(1, 100, None));
         assert!(intake.release_requests(to_timestamp(104)).is_empty());
@@ -159,7 +196,7 @@ mod tests {
 
     #[test]
     fn evicts_a_call_whose_parent_never_arrives() {
-        let mut intake = Intake::new(Duration::ZERO);
+        let mut intake = Intake::new(Duration::ZERO, Duration::ZERO);
         intake.add_record(build_record(10, 100, Some(1)));
         intake.release_requests(to_timestamp(100) + CALL_RETENTION);
         assert!(intake.byte_count() > 0);

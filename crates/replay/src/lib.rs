@@ -21,6 +21,7 @@ mod credentials;
 mod debug;
 mod environment;
 mod error;
+mod gaps;
 mod generations;
 mod history;
 mod host;

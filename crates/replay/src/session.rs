@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use shadowtee_capture::{Capture, DropReason, GenerationId, Outcome};
+use shadowtee_capture::{Capture, DropReason, GenerationId, Outcome, Timestamp};
 use shadowtee_diff::{Caveats, SessionState};
 
 use crate::attribution::WriteHistory;
 use crate::credentials::AssumedSignature;
+use crate::gaps::Continuity;
 
 /// Held by each session on a generation, which drains when the last one is dropped. The ID is
 /// `None` for a service without a database.
@@ -20,8 +22,12 @@ pub(crate) struct Session {
     write_history: WriteHistory,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
-    /// Whether one of its requests was not replayed.
+    /// Whether one of its requests was not saved or not replayed.
     pub has_gap: Cell<bool>,
+    /// Whether two of its requests may have been replayed in the wrong order.
+    has_uncertain_order: Cell<bool>,
+    /// The snapshot has the writes of the requests up to this timestamp.
+    snapshot_timestamp: Timestamp,
     /// Whether the sides have been given different recordings for calls without context.
     pub has_unequal_answers: Cell<bool>,
     /// Whether a re-signed token may have let a side execute a request that production refused.
@@ -31,7 +37,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(generation: GenerationLease, predates_snapshot: bool) -> Self {
+    pub fn new(
+        generation: GenerationLease,
+        started_at: Timestamp,
+        snapshot_timestamp: Timestamp,
+    ) -> Self {
         Self {
             generation,
             comparison_state: RefCell::default(),
@@ -40,7 +50,9 @@ impl Session {
             has_gap: Cell::new(false),
             has_unequal_answers: Cell::new(false),
             has_executed_refused_request: Cell::new(false),
-            predates_snapshot,
+            has_uncertain_order: Cell::new(false),
+            snapshot_timestamp,
+            predates_snapshot: started_at < snapshot_timestamp,
         }
     }
 
@@ -65,9 +77,14 @@ impl Session {
         }
     }
 
-    pub fn get_caveats(&self) -> Caveats {
+    /// Takes account of the next request, which took `latency` in production, and returns its caveats.
+    pub fn update_caveats(&self, continuity: Continuity, latency: Duration) -> Caveats {
+        self.has_gap.update(|has_gap| has_gap || continuity.last_gap_at > self.snapshot_timestamp);
+        self.has_uncertain_order
+            .update(|is_uncertain| is_uncertain || latency < continuity.order_slack);
         Caveats {
-            session_gap: self.has_gap.get(),
+            session_gap: self.has_gap.get() || continuity.has_unreported_gap,
+            uncertain_order: self.has_uncertain_order.get(),
             assumed_signature: self.has_executed_refused_request.get(),
             stale_state: self.predates_snapshot,
             ..Caveats::default()
@@ -78,5 +95,29 @@ impl Session {
 impl AsRef<WriteHistory> for Session {
     fn as_ref(&self) -> &WriteHistory {
         &self.write_history
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_after_the_snapshot_and_an_uncertain_order_last_for_the_session() {
+        let session = Session::new(Rc::new(None), Timestamp(20), Timestamp(10));
+        let (latency, none) = (Duration::from_micros(200), Continuity::default());
+        for (continuity, expected) in [
+            (
+                Continuity { last_gap_at: Timestamp(10), order_slack: latency, ..none },
+                [false, false],
+            ),
+            (Continuity { has_unreported_gap: true, ..none }, [true, false]),
+            (Continuity { order_slack: latency * 2, ..none }, [false, true]),
+            (Continuity { last_gap_at: Timestamp(11), ..none }, [true, true]),
+            (none, [true, true]),
+        ] {
+            let caveats = session.update_caveats(continuity, latency);
+            assert_eq!([caveats.session_gap, caveats.uncertain_order], expected, "{continuity:?}");
+        }
     }
 }

@@ -58,6 +58,7 @@ fn build_recordings(scheme: Scheme) -> [Capture; 3] {
         Capture {
             header: RecordHeader {
                 timestamp: Timestamp(0),
+                clock_error_us: 0,
                 id,
                 slot,
                 kind: CaptureKind::Call { parent: id },

@@ -10,6 +10,7 @@
 mod clock;
 mod consumer;
 mod counters;
+mod dropped;
 mod frame;
 mod handshake;
 mod memory;
@@ -20,6 +21,7 @@ pub mod tower;
 pub use clock::read_monotonic_clock;
 pub use consumer::{Cursor, TeeListener, TeeReader};
 pub use counters::{TeeCounters, TrafficCounters};
+pub use dropped::DroppedRequest;
 pub use frame::is_hop_by_hop;
 pub use memory::{AGENT_REGION_BYTES, AgentRegion};
 pub use producer::{

@@ -173,3 +173,28 @@ fn a_request_that_creates_the_cookie_is_sampled_with_its_session() {
     assert_eq!(counters.copied + counters.ineligible[&IneligibleReason::Sampling], 400);
     assert!((150..250).contains(&counters.copied));
 }
+
+#[test]
+fn a_drop_names_its_session_until_the_queue_is_full() {
+    let (tee, reader) = TestAgent::start().start_tee(&build_config(), 64 << 10);
+    let send = |customer, body: &[u8]| {
+        copy_exchange(&tee, Inbound, "/", &[("x-customer", customer)], body).outcome().unwrap()
+    };
+    assert_eq!(send("saved", b""), Published);
+    assert_eq!(send("large", &[0; 64 << 10]), Dropped(DropReason::RingFull));
+    reader.set_lease_limit(0);
+    assert_eq!(send("unleased", b""), Dropped(DropReason::NoLease));
+    reader.set_lease_limit(u64::MAX);
+    reader.set_keep_ratio(0.0);
+    assert_eq!(send_request(&tee, "/without-session"), Dropped(DropReason::SessionShed));
+    assert_eq!(send("shed", b""), Dropped(DropReason::SessionShed));
+    let sessions = (0..).map_while(|position| Some(reader.get_dropped_request(position)?.session));
+    assert!(
+        sessions.eq(["large", "unleased", "shed"].map(|key| SessionHash::from_key(key.as_bytes())))
+    );
+    assert_eq!(reader.count_untraced_drops(), 0);
+
+    reader.release_dropped_requests(3);
+    (0..16_384 + 5).for_each(|_| _ = send("shed", b""));
+    assert_eq!(reader.count_untraced_drops(), 5);
+}

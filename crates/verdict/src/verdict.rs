@@ -70,6 +70,8 @@ define_reasons! {
         ControlFailed = "control_failed",
         /// The sandbox, its interceptor or its database failed.
         SandboxFailed = "sandbox_failed",
+        /// Two requests of the session, on different hosts, were too close to know their order.
+        UncertainOrder = "uncertain_order",
     }
 }
 

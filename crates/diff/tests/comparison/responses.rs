@@ -115,6 +115,9 @@ fn a_caveat_names_the_reason_but_excuses_nothing_that_the_control_confirms() {
     session.caveats.session_gap = true;
     let sides = [200, 404, 404].map(|status| respond(status, "{}"));
     assert_eq!(session.describe("GET /a", sides), "session_gap; status changed (unattributed)");
+    (session.caveats.session_gap, session.caveats.uncertain_order) = (false, true);
+    let sides = [200, 404, 404].map(|status| respond(status, "{}"));
+    assert_eq!(session.describe("GET /a", sides), "uncertain_order; status changed (unattributed)");
     assert_eq!(
         session.describe("GET /a", ["[1]", "[1]", "[2]"].map(respond_ok)),
         "mismatch; body[] changed"

@@ -202,8 +202,13 @@ impl Session {
         let kind =
             CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
         let timestamp = CAPTURE_TIME.parse().unwrap();
-        let header =
-            RecordHeader { timestamp, id: CaptureId::default(), slot: Slot::default(), kind };
+        let header = RecordHeader {
+            timestamp,
+            clock_error_us: 0,
+            id: CaptureId::default(),
+            slot: Slot::default(),
+            kind,
+        };
         Capture { header, route, latency: Duration::ZERO, exchange }
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shadowtee_capture::{DictionaryId, ShardId};
+use shadowtee_capture::{DictionaryId, ShardId, Timestamp};
 use shadowtee_rpc::WithPayloads;
 use tokio::time::{Instant, sleep};
 
@@ -54,11 +54,15 @@ impl LogClient {
         }
         loop {
             if !is_accepting.load(Relaxed) {
-                let header = AppendHeader { inbound_sequence: 0, ..request.header.1.clone() };
+                let header = AppendHeader {
+                    inbound_sequence: 0,
+                    complete_through: Timestamp(0),
+                    ..request.header.1.clone()
+                };
                 let probe = WithPayloads { header: (shard, header), payloads: Vec::new() };
                 let reply =
                     finish_attempt(leader.call(protocol::APPEND, &probe, self.timeout).await)?;
-                if reply.next_sequence > first_sequence {
+                if reply.next_sequence > first_sequence || reply.is_from_previous_log {
                     return Ok(reply);
                 }
             }

@@ -8,8 +8,8 @@ use shadowtee_capture::{
 };
 
 use super::{LogClient, LogError};
-use crate::TimeRange;
 use crate::protocol::{self, LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
+use crate::{SessionGap, ShardGaps, TimeRange};
 
 /// Bounds the work of one lookup request on the server.
 const MAX_KEYS_PER_REQUEST: usize = 256;
@@ -27,6 +27,10 @@ pub struct Chunk {
     /// The slots' inbound captures and calls, and the shard's calls without a parent, in order.
     /// Their payloads total about 4 MiB at most, and share one allocation.
     pub records: Vec<Record>,
+    /// The slots' gaps in the same time range, in order.
+    pub session_gaps: Vec<SessionGap>,
+    /// The shard's gaps, over its whole retention.
+    pub shard_gaps: ShardGaps,
     /// The reader has now returned every record at or before this timestamp.
     pub through: Timestamp,
     /// The shard's closed timestamp. It is after `through` while the reader is behind.
@@ -44,6 +48,8 @@ pub struct Chunk {
 pub struct Lookup {
     /// The matches of all keys, in `(timestamp, id)` order.
     pub records: Vec<Record>,
+    /// The gaps of the sessions that were looked up, in no order.
+    pub session_gaps: Vec<SessionGap>,
     /// Set if retention purged the start of the time range, through this timestamp.
     pub purged_through: Option<Timestamp>,
 }
@@ -59,6 +65,8 @@ impl Reader {
         let after = std::mem::replace(&mut self.request.range.after, header.through);
         Ok(Chunk {
             records,
+            session_gaps: header.session_gaps,
+            shard_gaps: header.shard_gaps,
             through: header.through,
             closed: header.closed,
             now: header.now,
@@ -142,6 +150,7 @@ impl LogClient {
         let mut lookups = stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
         while let Some(lookup) = lookups.next().await.transpose()? {
             result.records.extend(lookup.records);
+            result.session_gaps.extend(lookup.session_gaps);
             result.purged_through = result.purged_through.max(lookup.purged_through);
         }
         result.records.sort_by_key(|record| (record.header.timestamp, record.header.id));
@@ -159,6 +168,7 @@ impl LogClient {
             let page = self.call(shard, protocol::LOOK_UP, request.clone()).await?;
             let (records, header) = self.open_page(page).await?;
             result.records.extend(records);
+            result.session_gaps.extend(header.session_gaps);
             if header.purged_through > request.range.after {
                 result.purged_through = Some(header.purged_through);
             }

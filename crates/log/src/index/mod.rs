@@ -14,15 +14,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use shadowtee_capture::{RecordHeader, RunId, Timestamp};
+use shadowtee_capture::{RunId, Timestamp};
 
 pub(crate) use self::query::Selection;
 pub(crate) use self::row::{KeySet, Row};
 pub(crate) use self::span::{Extent, Span};
 use crate::TimeRange;
-use crate::batch::{BatchItem, decode_batch};
+use crate::batch::decode_batch;
 use crate::command::{Command, DecodeError};
-use crate::protocol::LookupKey;
 use crate::state::Exclusion;
 
 /// Open rows are grouped by `timestamp >> OPEN_BUCKET_SHIFT`, about 34 ms.
@@ -151,13 +150,11 @@ impl Index {
                 let exclusion = exclusion.unwrap_or_default();
                 let mut offset = entry.len() - batch.len();
                 for (ordinal, (item, length)) in (0..).zip(decode_batch(batch)) {
-                    if let BatchItem::Record(header @ RecordHeader { timestamp, .. }, _) = item
-                        && timestamp > self.tail.closed
-                        && !exclusion.excludes(ordinal, timestamp)
+                    if let Some((row, hash)) = Row::new(&item, entry_index, offset, length)
+                        && row.timestamp > self.tail.closed
+                        && !exclusion.excludes(ordinal, row.timestamp)
                     {
-                        let row = Row::new(&header, entry_index, offset, length);
-                        let hash = LookupKey::get_hash(LookupKey::from_header(&header));
-                        let bucket = self.open_rows.entry(timestamp.0 >> OPEN_BUCKET_SHIFT);
+                        let bucket = self.open_rows.entry(row.timestamp.0 >> OPEN_BUCKET_SHIFT);
                         bucket.or_default().push((row, hash));
                         row_bytes += length as u64;
                     }

@@ -1,6 +1,6 @@
 //! The index's entry for one saved record, and the queries over rows.
 
-use shadowtee_capture::{CaptureKind, RecordHeader, Slot, SlotRange, Timestamp};
+use shadowtee_capture::{CaptureKind, Slot, SlotRange, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::{BatchItem, RecordClass};
@@ -25,30 +25,29 @@ pub(crate) struct Row {
 }
 
 impl Row {
-    pub fn new(header: &RecordHeader, entry_index: u64, offset: usize, length: usize) -> Self {
-        let flags = match header.kind.into() {
+    /// Returns the row and the key hash of `item`, unless it is a refusal.
+    pub fn new(
+        item: &BatchItem,
+        entry_index: u64,
+        offset: usize,
+        length: usize,
+    ) -> Option<(Self, u32)> {
+        let (timestamp, slot) = item.get_position()?;
+        let flags = match item.get_class() {
             RecordClass::Inbound => INBOUND_FLAG,
-            RecordClass::Call => 0,
+            RecordClass::Call | RecordClass::Gap => 0,
             RecordClass::Broadcast => BROADCAST_FLAG,
         };
-        Self {
-            timestamp: header.timestamp,
-            entry_index,
-            offset: offset as u32,
-            length: length as u32,
-            slot_and_flags: header.slot.index() | flags,
-        }
+        let (offset, length, slot_and_flags) = (offset as u32, length as u32, slot.index() | flags);
+        let hash = LookupKey::get_hash(LookupKey::from_item(item));
+        Some((Self { timestamp, entry_index, offset, length, slot_and_flags }, hash))
     }
 
-    /// Returns the header and the payload of the row's record, or `None` if `entry` lacks it.
-    pub fn decode_record(self, entry: &[u8]) -> Option<(RecordHeader, &[u8])> {
+    /// Returns the row's record or gap, or `None` if `entry` lacks it.
+    pub fn decode_item(self, entry: &[u8]) -> Option<BatchItem<'_>> {
         let mut bytes = entry.get(self.offset as usize..)?.get(..self.length as usize)?;
-        match BatchItem::take(&mut bytes)? {
-            BatchItem::Record(header, payload) if header.timestamp == self.timestamp => {
-                Some((header, payload))
-            }
-            _ => None,
-        }
+        let item = BatchItem::take(&mut bytes)?;
+        (item.get_position()?.0 == self.timestamp).then_some(item)
     }
 
     pub fn slot(self) -> Slot {
@@ -91,8 +90,13 @@ impl Row {
 }
 
 impl LookupKey {
-    /// Returns the key that finds the record with `header`. An uncorrelated call has none.
-    pub(crate) fn from_header(header: &RecordHeader) -> Option<Self> {
+    /// Returns the key that finds `item`. An uncorrelated call has none.
+    pub(crate) fn from_item(item: &BatchItem) -> Option<Self> {
+        let header = match item {
+            BatchItem::Record(header, _) => header,
+            BatchItem::Gap { gap, .. } => return Some(Self::Session(gap.slot, gap.session)),
+            BatchItem::Refused(..) => return None,
+        };
         match header.kind {
             CaptureKind::Inbound { session, .. } => Some(Self::Session(header.slot, session)),
             CaptureKind::Call { parent } => Some(Self::Parent(header.slot, parent)),

@@ -1,21 +1,25 @@
 //! Trains the cluster's compression dictionary on saved, and therefore masked, records.
+//!
+//! A dictionary holds fragments of those records, so retention must purge it too. It is therefore
+//! used only for one *lifetime*, a sixteenth of the retained period, and purged with its last record.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shadowtee_capture::{
-    Dictionaries, FormatError, PayloadDecoder, Record, Timestamp, get_dictionary_id,
+    Dictionaries, DictionaryId, FormatError, PayloadDecoder, Record, Timestamp, get_dictionary_id,
 };
 use shadowtee_rpc::Status;
 use tokio::time::sleep;
 
+use super::RETENTION_STEP_COUNT;
 use super::shard::Shard;
-use crate::TimeRange;
 use crate::command::Command;
+use crate::{ActiveDictionary, ShardStatus, TimeRange};
 
 const DICTIONARY_BYTES: usize = 32 << 10;
-/// Dictionaries are never purged, and are part of every snapshot of shard 0.
+/// Dictionaries are part of every snapshot of shard 0.
 const MAX_DICTIONARY_COUNT: usize = 256;
 const MIN_SAMPLE_COUNT: usize = 500;
 const MAX_SAMPLE_COUNT: usize = 2000;
@@ -28,13 +32,16 @@ const MAX_SIZE_RATIO: f64 = 0.9;
 /// The interval between trainings grows from the first value to the second.
 const MIN_TRAINING_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_TRAINING_INTERVAL: Duration = Duration::from_mins(30);
+/// This many trainings, at least, run in a lifetime. The last two renew the dictionary.
+const TRAININGS_PER_LIFETIME: u32 = 6;
 
 impl Shard {
     pub async fn run_dictionary_training(self: Arc<Self>) {
         let (mut training_interval, mut sampled_through) = (MIN_TRAINING_INTERVAL, Timestamp(0));
         loop {
             self.wait_for_leadership().await;
-            sleep(training_interval).await;
+            sleep(training_interval.min(self.get_dictionary_lifetime() / TRAININGS_PER_LIFETIME))
+                .await;
             match self.train_dictionary(sampled_through).await {
                 Ok(Some(through)) => {
                     sampled_through = through;
@@ -46,14 +53,32 @@ impl Shard {
         }
     }
 
+    fn get_dictionary_lifetime(&self) -> Duration {
+        let retained =
+            self.group.read_state(|state| state.now.duration_since(state.purged_through));
+        (retained.min(self.storage.retention_age) / RETENTION_STEP_COUNT)
+            .max(MIN_TRAINING_INTERVAL * TRAININGS_PER_LIFETIME)
+    }
+
+    /// Removes the dictionaries that no record of `shards`, which must be all of them, can use.
+    pub async fn purge_dictionaries(&self, shards: &[ShardStatus]) -> Result<(), Status> {
+        let through =
+            shards.iter().map(|status| status.health.purged_through).min().unwrap_or_default();
+        let is_due = self.group.read_state(|state| {
+            state.dictionaries.iter().any(|(dictionary, _)| dictionary.expires_at <= through)
+        });
+        if is_due { self.propose(Command::PurgeDictionaries(through)).await } else { Ok(()) }
+    }
+
     /// Trains on the newest records after `after`. Returns the end of their range, or `None` if
     /// there are too few.
     async fn train_dictionary(&self, after: Timestamp) -> Result<Option<Timestamp>, Status> {
         self.check_leader()?;
-        let (purged_through, through, known) = self
-            .group
-            .read_state(|state| (state.purged_through, state.closed, state.dictionaries.clone()));
-        let range = TimeRange { after: after.max(purged_through), through };
+        let (now, purged_through, through, known) = self.group.read_state(|state| {
+            (state.now, state.purged_through, state.closed, state.dictionaries.clone())
+        });
+        let lifetime = self.get_dictionary_lifetime();
+        let range = TimeRange { after: after.max(purged_through).max(through - lifetime), through };
         let mut rows = self
             .query_index(purged_through, move |index| {
                 index.select_newest(None, range, MAX_SAMPLE_COUNT)
@@ -63,10 +88,16 @@ impl Shard {
         if rows.len() < MIN_SAMPLE_COUNT || known.len() >= MAX_DICTIONARY_COUNT {
             return Ok(None);
         }
-        let records = self.read_records(rows).await?;
-        let result = tokio::task::spawn_blocking(move || train(&records, &known)).await;
+        let (records, _) = self.read_rows(rows, |_| true).await?;
+        let renewal_end = now + lifetime * 2 / TRAININGS_PER_LIFETIME;
+        let is_expiring = known.last().is_some_and(|(newest, _)| newest.expires_at < renewal_end);
+        let result =
+            tokio::task::spawn_blocking(move || train(&records, &known, is_expiring)).await;
         match result.map_err(|error| Status::Unavailable(error.to_string()))? {
-            Ok(Some(dictionary)) => self.propose(Command::AddDictionary(dictionary)).await?,
+            Ok(Some((id, bytes))) => {
+                let dictionary = ActiveDictionary { id, expires_at: now + lifetime };
+                self.propose(Command::AddDictionary(dictionary, bytes)).await?;
+            }
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "cannot train a dictionary on these records"),
         }
@@ -74,10 +105,15 @@ impl Shard {
     }
 }
 
-/// Returns a dictionary for records like `records`, if it beats the compression that they have.
-fn train(records: &[Record], known: &[Bytes]) -> Result<Option<Bytes>, FormatError> {
+/// Returns a dictionary for records like `records`, if it beats the compression that they have or
+/// the current one `is_expiring`.
+fn train(
+    records: &[Record],
+    known: &[(ActiveDictionary, Bytes)],
+    is_expiring: bool,
+) -> Result<Option<(DictionaryId, Bytes)>, FormatError> {
     let dictionaries = Dictionaries::default();
-    known.iter().for_each(|dictionary| dictionaries.insert(dictionary));
+    known.iter().for_each(|(_, bytes)| dictionaries.insert(bytes));
     let mut decoder = PayloadDecoder::with_dictionaries(dictionaries.clone())?;
     let (mut samples, mut holdout, mut stored_bytes) = (Vec::new(), Vec::new(), 0);
     for (index, record) in records.iter().enumerate() {
@@ -98,8 +134,8 @@ fn train(records: &[Record], known: &[Bytes]) -> Result<Option<Bytes>, FormatErr
     for payload in &holdout {
         new_bytes += compressor.compress(payload)?.len();
     }
-    let is_new = get_dictionary_id(&dictionary).is_some_and(|id| !dictionaries.contains(id));
+    let new_id = get_dictionary_id(&dictionary).filter(|&id| !dictionaries.contains(id));
     let is_better = new_bytes as f64 <= stored_bytes as f64 * MAX_SIZE_RATIO;
     tracing::info!(stored_bytes, new_bytes, is_better, "trained a compression dictionary");
-    Ok((is_new && is_better).then(|| dictionary.into()))
+    Ok(new_id.filter(|_| is_better || is_expiring).map(|id| (id, dictionary.into())))
 }

@@ -11,10 +11,11 @@ use shadowtee_replication::LogEntry;
 use shadowtee_rpc::{Status, WithPayloads};
 
 use super::shard::Shard;
+use crate::batch::BatchItem;
 use crate::command::Command;
 use crate::index::{Index, KeySet, Row, Selection, SpanError};
 use crate::protocol::{LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
-use crate::{ReplicaStatus, ShardHealth, ShardStatus, TimeRange};
+use crate::{ReplicaStatus, SessionGap, ShardHealth, ShardStatus, TimeRange};
 
 const PAGE_BYTES: usize = 4 << 20;
 const ENTRY_READ_BYTES: usize = 1 << 20;
@@ -47,9 +48,8 @@ impl Shard {
         self.wait_until_closed(range.through).await?;
         let key_set = KeySet::new(&keys);
         let keys: HashSet<_> = keys.into_iter().collect();
-        let is_match = |record: &Record| {
-            LookupKey::from_header(&record.header).is_some_and(|key| keys.contains(&key))
-        };
+        let is_match =
+            |item: &BatchItem| LookupKey::from_item(item).is_some_and(|key| keys.contains(&key));
         self.read_page(range, is_match, move |index, range| match newest_count {
             None => index.select(&Selection::Keys(key_set), range, PAGE_BYTES),
             Some(_) if index.closed() < range.through => Ok((Vec::new(), range.after)),
@@ -79,7 +79,7 @@ impl Shard {
     async fn read_page(
         &self,
         range: TimeRange,
-        is_match: impl Fn(&Record) -> bool,
+        is_match: impl Fn(&BatchItem) -> bool,
         select: impl FnOnce(&Index, TimeRange) -> Result<(Vec<Row>, Timestamp), SpanError>
         + Send
         + 'static,
@@ -88,38 +88,48 @@ impl Shard {
         let retained = TimeRange { after: range.after.max(purged_through), ..range };
         let (rows, through) =
             self.query_index(purged_through, move |index| select(index, retained)).await?;
-        let mut records = self.read_records(rows).await?;
-        records.retain(is_match);
+        let (mut records, mut session_gaps) = self.read_rows(rows, is_match).await?;
+        session_gaps.sort_unstable_by_key(|gap| gap.timestamp);
         records.sort_unstable_by_key(|record| (record.header.timestamp, record.header.id));
-        let (closed, now) = self.group.read_state(|state| (state.closed, state.now));
+        let (closed, now, shard_gaps) =
+            self.group.read_state(|state| (state.closed, state.now, state.gaps.clone()));
         let (headers, payloads) =
             records.into_iter().map(|record| (record.header, record.payload)).unzip();
         let through = through.min(range.through).max(range.after);
-        let header = PageHeader { headers, through, closed, now, purged_through };
+        let header =
+            PageHeader { headers, session_gaps, shard_gaps, through, closed, now, purged_through };
         Ok(RecordPage { header, payloads })
     }
 
-    /// Reads the records of `rows`, in log order. Their payloads share one allocation.
-    pub async fn read_records(&self, mut rows: Vec<Row>) -> Result<Vec<Record>, Status> {
+    /// Reads the records and gaps of `rows` that match, in log order. The payloads share one allocation.
+    pub async fn read_rows(
+        &self,
+        mut rows: Vec<Row>,
+        is_match: impl Fn(&BatchItem) -> bool,
+    ) -> Result<(Vec<Record>, Vec<SessionGap>), Status> {
         rows.sort_unstable_by_key(|row| (row.entry_index, row.offset));
         let mut buffer = BytesMut::with_capacity(rows.iter().map(|row| row.length as usize).sum());
-        let mut records = Vec::with_capacity(rows.len());
+        let (mut records, mut gaps) = (Vec::with_capacity(rows.len()), Vec::new());
         for mut group in rows.chunk_by(|a, b| b.entry_index - a.entry_index <= MAX_ENTRY_GAP) {
             while let [first, ..] = group {
                 let last_index = group[group.len() - 1].entry_index;
                 for entry in self.read_entries(first.entry_index, last_index).await? {
                     let row_count = group.partition_point(|row| row.entry_index <= entry.index);
                     for row in group.split_off(..row_count).unwrap_or_default() {
-                        let (header, payload) = row
-                            .decode_record(&entry.command)
-                            .ok_or_else(|| report_damage(row.entry_index))?;
-                        buffer.extend_from_slice(payload);
-                        records.push(Record { header, payload: buffer.split().freeze() });
+                        let item = row.decode_item(&entry.command);
+                        match item.ok_or_else(|| report_damage(row.entry_index))? {
+                            item @ BatchItem::Record(header, payload) if is_match(&item) => {
+                                buffer.extend_from_slice(payload);
+                                records.push(Record { header, payload: buffer.split().freeze() });
+                            }
+                            item @ BatchItem::Gap { gap, .. } if is_match(&item) => gaps.push(gap),
+                            _ => {}
+                        }
                     }
                 }
             }
         }
-        Ok(records)
+        Ok((records, gaps))
     }
 
     /// Reads the entry at `first_index`, and some of those through `last_index`.

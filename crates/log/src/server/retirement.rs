@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::shard::Shard;
 use crate::command::Command;
-use crate::{LogClient, LogError, RetiredProducers, protocol};
+use crate::{LogClient, LogError, RetiredProducers, ShardStatus, protocol};
 
 /// The ledger lists a producer by name for this long after its exit, or for `retention_age`.
 const MAX_LISTING_DURATION: Duration = Duration::from_hours(1);
@@ -32,21 +32,28 @@ impl Shard {
         loop {
             self.wait_for_leadership().await;
             sleep(listing_duration / STEP_COUNT).await;
-            if let Err(error) = advance_retirement(&log, listing_duration).await {
+            let Ok(shards) = log.get_shard_statuses().await else { continue };
+            if let Err(error) = self.purge_dictionaries(&shards).await {
+                tracing::debug!(%error, "postponed the purge of dictionaries");
+            }
+            if let Err(error) = advance_retirement(&log, &shards, listing_duration).await {
                 tracing::debug!(%error, "postponed the retirement of producers");
             }
         }
     }
 }
 
-async fn advance_retirement(log: &LogClient, listing_duration: Duration) -> Result<(), LogError> {
-    let shards = log.get_shard_statuses().await?;
+async fn advance_retirement(
+    log: &LogClient,
+    shards: &[ShardStatus],
+    listing_duration: Duration,
+) -> Result<(), LogError> {
     let current = &shards[0].retired;
     for status in shards.iter().filter(|status| status.retired.step < current.step) {
         log.call(status.shard, protocol::RETIRE, current.clone()).await?;
     }
     let cutoff = shards[0].health.now - listing_duration;
-    match RetiredProducers::build_next_step(&shards, cutoff) {
+    match RetiredProducers::build_next_step(shards, cutoff) {
         Some(next) => log.call(ShardId(0), protocol::RETIRE, next).await,
         None => Ok(()),
     }

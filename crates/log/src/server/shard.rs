@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shadowtee_capture::{DictionaryId, RunId, ShardId, SlotRange, get_dictionary_id};
+use shadowtee_capture::{DictionaryId, RunId, ShardId, SlotRange};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
 use shadowtee_rpc::Status;
@@ -101,6 +101,9 @@ impl Shard {
 
     pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
         self.check_leader()?;
+        if self.group.read_state(|state| state.timeline == 0) {
+            return Err(Status::Unavailable("the shard has no cluster time yet".into()));
+        }
         let mut screened = Cow::Borrowed(&batch[..]);
         if !batch.is_empty() {
             let screening = self.build_screening(&header)?;
@@ -165,7 +168,8 @@ impl Shard {
         id: DictionaryId,
     ) -> Result<Option<Bytes>, Status> {
         let find = |state: &ShardState| {
-            state.dictionaries.iter().find(|bytes| get_dictionary_id(bytes) == Some(id)).cloned()
+            let found = state.dictionaries.iter().find(|(dictionary, _)| dictionary.id == id);
+            found.map(|(_, bytes)| bytes.clone())
         };
         match self.group.read_state(find) {
             Some(dictionary) => Ok(Some(dictionary)),

@@ -4,13 +4,13 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{
-    DropReason, RecordHeader, ShardId, SlotRange, Timestamp, get_dictionary_id,
-};
+use shadowtee_capture::{CaptureKind, DropReason, RecordHeader, ShardId, SlotRange, Timestamp};
 
 use super::ShardState;
 use crate::batch::{BatchItem, RecordClass, decode_batch};
+use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::{AppendHeader, AppendReply, Stamp};
+use crate::{ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
@@ -31,6 +31,8 @@ pub(crate) struct Exclusion {
 }
 
 impl Exclusion {
+    const ALL: Self = Self { duplicate_count: 0, dropped_through: Timestamp::MAX };
+
     pub fn excludes(self, ordinal: u64, timestamp: Timestamp) -> bool {
         ordinal < self.duplicate_count || timestamp <= self.dropped_through
     }
@@ -55,18 +57,18 @@ impl Screening {
     pub fn screen<'a>(&self, batch: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
         let (mut screened, mut offset) = (None::<Vec<u8>>, 0);
         for (item, length) in decode_batch(batch) {
-            let BatchItem::Record(header, _) = item else { break };
-            let class = RecordClass::from(header.kind);
-            if class != RecordClass::Broadcast && !self.slots.contains(header.slot) {
+            let Some((timestamp, slot)) = item.get_position() else { break };
+            if item.get_class() != RecordClass::Broadcast && !self.slots.contains(slot) {
                 return Err(format!(
                     "slot {} is not in this shard's slots {}; the agent and the log must have the \
                      same cluster.shard_count",
-                    header.slot.index(),
+                    slot.index(),
                     self.slots
                 ));
             }
-            match (self.get_refusal(header.timestamp), &mut screened) {
-                (Some(reason), screened) => BatchItem::Refused(class, reason)
+            match (self.get_refusal(timestamp), &mut screened) {
+                (Some(reason), screened) => self
+                    .build_replacement(item, reason)
                     .append_to(screened.get_or_insert_with(|| batch[..offset].to_vec())),
                 (None, Some(screened)) => item.append_to(screened),
                 (None, None) => {}
@@ -77,6 +79,23 @@ impl Screening {
             return Err(format!("the batch has no valid record at byte {offset}"));
         }
         Ok(screened.map_or(Cow::Borrowed(batch), Cow::Owned))
+    }
+
+    /// A late request or gap still marks its session, as soon after the closed timestamp as it can.
+    fn build_replacement(&self, item: BatchItem, reason: DropReason) -> BatchItem<'static> {
+        let (slot, session, replaces_late_request) = match (item, reason) {
+            (
+                BatchItem::Record(
+                    RecordHeader { slot, kind: CaptureKind::Inbound { session, .. }, .. },
+                    _,
+                ),
+                DropReason::Late,
+            ) => (slot, session, true),
+            (BatchItem::Gap { gap, .. }, DropReason::Late) => (gap.slot, gap.session, false),
+            _ => return BatchItem::Refused(item.get_class(), reason),
+        };
+        let gap = SessionGap { timestamp: self.late_through + LATE_GAP_MARGIN, slot, session };
+        BatchItem::Gap { gap, replaces_late_request }
     }
 
     fn get_refusal(&self, timestamp: Timestamp) -> Option<DropReason> {
@@ -126,10 +145,22 @@ impl ShardState {
     pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
-        let dictionary_id = self.dictionaries.last().and_then(|bytes| get_dictionary_id(bytes));
-        let max_batch_bytes = (MAX_IN_FLIGHT_BYTES / self.active_producer_count.max(1))
-            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
-        let producer = self.producers.entry(header.producer).or_default();
+        let newest_dictionary = self.dictionaries.last().map(|&(dictionary, _)| dictionary);
+        let reply = AppendReply {
+            max_batch_bytes: (MAX_IN_FLIGHT_BYTES / self.active_producer_count.max(1))
+                .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES),
+            dictionary: newest_dictionary.filter(|dictionary| dictionary.expires_at > self.now),
+            timeline: self.timeline,
+            ..AppendReply::default()
+        };
+        if header.known_timeline.is_some() && header.known_timeline < self.first_timeline {
+            self.exclusions.insert(self.applied_index, Exclusion::ALL);
+            return AppendReply { is_from_previous_log: true, ..reply };
+        }
+        let producer = self.producers.entry(header.producer).or_insert_with(|| ProducerStatus {
+            complete_through: self.now,
+            ..ProducerStatus::default()
+        });
         if let Some(report) = header.report {
             producer.is_fenced = false;
             if report.version > producer.report.version {
@@ -137,36 +168,39 @@ impl ShardState {
             }
         }
         if producer.is_fenced {
-            let exclusion = Exclusion { duplicate_count: 0, dropped_through: Timestamp::MAX };
-            self.exclusions.insert(self.applied_index, exclusion);
+            self.exclusions.insert(self.applied_index, Exclusion::ALL);
             let next_sequence = producer.next_sequence;
-            return AppendReply { next_sequence, is_fenced: true, max_batch_bytes, dictionary_id };
+            return AppendReply { next_sequence, is_fenced: true, ..reply };
         }
         producer.last_seen = self.now;
 
         let mut exclusion = Exclusion::default();
+        let mut has_untraced_drop = header.untraced_drop_count > producer.untraced_drop_count;
         for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch)) {
             if sequence < producer.next_sequence {
                 exclusion.duplicate_count += 1;
                 continue;
             }
             producer.next_sequence = sequence + 1;
-            let (class, refusal) = match item {
-                BatchItem::Refused(class, reason) => (class, Some(reason)),
-                BatchItem::Record(RecordHeader { timestamp, kind, .. }, _) => {
-                    let refusal =
-                        batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
-                    match refusal {
-                        Some(_) => {
-                            exclusion.dropped_through = exclusion.dropped_through.max(timestamp)
-                        }
-                        None => self.newest = self.newest.max(timestamp),
-                    }
-                    (kind.into(), refusal)
+            let mut class = item.get_class();
+            let mut refusal =
+                if let BatchItem::Refused(_, reason) = item { Some(reason) } else { None };
+            if let Some((timestamp, _)) = item.get_position() {
+                refusal = batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
+                if refusal.is_some() {
+                    exclusion.dropped_through = exclusion.dropped_through.max(timestamp);
+                } else if class != RecordClass::Gap {
+                    self.newest = self.newest.max(timestamp);
                 }
-            };
+            }
+            has_untraced_drop |=
+                refusal.is_some() && matches!(class, RecordClass::Inbound | RecordClass::Gap);
+            if let BatchItem::Gap { replaces_late_request: true, .. } = item {
+                (class, refusal) = (RecordClass::Inbound, Some(DropReason::Late));
+            }
             let counts = match class {
                 RecordClass::Inbound => &mut producer.inbound,
+                RecordClass::Gap => continue,
                 RecordClass::Broadcast if self.shard != ShardId(0) => continue,
                 RecordClass::Call | RecordClass::Broadcast => &mut producer.calls,
             };
@@ -176,14 +210,15 @@ impl ShardState {
             }
         }
         producer.inbound_sequence = producer.inbound_sequence.max(header.inbound_sequence);
+        producer.complete_through = producer.complete_through.max(header.complete_through);
+        producer.untraced_drop_count = producer.untraced_drop_count.max(header.untraced_drop_count);
+        if has_untraced_drop {
+            let through = self.now.max(self.closed) + LATE_GAP_MARGIN;
+            self.gaps.untraced.insert(TimeRange { after: self.closed, through });
+        }
         if exclusion != Exclusion::default() {
             self.exclusions.insert(self.applied_index, exclusion);
         }
-        AppendReply {
-            next_sequence: producer.next_sequence,
-            is_fenced: false,
-            max_batch_bytes,
-            dictionary_id,
-        }
+        AppendReply { next_sequence: producer.next_sequence, ..reply }
     }
 }

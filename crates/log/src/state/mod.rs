@@ -14,9 +14,11 @@ pub(crate) use self::append::{Exclusion, Screening};
 use self::closing::ClosingWindow;
 use self::runs::Run;
 use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versioned};
+use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::AppendReply;
 use crate::{
-    ActiveFingerprint, CommitOutcome, ProducerStatus, RetiredProducers, ShardHealth, ShardStatus,
+    ActiveDictionary, ActiveFingerprint, CommitOutcome, ProducerStatus, RetiredProducers,
+    ShardGaps, ShardHealth, ShardStatus, TimeRange,
 };
 
 const SNAPSHOT_VERSION: u8 = 1;
@@ -37,6 +39,8 @@ pub(crate) struct ShardState {
     /// The index of the last applied command.
     pub applied_index: u64,
     pub timeline: u64,
+    /// The timeline of the first tick. A log that replaces a removed one starts a later timeline.
+    first_timeline: Option<u64>,
     pub now: Timestamp,
     pub closed: Timestamp,
     closing_window: ClosingWindow,
@@ -51,13 +55,14 @@ pub(crate) struct ShardState {
     /// The producers that were neither fenced nor finished at the last tick.
     active_producer_count: usize,
     retired: RetiredProducers,
+    pub gaps: ShardGaps,
     /// The retained entries that the index must filter: appends with records that
     /// were not saved, and commits that were not applied.
     pub exclusions: BTreeMap<u64, Exclusion>,
     pub runs: BTreeMap<RunId, Run>,
     deleted_runs: BTreeSet<RunId>,
     /// The compression dictionaries, oldest first. Only shard 0 has any.
-    pub dictionaries: Vec<Bytes>,
+    pub dictionaries: Vec<(ActiveDictionary, Bytes)>,
 }
 
 impl ShardState {
@@ -66,6 +71,7 @@ impl ShardState {
             shard,
             applied_index: 0,
             timeline: 0,
+            first_timeline: None,
             now: Timestamp(0),
             closed: Timestamp(0),
             closing_window: ClosingWindow::default(),
@@ -77,6 +83,7 @@ impl ShardState {
             producers: BTreeMap::new(),
             active_producer_count: 0,
             retired: RetiredProducers::default(),
+            gaps: ShardGaps::default(),
             exclusions: BTreeMap::new(),
             runs: BTreeMap::new(),
             deleted_runs: BTreeSet::new(),
@@ -103,10 +110,14 @@ impl ShardState {
                 }
                 Ok(Applied::Done)
             }
-            Command::AddDictionary(dictionary) => {
-                if !self.dictionaries.contains(&dictionary) {
-                    self.dictionaries.push(dictionary);
+            Command::AddDictionary(dictionary, bytes) => {
+                if self.dictionaries.iter().all(|(known, _)| known.id != dictionary.id) {
+                    self.dictionaries.push((dictionary, bytes));
                 }
+                Ok(Applied::Done)
+            }
+            Command::PurgeDictionaries(through) => {
+                self.dictionaries.retain(|(dictionary, _)| dictionary.expires_at > through);
                 Ok(Applied::Done)
             }
         };
@@ -116,10 +127,12 @@ impl ShardState {
     fn apply_tick(&mut self, tick: Tick) {
         if tick.timeline > self.timeline {
             self.timeline = tick.timeline;
+            self.first_timeline.get_or_insert(tick.timeline);
             self.timeline_floor = self.newest;
             self.now = tick.now;
             self.closing_window = ClosingWindow::default();
         }
+        let previous_closed = self.closed;
         self.closed = self.closed.max(tick.closed);
         if tick.timeline == self.timeline {
             self.now = self.now.max(tick.now);
@@ -127,10 +140,20 @@ impl ShardState {
         }
         // The closed timestamp stands still during an outage, so an outage fences no producer.
         self.active_producer_count = 0;
-        for producer in self.producers.values_mut() {
-            producer.is_fenced |= producer.last_seen + tick.producer_timeout < self.closed;
-            self.active_producer_count +=
-                usize::from(!producer.is_fenced && !producer.report.is_final);
+        for producer in self.producers.values_mut().filter(|producer| !producer.is_fenced) {
+            producer.is_fenced = producer.last_seen + tick.producer_timeout < self.closed;
+            if producer.report.is_final {
+                continue;
+            }
+            self.active_producer_count += usize::from(!producer.is_fenced);
+            let is_recorder = producer.report.copied == 0 && producer.report.calls_copied > 0;
+            if producer.complete_through < self.closed && !is_recorder {
+                let after = producer.complete_through.max(previous_closed);
+                let gaps = &mut self.gaps;
+                let ranges =
+                    if producer.is_fenced { &mut gaps.untraced } else { &mut gaps.unreported };
+                ranges.insert(TimeRange { after, through: self.closed + LATE_GAP_MARGIN });
+            }
         }
     }
 

@@ -210,6 +210,8 @@ impl ShardState {
         }
         self.purged_through = self.purged_through.max(purge.through);
         self.first_retained_index = self.first_retained_index.max(purge.first_retained_index);
+        self.gaps.untraced.purge(self.purged_through);
+        self.gaps.unreported.purge(self.purged_through);
         self.exclusions = self.exclusions.split_off(&self.first_retained_index);
         Ok(())
     }

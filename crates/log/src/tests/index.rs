@@ -4,6 +4,7 @@ use shadowtee_capture::{Record, ShardId, SlotRange, Timestamp};
 
 use super::replica::*;
 use crate::TimeRange;
+use crate::batch::BatchItem;
 use crate::index::{KeySet, Selection};
 use crate::protocol::LookupKey;
 
@@ -20,7 +21,7 @@ fn finds_a_session_across_spans_blocks_and_the_tail() {
     replica.span_row_count = 1200;
     let records = replica.fill(3000);
     assert_eq!(list_spans(&replica).len(), 2);
-    let get_key = |record: &Record| LookupKey::from_header(&record.header).unwrap();
+    let get_key = |record: &Record| LookupKey::from_item(&BatchItem::from_record(record)).unwrap();
     let keys = [get_key(&records[3]), get_key(&records[4])];
     let range =
         TimeRange { after: records[103].header.timestamp, through: records[2903].header.timestamp };
@@ -49,7 +50,7 @@ fn a_damaged_span_is_never_served_and_is_rebuilt() {
     let records = replica.fill(200);
     let path = list_spans(&replica).remove(1);
     let intact = std::fs::read(&path).unwrap();
-    let session = LookupKey::from_header(&records[0].header).unwrap();
+    let session = LookupKey::from_item(&BatchItem::from_record(&records[0])).unwrap();
     let selections = [Selection::Slots(SlotRange::ALL), Selection::Keys(KeySet::new(&[session]))];
     for offset in (0..intact.len()).step_by(61) {
         let mut damaged = intact.clone();

@@ -44,7 +44,13 @@ pub fn build_record(sequence: u64, timestamp: Timestamp, session_index: u64) -> 
     let slot = Slot::from_hash(session_index * 977);
     let session = SessionId(u128::from(session_index).to_le_bytes());
     let kind = CaptureKind::Inbound { session, call_slot: slot };
-    let header = RecordHeader { timestamp, id: CaptureId::new(PRODUCER, sequence), slot, kind };
+    let header = RecordHeader {
+        timestamp,
+        clock_error_us: 0,
+        id: CaptureId::new(PRODUCER, sequence),
+        slot,
+        kind,
+    };
     Record { header, payload: format!("payload {sequence}").into() }
 }
 
@@ -55,7 +61,7 @@ pub fn build_header(first_sequence: u64, record_count: usize) -> AppendHeader {
         stamp: STAMP,
         first_sequence,
         inbound_sequence,
-        report: None,
+        ..AppendHeader::default()
     }
 }
 
@@ -192,22 +198,30 @@ impl Replica {
     }
 
     /// Returns the closed, retained records of `selection`, read in small pages.
-    pub fn read(&self, selection: &Selection, mut range: TimeRange) -> Vec<Record> {
+    pub fn read(&self, selection: &Selection, range: TimeRange) -> Vec<Record> {
+        let to_record = |item| match item {
+            BatchItem::Record(header, payload) => {
+                Some(Record { header, payload: Bytes::copy_from_slice(payload) })
+            }
+            _ => None,
+        };
+        self.read_items(selection, range).into_iter().filter_map(to_record).collect()
+    }
+
+    pub fn read_items(&self, selection: &Selection, mut range: TimeRange) -> Vec<BatchItem<'_>> {
         range.after = range.after.max(self.state.purged_through);
         range.through = range.through.min(self.index.closed());
-        let mut records = Vec::new();
+        let mut items = Vec::new();
         while !range.is_empty() {
             let (rows, through) = self.index.select(selection, range, 500).unwrap();
             range.after = through;
-            records.extend(rows.iter().map(|row| {
+            items.extend(rows.iter().map(|row| {
                 assert!(row.entry_index >= self.state.first_retained_index);
-                let entry = &self.entries[row.entry_index as usize - 1];
-                let (header, payload) = row.decode_record(entry).unwrap();
-                Record { header, payload: entry.slice_ref(payload) }
+                row.decode_item(&self.entries[row.entry_index as usize - 1]).unwrap()
             }));
         }
-        assert!(records.is_sorted_by_key(|record| record.header.timestamp));
-        records
+        assert!(items.is_sorted_by_key(|item| item.get_position().unwrap().0));
+        items
     }
 
     pub fn read_all(&self) -> Vec<Record> {

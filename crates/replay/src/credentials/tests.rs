@@ -32,6 +32,7 @@ fn get_token(request: &Request) -> String {
 /// Builds a request to `route` that production answered with `status` at Unix time `responded_at`.
 fn build_capture(token: &str, route: &str, status: u16, responded_at: u64) -> Capture {
     let header = RecordHeader {
+        clock_error_us: 0,
         timestamp: to_timestamp(responded_at),
         id: Default::default(),
         slot: Default::default(),

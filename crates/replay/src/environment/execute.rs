@@ -44,7 +44,10 @@ impl Execution {
         let started_at = request.timestamp() - production.capture.latency;
         let incomplete_recording =
             production.calls.len() < request.calls.len() || request.purged_through > started_at;
-        let caveats = Caveats { incomplete_recording, ..session.get_caveats() };
+        let caveats = Caveats {
+            incomplete_recording,
+            ..session.update_caveats(request.continuity, production.capture.latency)
+        };
         Self { production, session_id: request.session, session, caveats, sequence }
     }
 

@@ -9,6 +9,7 @@ use shadowtee_capture::{CaptureKind, DropReason, SessionId, Timestamp};
 use super::Partition;
 use super::dispatch::Job;
 use crate::ReplayError;
+use crate::gaps::{Continuity, GapTable};
 use crate::generations::select_generation;
 use crate::history::{SessionHistory, fetch_histories};
 use crate::intake::{Intake, RecordedRequest};
@@ -22,7 +23,9 @@ const MAX_CAUGHT_UP_LAG: Duration = Duration::from_secs(30);
 impl Partition {
     pub(super) async fn read_log(self: Rc<Self>) -> Result<(), ReplayError> {
         let mut reader = self.log.create_reader(self.assignment.slots, self.initial_cursor);
-        let mut intake = Intake::new(self.context.run.spec.replay.call_window);
+        let replay = &self.context.run.spec.replay;
+        let mut intake = Intake::new(replay.call_window, self.context.host.max_clock_error * 2);
+        let mut gaps = GapTable::new(replay.idle_timeout);
         while intake.released_through() < self.last_timestamp.get() {
             while !self.scheduler.borrow().can_admit(intake.byte_count()) {
                 self.buffer_signal.notified().await;
@@ -32,6 +35,7 @@ impl Partition {
                 return Err(ReplayError::CursorMoved(purged_through));
             }
             self.closed_timestamp.set((chunk.closed, Instant::now()));
+            gaps.add_gaps(chunk.session_gaps, chunk.shard_gaps);
             for record in chunk.records {
                 if matches!(record.header.kind, CaptureKind::Call { .. }) {
                     self.context.has_correlated_calls.set(true);
@@ -49,8 +53,9 @@ impl Partition {
             requests.retain(|request| request.timestamp() <= self.last_timestamp.get());
             let mut histories = self.fetch_histories(&requests).await?;
             for request in requests {
-                self.admit_request(request, &mut histories).await?;
+                self.admit_request(request, &mut histories, &mut gaps).await?;
             }
+            gaps.advance(intake.released_through());
             self.scheduler.borrow_mut().set_admitted_through(intake.released_through());
             self.dispatch_signal.notify_one();
         }
@@ -76,12 +81,17 @@ impl Partition {
 
     async fn admit_request(
         &self,
-        request: RecordedRequest,
+        mut request: RecordedRequest,
         histories: &mut HashMap<SessionId, SessionHistory>,
+        gaps: &mut GapTable,
     ) -> Result<(), ReplayError> {
+        gaps.mark_request(&mut request);
+        if request.continuity != Continuity::default() && self.context.is_keyless(&request) {
+            request.continuity = Continuity::default();
+        }
         let (id, timestamp) = (request.session, request.timestamp());
         let continuation = self.sessions.borrow_mut().continue_session(id, timestamp);
-        let job = match continuation {
+        let mut job = match continuation {
             Continuation::SameSession(session) => {
                 Job { request, session, is_first_of_session: false, history: Vec::new() }
             }
@@ -90,6 +100,12 @@ impl Partition {
                 self.begin_session(request, histories.remove(&id).unwrap_or_default())
             }
         };
+        if let Some(oldest) = job.history.first() {
+            let after = oldest.timestamp() - self.context.run.spec.replay.idle_timeout;
+            let last_gap_at = &mut job.request.continuity.last_gap_at;
+            *last_gap_at =
+                gaps.find_untraced_gap(after, timestamp).unwrap_or_default().max(*last_gap_at);
+        }
         let byte_count =
             job.history.iter().chain([&job.request]).map(RecordedRequest::byte_count).sum();
         self.scheduler.borrow_mut().admit(timestamp, id, byte_count, job);
@@ -97,12 +113,14 @@ impl Partition {
     }
 
     fn begin_session(&self, request: RecordedRequest, history: SessionHistory) -> Job {
-        let SessionHistory { started_at, requests: mut history, missing_through } = history;
+        let SessionHistory { started_at, requests: mut history, missing_through, last_gap_at } =
+            history;
         let is_first_of_session = started_at.is_none();
         let started_at = started_at.unwrap_or(request.timestamp());
         let (session, snapshot_timestamp) = self.create_session(started_at);
         // The snapshot already has the writes of the requests that precede it.
         history.retain(|request| request.timestamp() > snapshot_timestamp);
+        session.has_gap.set(last_gap_at > snapshot_timestamp);
         if missing_through > snapshot_timestamp {
             session.has_gap.set(true);
             if missing_through > self.context.run.start {
@@ -133,11 +151,13 @@ impl Partition {
             let limits = SessionLimits { idle_timeout, max_age: idle_timeout };
             let cursor = timestamp - Duration::from_nanos(1);
             let histories = fetch_histories(&self.log, limits, &[&request], cursor).await?;
-            history.extend(histories.into_values().flat_map(|history| history.requests));
+            let earlier = histories.into_values().next().unwrap_or_default();
+            session.has_gap.set(earlier.last_gap_at > snapshot_timestamp);
+            history = earlier.requests;
             history.retain(|request| request.timestamp() > snapshot_timestamp);
         }
         let was_dropped = previous.as_ref().is_some_and(|old| old.drop_reason.get().is_some());
-        session.has_gap.set(was_dropped);
+        session.has_gap.update(|has_gap| has_gap || was_dropped);
         let session = previous.filter(|_| !was_dropped).unwrap_or_else(|| Rc::new(session));
         self.sessions.borrow_mut().insert(request.session, timestamp, timestamp, session.clone());
         Ok(Job { request, session, is_first_of_session: false, history })

@@ -19,7 +19,7 @@ use crate::process::{read_cpu_us, read_memory_mib, round};
 use crate::{Options, create_trained_masker};
 
 /// The record's header, its index row and its key.
-const RECORD_OVERHEAD_BYTES: usize = 49 + 24 + 8;
+const RECORD_OVERHEAD_BYTES: usize = 53 + 24 + 8;
 
 fn list_headers(headers: &Headers) -> std::vec::IntoIter<(&[u8], &[u8])> {
     headers.iter().map(|(name, value)| (name.as_bytes(), value)).collect::<Vec<_>>().into_iter()

@@ -2,11 +2,8 @@
 
 use std::process::Command;
 
-use shadowtee_config::Config;
-use shadowtee_rpc::Role;
-
 use crate::Options;
-use crate::cluster::{Cluster, LOG_NODES, create_client};
+use crate::cluster::{Cluster, LOG_NODES};
 
 fn run_script(script: &str) -> String {
     let output = Command::new("sh").args(["-ec", script]).output().unwrap();
@@ -37,8 +34,7 @@ pub fn limit_links(cluster: &mut Cluster, mbit: u32, options: &Options) {
         let wrapper = cluster.wrappers.entry(name.into()).or_default();
         wrapper.extend(["nsenter".into(), format!("--net=/run/netns/{name}")]);
     }
-    cluster.config = Config::load(&cluster.path().join("shadowtee.toml")).unwrap();
-    cluster.log = create_client(&cluster.config, Role::Admin);
+    cluster.reload_config();
 }
 
 /// Returns the bytes that this namespace has sent to the log nodes.

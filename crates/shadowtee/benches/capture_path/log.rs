@@ -76,6 +76,7 @@ async fn send_records(
             let mut capture = load.payloads[random.random_range(0..PAYLOAD_COUNT)].clone();
             capture.set_header(RecordHeader {
                 timestamp: now - (start + offset).elapsed(),
+                clock_error_us: 100,
                 id: CaptureId::new(producer, sequence << 16 | u64::from(shard.0)),
                 slot,
                 kind: CaptureKind::Inbound { session: SessionId(random.random()), call_slot: slot },
@@ -94,7 +95,15 @@ async fn send_records(
             }
         });
         let (first_sequence, inbound_sequence) = (sent_count, end_sequence);
-        let header = AppendHeader { producer, stamp, first_sequence, inbound_sequence, report };
+        let header = AppendHeader {
+            producer,
+            stamp,
+            first_sequence,
+            inbound_sequence,
+            complete_through: now,
+            report,
+            ..AppendHeader::default()
+        };
         sent_count = log.append(shard, header, batch.into()).await.unwrap().next_sequence;
         latencies.push(due_at.elapsed());
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use shadowtee_config::Config;
 use shadowtee_tee::{Tee, TeeOptions};
 use shadowtee_testing::wait_until_ok;
 use tokio::time::{Instant, sleep};
@@ -28,7 +27,7 @@ async fn start_hosts(cluster: &mut Cluster, host_count: u64) -> Vec<Tee> {
     let names: Vec<_> = (0..host_count).map(|index| format!("agent-host{index}")).collect();
     let sections = names.iter().map(|name| format!("agent.{name}.idle_priority = false\n"));
     cluster.edit_config(|text| sections.collect::<String>() + &text);
-    cluster.config = Config::load(&cluster.path().join("shadowtee.toml")).unwrap();
+    cluster.reload_config();
     let start_host = |name: &String| {
         cluster.spawn(name);
         let options = TeeOptions::new("tee", cluster.config.get_agent_socket(name));

@@ -82,5 +82,7 @@ async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboot
     }
     let clock_drops = [DropReason::ClockUnsynced, DropReason::Late].map(|r| ledger.dropped.get(r));
     assert_eq!(ledger.dropped.total(), clock_drops.iter().sum::<u64>());
-    assert_eq!(get_request_numbers(&read_captures(&cluster).await).len() as u64, ledger.saved);
+    let captures = read_captures(&cluster).await;
+    assert_eq!(get_request_numbers(&captures).len() as u64, ledger.saved);
+    assert!(captures.iter().all(|capture| (1..=50_000).contains(&capture.header.clock_error_us)));
 }

@@ -88,6 +88,12 @@ impl Cluster {
         std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
     }
 
+    /// Applies the edits of `shadowtee.toml` to `config` and `log`.
+    pub fn reload_config(&mut self) {
+        self.config = Config::load(&self.path().join("shadowtee.toml")).unwrap();
+        self.log = create_client(&self.config, Role::Admin);
+    }
+
     /// Starts the node `ROLE-NUMBER`.
     pub fn spawn(&mut self, name: &str) {
         let config_path = self.config_overrides.get(name).cloned();

@@ -121,3 +121,59 @@ async fn a_node_refuses_to_start_with_another_shard_count() {
     assert!(message.contains("2 shards, but cluster.shard_count is 3"), "{message}");
     assert_eq!(output.status.code(), Some(2));
 }
+
+#[tokio::test]
+async fn retention_purges_a_dictionary_after_its_last_record() {
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '2s'\nretention_age = '8s'").await;
+    let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 20);
+    let mut reader = cluster.log.create_merged_reader(TimeRange::ALL);
+    let mut first_id = None;
+    // The dictionary is renewed, and every record is decodable while it is retained.
+    let last_use = wait_until_ok(async || {
+        for record in reader.read_records().await.unwrap().unwrap() {
+            cluster.log.create_decoder().unwrap().decode(&record).unwrap();
+            first_id = first_id.or(record.get_dictionary_id());
+            if record.get_dictionary_id().is_some_and(|id| Some(id) != first_id) {
+                return Ok(record.header.timestamp);
+            }
+        }
+        Err(format!("no dictionary after {first_id:?}"))
+    })
+    .await;
+    traffic.stop();
+    wait_until_ok(async || match cluster.log.get_dictionary(first_id.unwrap()).await {
+        Ok(None) => Ok(()),
+        _ => Err("the dictionary is still stored".into()),
+    })
+    .await;
+    let shards = cluster.log.get_shard_statuses().await.unwrap();
+    assert!(shards.iter().all(|status| status.health.purged_through >= last_use));
+}
+
+#[tokio::test]
+async fn a_tee_that_outlives_a_teardown_is_counted_from_zero() {
+    let mut cluster = start_cluster("shard_count = 2").await;
+    let tee = cluster.start_host("agent-1").await;
+    for shard_count in [2, 3] {
+        (0..100).for_each(|number| copy_request(&tee, number, 1));
+        copy_undeclared_request(&tee);
+        assert_eq!(cluster.wait_for_requests(101).await.cluster.saved, 100);
+        for name in LOG_NODES.iter().chain(&["controller-1", "agent-1"]) {
+            cluster.stop(name, Signal::KILL);
+        }
+        assert!(cluster.run(&["teardown", "--yes"]).await.status.success());
+        cluster.edit_config(|text| {
+            text.replace("shard_count = 2", &format!("shard_count = {shard_count}"))
+        });
+        cluster.reload_config();
+        cluster.start().await;
+        cluster.spawn("agent-1");
+        cluster.wait_for_ledger(|ledger| !ledger.producers.is_empty()).await;
+    }
+    (0..100).for_each(|number| copy_request(&tee, number, 1));
+    let ledger = cluster
+        .wait_for_ledger(|ledger| ledger.cluster.calls.copied > 0 && ledger.cluster.saved == 100)
+        .await;
+    assert_eq!((ledger.cluster.copied, ledger.producers.len()), (100, 1));
+    assert!(ledger.cluster.calls.copied <= 100 && ledger.cluster.masking_drops.is_empty());
+}

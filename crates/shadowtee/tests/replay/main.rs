@@ -3,5 +3,6 @@
 mod cluster;
 mod failover;
 mod fixture;
+mod gaps;
 mod report_lines;
 mod verdicts;

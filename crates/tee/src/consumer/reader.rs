@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::decode::decode_capture;
 use crate::memory::{CHUNK_BYTES, Descriptor, MAX_CONFIG_BYTES, Segment};
-use crate::{AgentRegion, Direction, TeeCounters, handshake, read_monotonic_clock};
+use crate::{AgentRegion, Direction, DroppedRequest, TeeCounters, handshake, read_monotonic_clock};
 
 /// A position in a tee's queue, with the counts of what precedes it. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +161,30 @@ impl TeeReader {
             }
         }
         counters
+    }
+
+    /// Returns the dropped request at `position`, which counts from 0, if the tee has published it.
+    /// Requests without a session key are not listed.
+    pub fn get_dropped_request(&self, position: u64) -> Option<DroppedRequest> {
+        self.segment.header().drops.get(position)
+    }
+
+    /// Lets the tee reuse the memory of the dropped requests before `position`. Idempotent.
+    pub fn release_dropped_requests(&self, position: u64) {
+        self.segment.header().drops.released_position.fetch_max(position, Release);
+    }
+
+    /// Counts the requests that were dropped, and whose session is unknown.
+    pub fn count_untraced_drops(&self) -> u64 {
+        let drops = &self.segment.header().drops;
+        let mut count = drops.untraced_count.load(Acquire)
+            + u64::from(self.cursor.undecodable_counts[Direction::Inbound as usize]);
+        if self.is_finished() {
+            let counted = TeeCounters::load(&self.segment).inbound.dropped.get(DropReason::Aborted);
+            count += self.read_counters().inbound.dropped.get(DropReason::Aborted) - counted;
+            count += drops.tail.load(Acquire).saturating_sub(drops.released_position.load(Acquire));
+        }
+        count
     }
 
     /// Checks, with one system call, whether the tee has exited.

@@ -11,6 +11,7 @@
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use crate::counters::SharedCounters;
+use crate::dropped::DropQueue;
 
 /// Identifies this file's layout, the frame encoding and the handshake.
 pub(crate) const LAYOUT_VERSION: u32 = 1;
@@ -30,6 +31,7 @@ pub(crate) struct Header {
     pub queue: Queue,
     /// Indexed by `Direction`.
     pub counters: [SharedCounters; 2],
+    pub drops: DropQueue,
     pub settings: Settings,
 }
 

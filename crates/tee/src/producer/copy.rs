@@ -4,7 +4,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use shadowtee_capture::{CallContext, DropReason, Failure, IneligibleReason, SessionHash};
+use shadowtee_capture::{
+    CallContext, DropReason, Failure, IneligibleReason, MonotonicTime, SessionHash,
+};
 use shadowtee_config::SessionKey;
 
 use super::baggage::{Member, Skip, build_baggage};
@@ -12,7 +14,7 @@ use super::ring::{Chain, RingFull};
 use super::session;
 use super::tee::Shared;
 use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, Origin, Summary};
-use crate::{Direction, RequestHead, read_monotonic_clock};
+use crate::{Direction, DroppedRequest, RequestHead, read_monotonic_clock};
 
 /// Receives the parts of one exchange. The default value ignores them.
 ///
@@ -52,6 +54,8 @@ struct Writer {
     summary: Summary,
     /// The response may still create the session, so the exchange is neither sampled nor counted.
     is_provisional: bool,
+    /// Whether the session is sampled and not shed.
+    admission: Result<(), Skip>,
     /// What the request body and the response body may still add.
     body_budgets: [u64; 2],
     has_request_ended: bool,
@@ -85,8 +89,13 @@ impl ExchangeCopy {
             .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
         let decision = match &admission {
             Ok(writer) if writer.is_provisional => Ok(()),
-            Ok(_) => shared.count_decision(direction, Ok(())),
-            Err(skip) => shared.count_decision(direction, Err(*skip)),
+            Ok(writer) => writer.admit(),
+            Err(skip) => {
+                if direction == Direction::Inbound && matches!(skip, Skip::Dropped(_)) {
+                    shared.ring.segment.header().drops.count_untraced();
+                }
+                shared.count_decision(direction, Err(*skip))
+            }
         };
         let mut copy = match decision.and(admission) {
             Ok(writer) => {
@@ -224,10 +233,17 @@ impl ExchangeCopy {
 
     fn stop(&mut self, stop: Stop) {
         let Some(mut writer) = self.writer.take() else { return };
+        if writer.is_provisional
+            && !matches!(stop, Stop::Published | Stop::Dropped(DropReason::Aborted))
+        {
+            // The response, which the tee will not see, may create a session.
+            writer.shared.ring.segment.header().drops.count_untraced();
+        }
         self.outcome = Some(match writer.settle_provisional().err().unwrap_or(stop) {
             Stop::Published => CopyOutcome::Published,
             Stop::Skipped(skip) => skip.into(),
             Stop::Dropped(reason) => {
+                writer.report_drop();
                 let header = writer.shared.ring.segment.header();
                 header.counters[writer.direction as usize].count_dropped(reason);
                 CopyOutcome::Dropped(reason)
@@ -266,7 +282,7 @@ impl Writer {
         }
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
         let id = shared.allocate_id();
-        let mut is_provisional = false;
+        let (mut is_provisional, mut admission) = (false, Ok(()));
         let origin = if direction == Direction::Outbound {
             rules.classify_call(head)?
         } else {
@@ -276,7 +292,11 @@ impl Writer {
                 session.is_none() && matches!(rules.session_key, Some(SessionKey::Cookie(_)));
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
             if !is_provisional {
-                rules.check_session(session, shared.get_shed_ratio())?;
+                admission = rules.check_session(session, shared.get_shed_ratio());
+                // A shed request gets a writer, which reports its session.
+                if let Err(skip @ Skip::Ineligible(_)) = admission {
+                    return Err(skip);
+                }
             }
             Origin::Inbound { session: session.0.to_le_bytes(), call_slot: session.slot() }
         };
@@ -288,6 +308,7 @@ impl Writer {
             chain: Chain::EMPTY,
             summary: Summary { id, origin, scheme, started_at, responded_at: started_at, status },
             is_provisional,
+            admission,
             body_budgets: [rules.max_body_bytes; 2],
             has_request_ended: false,
             has_response_ended: false,
@@ -319,10 +340,30 @@ impl Writer {
             && let Some(rules) = &*self.shared.rules.load()
         {
             let session = SessionHash(u128::from_le_bytes(session));
-            let decision = rules.check_session(session, self.shared.get_shed_ratio());
-            self.shared.count_decision(self.direction, decision).map_err(Stop::Skipped)?;
+            self.admission = rules.check_session(session, self.shared.get_shed_ratio());
+            self.admit().map_err(Stop::Skipped)?;
         }
         Ok(())
+    }
+
+    /// Counts the exchange, and returns the final decision.
+    #[inline]
+    fn admit(&self) -> Result<(), Skip> {
+        let decision = self.shared.count_decision(self.direction, self.admission);
+        if let Err(Skip::Dropped(_)) = decision {
+            self.report_drop();
+        }
+        decision
+    }
+
+    /// Tells the agent that the session lacks this request, unless the request is its own session.
+    fn report_drop(&self) {
+        let Origin::Inbound { session, .. } = self.summary.origin else { return };
+        let session = SessionHash(u128::from_le_bytes(session));
+        if session != SessionHash::from_key(&self.summary.id.0) {
+            let started_at = MonotonicTime(self.summary.started_at);
+            self.shared.ring.segment.header().drops.push(DroppedRequest { session, started_at });
+        }
     }
 
     #[inline]

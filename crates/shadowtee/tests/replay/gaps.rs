@@ -1,0 +1,61 @@
+//! Sessions with a request that was dropped before it was saved.
+
+use serde_json::{Value, json};
+
+use crate::cluster::wait_until;
+use crate::fixture::Fixture;
+
+/// Returns the newest run's verdicts as `LABEL VERDICT REASON`, once there are `count` of them.
+fn list_verdicts(fixture: &Fixture, count: usize) -> Vec<String> {
+    fixture.cluster.wait_for_report(count);
+    let describe = |line: &str| {
+        let line: Value = line.parse().unwrap();
+        let fields = [&line["headers"]["x-label"], &line["verdict"], &line["reason"]];
+        fields.iter().filter_map(|field| field.as_str()).collect::<Vec<_>>().join(" ")
+    };
+    let mut verdicts: Vec<_> = fixture
+        .cluster
+        .read_output(&["report", "--format", "jsonl"])
+        .lines()
+        .map(describe)
+        .collect();
+    verdicts.sort();
+    verdicts
+}
+
+#[test]
+fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
+    let mut fixture = Fixture::start("");
+    let arguments = ["run", "start", "--candidate", "faulty", "--no-control"];
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&arguments);
+    let repeat_charge = json!({ "has_context": true, "fault": "repeat" });
+    fixture.post("tee", "/pay", repeat_charge.clone());
+    // A gap is dated early by its clock error, which is at most 50 ms.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    // The tee drops the first of these as `body_too_large`, and the agent the second as
+    // `undeclared_route`.
+    fixture.post("tee", "/count", json!({ "padding": "x".repeat(9 << 20) }));
+    fixture.post("agent", "/count/undeclared", json!({}));
+    wait_until(|| {
+        let ledger = fixture.cluster.read_json(&["ledger"]).to_string();
+        if ledger.contains("undeclared_route") { Ok(()) } else { Err(ledger) }
+    });
+    for session in ["tee", "agent"] {
+        fixture.post(session, "/count", json!({}));
+    }
+    fixture.post("complete", "/pay", repeat_charge);
+    let gap_verdicts = ["agent inconclusive session_gap", "tee inconclusive session_gap"];
+    assert_eq!(
+        list_verdicts(&fixture, 4),
+        [gap_verdicts[0], "complete mismatch", gap_verdicts[1], "tee mismatch"]
+    );
+
+    // A later run finds the gaps when it rebuilds the sessions.
+    fixture.cluster.read_output(&["run", "stop"]);
+    fixture.cluster.read_output(&arguments);
+    for session in ["tee", "agent"] {
+        fixture.post(session, "/count", json!({}));
+    }
+    assert_eq!(list_verdicts(&fixture, 2), gap_verdicts);
+}
