@@ -74,8 +74,7 @@ async fn retention_by_age_empties_an_idle_log_and_keeps_the_totals() {
 
 #[tokio::test]
 async fn a_full_disk_gives_counted_drops_and_loses_nothing_saved() {
-    // With this lag, a busy machine causes no late or shed capture.
-    let mut cluster = Cluster::create("shard_count = 1\n[storage]\nclosing_lag = '1h'", POLICY);
+    let mut cluster = Cluster::create("shard_count = 1", POLICY);
     // Two replicas get small disks, so the outcome does not depend on which of the three leads.
     for name in &LOG_NODES[1..] {
         let directory = cluster.config.get_node_directory("log", name);
@@ -102,10 +101,6 @@ async fn a_full_disk_gives_counted_drops_and_loses_nothing_saved() {
     cluster.wait_for_ledger(|ledger| ledger.cluster.saved > saved_count + 300).await;
     let ledger = cluster.wait_for_requests(traffic.stop()).await.cluster;
     assert_eq!(ledger.dropped.total(), ledger.dropped.get(DropReason::LogFull), "{ledger:?}");
-    // The preferred leader restarts with a short lag, and closes the captures.
-    cluster.edit_config(|text| text.replace("'1h'", "'1s'"));
-    cluster.stop("log-1", Signal::TERM);
-    cluster.spawn("log-1");
     let numbers = get_request_numbers(&read_captures(&cluster).await);
     assert_eq!(numbers.len() as u64, ledger.saved);
     assert!(numbers[..300].iter().copied().eq(0..300));
