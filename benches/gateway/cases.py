@@ -2,10 +2,11 @@
 
 from dataclasses import dataclass
 
-TEE_PROXIES = ["gateway", "module", "recorder"]
+FRONT_ENDS = ["gateway", "module"]
 TEE_STATES = [
     "healthy",
     "shared_core",
+    "slow_candidate",
     "agent_paused",
     "agent_killed",
     "log_paused",
@@ -14,6 +15,8 @@ TEE_STATES = [
 MIRROR_STATES = ["healthy", "shadow_slow", "shadow_paused"]
 PEAK_RATE = 1333
 BURST_RATE = 4000
+LARGE_BODY_RATE = 150
+"""One core proxies at most 700 requests/s with 1 MB bodies."""
 KIB = 1024
 
 
@@ -33,9 +36,24 @@ class Case:
         return not self.state.startswith("off")
 
     @property
+    def has_tee(self) -> bool:
+        return self.is_copying and self.proxy in [*FRONT_ENDS, "recorder"]
+
+    @property
     def worker_count(self) -> int:
         """One Envoy worker is 80% busy at the burst rate, where queueing hides all else."""
         return 2 if self.rate and self.proxy in ("envoy", "module") else 1
+
+    @property
+    def core_counts(self) -> dict[str, int]:
+        """The number of cores of each role in `Cores`."""
+        return {
+            "proxy": self.worker_count,
+            "agent": int(self.has_tee and self.state != "shared_core"),
+            "load": 1 if self.rate else 2,
+            "upstream": 1 if self.rate else 3,
+            "downstream": (1 if self.rate else 3) if self.is_copying else 0,
+        }
 
     @property
     def baseline(self) -> "Case":
@@ -44,28 +62,38 @@ class Case:
         return Case(proxy, "off", self.rate, self.body_bytes)
 
 
-def list_healthy_cases(rate: int | None, body_bytes: int) -> list[Case]:
-    proxies = ["gateway", "module", "envoy", "nginx"]
-    cases = [Case(proxy, "healthy", rate, body_bytes) for proxy in proxies]
+def list_state_cases(rate: int, body_bytes: int) -> list[Case]:
+    states_by_proxy = {
+        "gateway": ["off", "off_again", *TEE_STATES],
+        "envoy": ["off", "off_again", *MIRROR_STATES],
+        "module": TEE_STATES,
+        "nginx": ["off", *MIRROR_STATES],
+        "direct": ["off"],
+        "recorder": ["healthy"],
+    }
+    return [
+        Case(proxy, state, rate, body_bytes)
+        for proxy, states in states_by_proxy.items()
+        for state in states
+    ]
+
+
+def add_baselines(cases: list[Case]) -> list[Case]:
     return list(dict.fromkeys(each for case in cases for each in (case.baseline, case)))
 
 
+def list_saturation_cases(body_bytes: int) -> list[Case]:
+    proxies = [*FRONT_ENDS, "envoy", "nginx"]
+    return add_baselines([Case(proxy, "healthy", None, body_bytes) for proxy in proxies])
+
+
 SUITES = {
-    "states": [
-        *(Case("gateway", state) for state in ["off", *TEE_STATES, "off_again"]),
-        Case("envoy", "off"),
-        *(Case("module", state) for state in TEE_STATES),
-        *(Case("envoy", state) for state in ["off_again", *MIRROR_STATES]),
-        *(Case("nginx", state) for state in ["off", *MIRROR_STATES]),
-        Case("direct", "off"),
-        Case("recorder", "healthy"),
-    ],
-    "saturation": list_healthy_cases(None, KIB),
-    "sizes": [
-        *list_healthy_cases(PEAK_RATE, KIB),
-        *list_healthy_cases(PEAK_RATE, 16 * KIB),
-        *list_healthy_cases(50, KIB * KIB),
-    ],
-    "saturation_sizes": [*list_healthy_cases(None, 16 * KIB), *list_healthy_cases(None, KIB * KIB)],
-    "outage": [Case("gateway", "log_cut_off"), Case("module", "agent_paused")],
+    "burst": list_state_cases(BURST_RATE, KIB),
+    "burst_16kb": list_state_cases(BURST_RATE, 16 * KIB),
+    "peak": list_state_cases(PEAK_RATE, KIB),
+    "peak_16kb": list_state_cases(PEAK_RATE, 16 * KIB),
+    "large_bodies": list_state_cases(LARGE_BODY_RATE, KIB * KIB),
+    "saturation": list_saturation_cases(KIB),
+    "saturation_sizes": [*list_saturation_cases(16 * KIB), *list_saturation_cases(KIB * KIB)],
+    "outage": add_baselines([Case("gateway", "log_cut_off"), Case("module", "agent_paused")]),
 }

@@ -1,4 +1,4 @@
-"""A controller and three log nodes, with mutual TLS and fsync, to which the agent saves."""
+"""A controller and three log nodes with mutual TLS and fsync, and a candidate that takes 1 s."""
 
 import json
 import signal
@@ -9,22 +9,29 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from gateway.processes import SHADOWTEE, Cores, Process, run_process, wait_until
+from gateway.processes import HTTP_LOAD, SHADOWTEE, Process, run_process, wait_until
 
-CONFIG = """
+CONFIG = f"""
 [cluster]
 credentials_directory = "credentials"
 [capture]
-session_key = { header = "x-customer-id" }
+session_key = {{ header = "x-customer-id" }}
 [storage]
 retention_bytes = "256 MiB"
+[replay]
+candidate = "slow"
+[service.slow]
+command = [{json.dumps(str(HTTP_LOAD))}, "serve", "127.0.0.1:9000", "--delay-ms", "1000"]
+mounts = [{json.dumps(str(HTTP_LOAD))}]
+port = 9000
+[worker.local]
 [agent.local]
 [controller.controller-1]
 address = "127.0.0.1:7400"
 [log]
-log-1 = { address = "127.0.0.1:7401" }
-log-2 = { address = "127.0.0.1:7402" }
-log-3 = { address = "127.0.0.1:7403" }
+log-1 = {{ address = "127.0.0.1:7401" }}
+log-2 = {{ address = "127.0.0.1:7402" }}
+log-3 = {{ address = "127.0.0.1:7403" }}
 """
 POLICY = """
 [inbound."POST /carts/{cart_id}/checkout"]
@@ -54,31 +61,37 @@ class Cluster:
         return subprocess.run(self.build_command(*arguments), capture_output=True, check=False)
 
     def query(self, command: str) -> Any:
-        """Returns the command's JSON output, or None while the cluster cannot answer."""
-        return json.loads(self.run_command(command, "--json").stdout or "null")
+        """Returns the command's JSON output, as soon as the cluster can answer."""
+        outputs = []
+
+        def has_answered() -> bool:
+            outputs.append(self.run_command(command, "--json").stdout)
+            return bool(outputs[-1])
+
+        wait_until(has_answered, f"`shadowtee {command}`")
+        return json.loads(outputs[-1])
 
     def read_saved_count(self) -> int:
-        wait_until(lambda: self.query("ledger") is not None, "the ledger")
         return int(self.query("ledger")["cluster"]["saved"])
 
-    @contextmanager
-    def pause_log(self) -> Iterator[None]:
+    def read_compared_count(self) -> int:
+        return int(self.query("report")["ledger"]["compared"])
+
+    def start_run(self) -> None:
+        command = self.build_command("run", "start", "--no-control")
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+    def pause_log(self) -> None:
         for node in self.log_nodes:
             node.send_signal(signal.SIGSTOP)
-        yield
-        for node in self.log_nodes:
-            node.send_signal(signal.SIGCONT)
 
-    @contextmanager
-    def cut_off_log(self) -> Iterator[None]:
-        """Drops every packet to the log, inside the benchmark's own network namespace."""
+    def cut_off_log(self) -> None:
+        """Drops every packet to the log, inside the case's own network namespace."""
         subprocess.run(["nft", "--file", "-"], input=PARTITION_RULES, text=True, check=True)
-        yield
-        subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
 
 
 @contextmanager
-def run_cluster(directory: Path, cores: Cores) -> Iterator[Cluster]:
+def run_cluster(directory: Path, cores: list[int]) -> Iterator[Cluster]:
     (directory / "shadowtee.toml").write_text(CONFIG)
     (directory / "policy.toml").write_text(POLICY)
     subprocess.run([SHADOWTEE, "init", directory], check=True, stdout=subprocess.DEVNULL)
@@ -87,7 +100,7 @@ def run_cluster(directory: Path, cores: Cores) -> Iterator[Cluster]:
         for name in ["controller-1", "log-1", "log-2", "log-3"]:
             role = name.partition("-")[0]
             command = cluster.build_command(role, "--name", name)
-            node = stack.enter_context(run_process(command, cores.cluster, directory / "nodes.log"))
+            node = stack.enter_context(run_process(command, cores, directory / "output.log"))
             if role == "log":
                 cluster.log_nodes.append(node)
         wait_until(lambda: cluster.run_command("apply").returncode == 0, "`shadowtee apply`")

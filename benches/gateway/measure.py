@@ -1,16 +1,19 @@
-"""Runs one case, with a new proxy and agent."""
+"""Runs one case with processes of its own, and prints the result as JSON."""
 
-import itertools
 import json
 import signal
+import socket
 import subprocess
+import sys
+import tempfile
 import time
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from pathlib import Path
 
 from gateway import proxies
-from gateway.cases import TEE_PROXIES, Case
-from gateway.cluster import Cluster
+from gateway.cases import FRONT_ENDS, Case
+from gateway.cluster import Cluster, run_cluster
 from gateway.processes import (
     HTTP_LOAD,
     Command,
@@ -22,9 +25,11 @@ from gateway.processes import (
     wait_until,
 )
 
-PORTS = itertools.count(10_000)
-MEMORY_SAMPLE_SECONDS = 1
-SETTLE_SECONDS = 0.5
+PROXY_PORT = 8080
+SAMPLE_SECONDS = 0.25
+SETTLE_SECONDS = 0.7
+WARMUP_SECONDS = 1
+SAVING_STATES = ["healthy", "shared_core", "slow_candidate"]
 
 
 @dataclass(frozen=True)
@@ -34,127 +39,175 @@ class Result:
     rate: float
     p50_ms: float | None
     p99_ms: float | None
-    cpu_us: float
-    """Of the proxy and the agent, per request."""
+    proxy_cpu_us: float
+    """Per request."""
+    agent_cpu_us: float
     saved_ratio: float | None
-    """The share of requests that the log saved, for a healthy tee."""
+    """The share of requests that the log saved, in `SAVING_STATES`."""
     resident_mib: list[float]
-    """Of the proxy and the agent, each second. Pages of the ring count in both."""
+    """Of the proxy and the agent, every `SAMPLE_SECONDS`. Pages of the ring count in both."""
+
+
+@dataclass(frozen=True)
+class Sample:
+    time: float
+    cpu_seconds: dict[str, float]
+    resident_mib: float
+
+    @staticmethod
+    def read(processes: dict[str, Process]) -> "Sample":
+        cpu_seconds = {role: process.read_cpu_seconds() for role, process in processes.items()}
+        resident_mib = sum(process.read_resident_mib() for process in processes.values())
+        return Sample(time.monotonic(), cpu_seconds, resident_mib)
+
+    def get_core_count_since(self, earlier: "Sample", role: str) -> float:
+        cpu_seconds = self.cpu_seconds.get(role, 0) - earlier.cpu_seconds.get(role, 0)
+        return cpu_seconds / (self.time - earlier.time)
 
 
 @dataclass(frozen=True)
 class Bench:
-    cluster: Cluster
+    case: Case
     cores: Cores
     seconds: float
+    directory: Path
+    stack: ExitStack
 
-    def start_process(self, stack: ExitStack, command: Command, cores: list[int]) -> Process:
-        output_file = self.cluster.directory / "cases.log"
-        return stack.enter_context(run_process(command, cores, output_file))
+    @property
+    def port(self) -> int:
+        return proxies.UPSTREAM_PORT if self.case.proxy == "direct" else PROXY_PORT
 
-    def start_echo_server(self, stack: ExitStack, port: int, delay_ms: int) -> Process:
+    def start_process(self, command: Command, cores: list[int]) -> Process:
+        return self.stack.enter_context(run_process(command, cores, self.directory / "output.log"))
+
+    def start_echo_server(self, port: int, delay_ms: int, cores: list[int]) -> Process:
         command: Command = [HTTP_LOAD, "serve", f"127.0.0.1:{port}", "--delay-ms", delay_ms]
-        cores = self.cores.upstream if port == proxies.UPSTREAM_PORT else self.cores.shadow
-        server = self.start_process(stack, command, cores)
+        server = self.start_process(command, cores)
         wait_for_port(port)
         return server
 
-    def build_proxy_command(self, case: Case, port: int) -> Command:
-        directory = self.cluster.directory
-        agent_socket = self.cluster.agent_socket if case.is_copying else None
-        match case.proxy:
+    def build_proxy_command(self, agent_socket: Path | None) -> Command:
+        has_mirror = self.case.is_copying and not self.case.has_tee
+        match self.case.proxy:
             case "nginx":
-                return proxies.build_nginx_command(directory, port, case.is_copying)
-            case "envoy":
+                return proxies.build_nginx_command(self.directory, self.port, has_mirror)
+            case "envoy" | "module":
                 return proxies.build_envoy_command(
-                    directory, port, case.worker_count, case.is_copying, None
-                )
-            case "module":
-                return proxies.build_envoy_command(
-                    directory, port, case.worker_count, False, agent_socket
+                    self.directory, self.port, self.case.worker_count, has_mirror, agent_socket
                 )
             case role:
-                return proxies.build_builtin_command(role, port, agent_socket)
+                return proxies.build_builtin_command(role, self.port, agent_socket)
 
-    def start_agent(self, stack: ExitStack, case: Case, port: int) -> Process:
-        is_shared = case.state.startswith("shared")
-        cores = self.cores.proxy[: case.worker_count] if is_shared else self.cores.agent
-        command = self.cluster.build_command("agent", "--name", "local")
-        agent = self.start_process(stack, command, cores)
-        if case.proxy == "recorder":
-            time.sleep(1)  # Calls need no lease, so nothing in the ledger shows readiness.
+    def build_load_command(self, *options: str | float) -> list[str]:
+        return pin_command([HTTP_LOAD, "load", f"127.0.0.1:{self.port}", *options], self.cores.load)
+
+    def send_requests(self, request_count: int) -> None:
+        options = ["--rate=1000", f"--seconds={request_count / 1000}", "--warmup-seconds=0"]
+        subprocess.run(self.build_load_command(*options), stdout=subprocess.DEVNULL, check=True)
+
+    def start_agent(self, cluster: Cluster) -> Process:
+        command = cluster.build_command("agent", "--name", "local")
+        agent = self.start_process(command, self.cores.agent or self.cores.proxy)
+
+        def is_saving() -> bool:
+            self.send_requests(1)
+            return cluster.read_saved_count() > 0
+
+        if self.case.proxy == "recorder":
+            time.sleep(2)  # Calls need no lease, so nothing in the ledger shows readiness.
         else:
-            saved_count = self.cluster.read_saved_count()
-
-            def is_saving() -> bool:
-                probe = [HTTP_LOAD, "load", f"127.0.0.1:{port}", "--rate=20", "--seconds=0.01"]
-                arguments = [*map(str, probe), "--warmup-seconds=0", "--body-bytes=1024"]
-                subprocess.run(arguments, stdout=subprocess.DEVNULL, check=True)
-                return self.cluster.read_saved_count() > saved_count
-
             wait_until(is_saving, "the first saved capture")
-        match case.state:
+        return agent
+
+    def enter_tee_state(self, cluster: Cluster, agent: Process) -> None:
+        match self.case.state:
+            case "slow_candidate":
+                command = cluster.build_command("worker", "--name", "local")
+                self.start_process(command, self.cores.downstream)
+                cluster.start_run()
+                self.send_requests(2000)
+                wait_until(lambda: cluster.read_compared_count() > 0, "the first verdict")
             case "agent_paused":
                 agent.send_signal(signal.SIGSTOP)
             case "agent_killed":
                 agent.send_signal(signal.SIGKILL)
             case "log_paused":
-                stack.enter_context(self.cluster.pause_log())
+                cluster.pause_log()
             case "log_cut_off":
-                stack.enter_context(self.cluster.cut_off_log())
-        return agent
+                cluster.cut_off_log()
 
-    def read_settled_saved_count(self) -> int:
-        previous_count = None
-        while (count := self.cluster.read_saved_count()) != previous_count:
-            previous_count = count
-            time.sleep(SETTLE_SECONDS)
-        return count
+    def start_shadow(self) -> None:
+        delay_ms = 1000 if self.case.state == "shadow_slow" else 0
+        shadow = self.start_echo_server(proxies.SHADOW_PORT, delay_ms, self.cores.downstream)
+        if self.case.state == "shadow_paused":
+            shadow.send_signal(signal.SIGSTOP)
 
-    def start_load(self, case: Case, port: int) -> subprocess.Popen[bytes]:
-        pacing: Command = ["--rate", case.rate] if case.rate else ["--threads", 2]
-        sizes: Command = ["--seconds", self.seconds, "--body-bytes", case.body_bytes]
-        command = [HTTP_LOAD, "load", f"127.0.0.1:{port}", *pacing, *sizes]
-        return subprocess.Popen(pin_command(command, self.cores.load), stdout=subprocess.PIPE)
+    def measure_case(self) -> Result:
+        self.start_echo_server(proxies.UPSTREAM_PORT, 0, self.cores.upstream)
+        cluster, processes = None, {}
+        if self.case.has_tee:
+            cluster = self.stack.enter_context(run_cluster(self.directory, self.cores.downstream))
+        elif self.case.is_copying:
+            self.start_shadow()
+        if self.case.proxy != "direct":
+            command = self.build_proxy_command(cluster.agent_socket if cluster else None)
+            processes["proxy"] = self.start_process(command, self.cores.proxy)
+            wait_for_port(self.port)
+        if cluster:
+            processes["agent"] = self.start_agent(cluster)
+            self.enter_tee_state(cluster, processes["agent"])
+        is_saving = self.case.proxy in FRONT_ENDS and self.case.state in SAVING_STATES
+        return self.measure_load(processes, cluster if is_saving else None)
 
-    def measure_case(self, case: Case) -> Result:
-        with ExitStack() as stack:
-            port = proxies.UPSTREAM_PORT if case.proxy == "direct" else next(PORTS)
-            processes = []
-            if case.proxy != "direct":
-                command = self.build_proxy_command(case, port)
-                processes.append(
-                    self.start_process(stack, command, self.cores.proxy[: case.worker_count])
-                )
-                wait_for_port(port)
-            if case.is_copying and case.proxy in TEE_PROXIES:
-                processes.append(self.start_agent(stack, case, port))
-            elif case.is_copying:
-                delay_ms = 1000 if case.state == "shadow_slow" else 0
-                shadow = self.start_echo_server(stack, proxies.SHADOW_PORT, delay_ms)
-                if case.state == "shadow_paused":
-                    shadow.send_signal(signal.SIGSTOP)
-            return self.measure_load(case, port, processes)
-
-    def measure_load(self, case: Case, port: int, processes: list[Process]) -> Result:
-        is_saving = case.proxy in ("gateway", "module") and case.state.startswith(
-            ("healthy", "shared")
+    def measure_load(self, processes: dict[str, Process], cluster: Cluster | None) -> Result:
+        saved_count = read_settled_saved_count(cluster) if cluster else 0
+        command = self.build_load_command(
+            f"--rate={self.case.rate}" if self.case.rate else "--threads=2",
+            f"--seconds={self.seconds}",
+            f"--warmup-seconds={WARMUP_SECONDS}",
+            f"--body-bytes={self.case.body_bytes}",
         )
-        saved_count = self.read_settled_saved_count() if is_saving else 0
-        cpu_seconds = sum(process.read_cpu_seconds() for process in processes)
-        resident_mib = []
-        with self.start_load(case, port) as load:
-            while True:
-                try:
-                    summary = json.loads(load.communicate(timeout=MEMORY_SAMPLE_SECONDS)[0])
-                    break
-                except subprocess.TimeoutExpired:
-                    resident_mib.append(sum(process.read_resident_mib() for process in processes))
-        saved_count = self.read_settled_saved_count() - saved_count if is_saving else 0
-        cpu_seconds = sum(process.read_cpu_seconds() for process in processes) - cpu_seconds
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
+            time.sleep(WARMUP_SECONDS)
+            samples = [Sample.read(processes)]
+            while samples[-1].time + SAMPLE_SECONDS < samples[0].time + self.seconds:
+                time.sleep(SAMPLE_SECONDS)
+                samples.append(Sample.read(processes))
+            summary = json.loads(load.communicate()[0])
+        saved_count = read_settled_saved_count(cluster) - saved_count if cluster else 0
+        us_per_core = 1e6 / (self.case.rate or summary["rate"])
         return Result(
             **summary,
-            cpu_us=cpu_seconds * 1e6 / summary["request_count"],
-            saved_ratio=saved_count / summary["request_count"] if is_saving else None,
-            resident_mib=resident_mib,
+            proxy_cpu_us=samples[-1].get_core_count_since(samples[0], "proxy") * us_per_core,
+            agent_cpu_us=samples[-1].get_core_count_since(samples[0], "agent") * us_per_core,
+            saved_ratio=saved_count / summary["request_count"] if cluster else None,
+            resident_mib=[round(sample.resident_mib, 1) for sample in samples],
         )
+
+
+def read_settled_saved_count(cluster: Cluster) -> int:
+    count = cluster.read_saved_count()
+    while True:
+        time.sleep(SETTLE_SECONDS)
+        previous_count, count = count, cluster.read_saved_count()
+        if count == previous_count:
+            return count
+
+
+def main() -> None:
+    if [name for _, name in socket.if_nameindex()] != ["lo"]:
+        sys.exit("the network namespace has an interface other than lo; use `make bench-gateway`")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    job = json.loads(sys.argv[1])
+    with tempfile.TemporaryDirectory(prefix="shadowtee-") as directory, ExitStack() as stack:
+        case, cores = Case(**job["case"]), Cores(**job["cores"])
+        try:
+            result = Bench(case, cores, job["seconds"], Path(directory), stack).measure_case()
+        except TimeoutError:
+            print((Path(directory) / "output.log").read_text(), file=sys.stderr)
+            raise
+    print(json.dumps(asdict(result)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,7 +1,5 @@
 """Child processes that are pinned to cores, measured through /proc and killed on exit."""
 
-from __future__ import annotations
-
 import os
 import signal
 import socket
@@ -17,28 +15,19 @@ RELEASE_DIRECTORY = REPOSITORY / "target/release"
 SHADOWTEE = RELEASE_DIRECTORY / "shadowtee"
 HTTP_LOAD = RELEASE_DIRECTORY / "examples/http_load"
 STARTUP_TIMEOUT_SECONDS = 60
-REQUIRED_CORE_COUNT = 15
 
 Command = Sequence[str | Path | int | float]
 
 
 @dataclass(frozen=True)
 class Cores:
-    """The cores of each role. They overlap on a machine with fewer than 15."""
+    """The cores of each role. `downstream` is the cluster, or the target of a mirror."""
 
     proxy: list[int]
     agent: list[int]
     load: list[int]
     upstream: list[int]
-    shadow: list[int]
-    cluster: list[int]
-
-    @staticmethod
-    def assign() -> Cores:
-        available = sorted(os.sched_getaffinity(0), reverse=True)
-        stride = 2 if len(available) >= 2 * REQUIRED_CORE_COUNT else 1  # Skips likely SMT siblings.
-        cores = (available[::stride] * REQUIRED_CORE_COUNT)[:REQUIRED_CORE_COUNT]
-        return Cores(cores[:2], cores[2:3], cores[3:5], cores[5:8], cores[8:10], cores[10:])
+    downstream: list[int]
 
 
 def pin_command(command: Command, cores: list[int]) -> list[str]:

@@ -4,58 +4,84 @@ import math
 from collections.abc import Callable
 from statistics import median
 
-from gateway.cases import SUITES, TEE_STATES, Case
+from gateway.cases import FRONT_ENDS, SUITES, TEE_STATES, Case
 from gateway.measure import Result
 
 Results = dict[Case, list[Result]]
+COLUMNS = "proxy state rps p50_ms p99_ms(min..max) added errors proxy+agent_cpu_us saved% MiB"
+
+
+def get_p50_ms(result: Result) -> float:
+    return math.inf if result.p50_ms is None else result.p50_ms
 
 
 def get_p99_ms(result: Result) -> float:
     return math.inf if result.p99_ms is None else result.p99_ms
 
 
-def list_added(results: Results, case: Case, get_value: Callable[[Result], float]) -> list[float]:
-    """Returns, for each round, how much the case exceeds its baseline of that round."""
-    pairs = zip(results[case], results.get(case.baseline, []), strict=False)
-    return [get_value(result) - get_value(baseline) for result, baseline in pairs]
+def get_cpu_us(result: Result) -> float:
+    return result.proxy_cpu_us + result.agent_cpu_us
 
 
-def format_table(results: Results) -> str:
-    lines = ["proxy state KiB rps p99_ms added_p99_ms(min..max) errors cpu_us saved% peak_MiB"]
-    for case, rounds in results.items():
-        added = list_added(results, case, get_p99_ms) if case.rate and case.state != "off" else []
-        saved_ratios = [each.saved_ratio for each in rounds if each.saved_ratio is not None]
-        cells = [
-            f"{case.proxy} {case.state} {case.body_bytes // 1024}",
-            f"{median(each.rate for each in rounds):.0f}",
-            f"{median(map(get_p99_ms, rounds)):.2f}",
-            f"{median(added):+.2f}({min(added):.2f}..{max(added):.2f})" if added else "-",
-            f"{sum(each.error_count for each in rounds)}",
-            f"{median(each.cpu_us for each in rounds):.0f}",
-            f"{median(saved_ratios) * 100:.0f}" if saved_ratios else "-",
-            f"{max(max(each.resident_mib, default=0) for each in rounds):.0f}",
-        ]
-        lines.append(" ".join(cells))
-    return "\n".join(lines)
+def compute_added(results: Results, case: Case, get_value: Callable[[Result], float]) -> float:
+    """Returns how much the median of the case exceeds the median of its baseline."""
+    return median(map(get_value, results[case])) - median(map(get_value, results[case.baseline]))
 
 
-def summarize_states(results: Results) -> dict[str, float]:
+def format_row(results: Results, case: Case) -> str:
+    rounds = results[case]
+    has_baseline = case.rate and case.state != "off" and case.baseline in results
+    p99s_ms = [get_p99_ms(each) for each in rounds]
+    saved_ratios = [each.saved_ratio for each in rounds if each.saved_ratio is not None]
+    cells = [
+        f"{case.proxy} {case.state}",
+        f"{median(each.rate for each in rounds):.0f}",
+        f"{median(map(get_p50_ms, rounds)):.2f}",
+        f"{median(p99s_ms):.2f}({min(p99s_ms):.2f}..{max(p99s_ms):.2f})",
+        f"{compute_added(results, case, get_p99_ms):+.2f}" if has_baseline else "-",
+        f"{sum(each.error_count for each in rounds)}",
+        f"{median(each.proxy_cpu_us for each in rounds):.0f}"
+        f"+{median(each.agent_cpu_us for each in rounds):.0f}",
+        f"{median(saved_ratios) * 100:.0f}" if saved_ratios else "-",
+        f"{max(max(each.resident_mib) for each in rounds):.0f}",
+    ]
+    return " ".join(cells)
+
+
+def format_tables(results: Results) -> str:
+    """Returns one table for each load."""
+    tables: dict[str, list[str]] = {}
+    for case in results:
+        title = f"{case.body_bytes // 1024} KB bodies, {case.rate or 'unlimited'} requests/s"
+        tables.setdefault(title, [title, COLUMNS]).append(format_row(results, case))
+    return "\n\n".join("\n".join(lines) for lines in tables.values())
+
+
+def summarize_burst(results: Results) -> dict[str, float]:
     def get_added_p99_ms(proxy: str, state: str) -> float:
-        return median(list_added(results, Case(proxy, state), get_p99_ms))
+        return compute_added(results, Case(proxy, state), get_p99_ms)
 
     def get_added_cpu_us(proxy: str) -> float:
-        return median(list_added(results, Case(proxy, "healthy"), lambda result: result.cpu_us))
+        return compute_added(results, Case(proxy, "healthy"), get_cpu_us)
 
-    proxies = ["gateway", "module"]
+    added_p99s_ms = {
+        f"{proxy}_added_p99_ms": max(get_added_p99_ms(proxy, state) for state in TEE_STATES)
+        for proxy in FRONT_ENDS
+    }
+    added_cpu_us = max(map(get_added_cpu_us, FRONT_ENDS))
     return {
-        "added_p99_ms": max(
-            get_added_p99_ms(each, state) for each in proxies for state in TEE_STATES
-        ),
+        "added_p99_ms": max(added_p99s_ms.values()),
+        **added_p99s_ms,
         "control_p99_ms": max(
-            abs(get_added_p99_ms(each, "off_again")) for each in ["gateway", "envoy"]
+            abs(get_added_p99_ms(proxy, "off_again")) for proxy in ["gateway", "envoy"]
         ),
         "recorder_added_p99_ms": get_added_p99_ms("recorder", "healthy"),
-        "added_cpu_ratio_to_envoy": max(map(get_added_cpu_us, proxies)) / get_added_cpu_us("envoy"),
+        "added_cpu_ratio_to_envoy": added_cpu_us / get_added_cpu_us("envoy"),
+        "saved_ratio_in_burst": min(
+            each.saved_ratio or 0
+            for proxy in FRONT_ENDS
+            for each in results[Case(proxy, "healthy")]
+        ),
     }
 
 
@@ -73,7 +99,8 @@ def summarize_saturation(results: Results) -> dict[str, float]:
 
 def summarize_outage(results: Results) -> dict[str, float]:
     """Compares the peak memory of each run's last third with that of its middle third."""
-    series = [result.resident_mib for case in SUITES["outage"] for result in results[case]]
+    cases = [case for case in SUITES["outage"] if case.has_tee]
+    series = [result.resident_mib for case in cases for result in results[case]]
     thirds = [(samples, len(samples) // 3) for samples in series if len(samples) >= 3]
     growths = [max(samples[-size:]) - max(samples[size:-size]) for samples, size in thirds]
     return {"outage_memory_growth_mib": max(growths)} if growths else {}
@@ -87,10 +114,10 @@ def summarize(results: Results, suites: list[str]) -> dict[str, float]:
         "user_error_count": sum(result.error_count for rounds in own_rounds for result in rounds)
     }
     for suite, summarize_suite in [
-        ("states", summarize_states),
+        ("burst", summarize_burst),
         ("saturation", summarize_saturation),
         ("outage", summarize_outage),
     ]:
-        if suite in suites:
+        if suite in suites and all(case in results for case in SUITES[suite]):
             figures |= summarize_suite(results)
     return {key: round(value, 3) for key, value in figures.items()}
