@@ -1,4 +1,4 @@
-.PHONY: baseline deb soak accuracy fault-test bench bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb soak accuracy fault-test bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
 
@@ -24,14 +24,17 @@ test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
 	$(FAULT_TEST) --size short
 
-bench: build
-	python3 benches/run_all.py
-
-bench-gateway: build
+bench-build:
 	@scripts/install-dependencies bench
 	@scripts/install-test-packages python
-	cargo build --release --locked --package shadowtee-proxy --example http_load
-	PYTHONPATH=benches python3 -m gateway $(ARGUMENTS)
+	cargo build --release --locked --workspace --lib --bins --example http_load \
+		--bench copy --bench shedding --bench capture_path --bench replay
+
+bench: bench-build
+	@PYTHONPATH=benches python3 -B benches/run_all.py
+
+bench-gateway: bench-build
+	@PYTHONPATH=benches python3 -B -m gateway $(ARGUMENTS)
 
 accuracy: build test-dependencies
 	@.tools/python/bin/python tests/accuracy/run.py $(ARGUMENTS)

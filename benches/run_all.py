@@ -1,26 +1,55 @@
 """Runs every benchmark that has a target, and merges the JSON objects on their last lines."""
 
 import json
+import os
 import subprocess
 import sys
+import time
 
-COMMANDS = [
-    ["cargo", "bench", "--locked", "--package", "shadowtee-tee", "--bench", "copy"],
-    ["cargo", "bench", "--locked", "--package", "shadowtee-tee", "--bench", "shedding"],
-    ["make", "--silent", "bench-gateway"],
-    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "agent"],
-    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "capture_path", "--", "log"],
-    ["cargo", "bench", "--locked", "-p", "shadowtee", "--bench", "replay"],
+HEADLINE_KEYS = [
+    "added_p99_ms",
+    "added_cpu_ratio_to_envoy",
+    "gateway_throughput_ratio_to_best_peer",
+    "log_cpu_us_per_capture",
+    "compared_per_core_second",
 ]
+
+
+def build_cargo_command(name: str, *arguments: str) -> list[str]:
+    """`--workspace` selects the features that `make bench` has built."""
+    return ["cargo", "bench", "--locked", "--workspace", "--bench", name, "--", *arguments]
+
+
+def build_gateway_command(suite: str, round_count: int) -> list[str]:
+    return [sys.executable, "-B", "-m", "gateway", "--suites", suite, f"--rounds={round_count}"]
+
+
+def list_commands() -> list[list[str]]:
+    cores = (sorted(os.sched_getaffinity(0)) * 6)[-6:]
+    log_node_cores = "/".join(f"{cores[index]},{cores[index + 1]}" for index in [0, 2, 4])
+    return [
+        build_cargo_command("copy"),
+        build_cargo_command("shedding"),
+        build_gateway_command("burst", round_count=7),
+        build_gateway_command("saturation", round_count=3),
+        build_cargo_command("capture_path", "agent"),
+        build_cargo_command("capture_path", "log", "--cpus", log_node_cores),
+        build_cargo_command("replay", "--session-count=20000"),
+    ]
 
 
 def main() -> None:
     figures: dict[str, object] = {}
-    for command in COMMANDS:
-        output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
-        print(output, file=sys.stderr)
-        figures |= json.loads(output.splitlines()[-1])
-    print(json.dumps(figures))
+    user_error_count = 0
+    for command in list_commands():
+        start = time.monotonic()
+        output = subprocess.check_output(command, text=True)
+        print(f"$ {' '.join(command)}  # {time.monotonic() - start:.0f} s\n{output}", flush=True)
+        result = json.loads(output.splitlines()[-1])
+        user_error_count += result.pop("user_error_count", 0)
+        figures |= result
+    headline = {key: figures[key] for key in HEADLINE_KEYS}
+    print(json.dumps(headline | {"user_error_count": user_error_count} | figures))
 
 
 if __name__ == "__main__":

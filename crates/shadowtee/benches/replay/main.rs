@@ -81,8 +81,8 @@ fn main() {
     rates.values_mut().for_each(|rates| rates.sort_unstable());
     let get_median = |has_control| rates[&has_control][arguments.repeat_count / 2];
     let result = json!({
-        "compared_per_core_second": get_median(true),
-        "compared_per_core_second_without_control": get_median(false),
+        "compared_per_core_second": get_median(false),
+        "compared_per_core_second_with_control": get_median(true),
         "runs": { "with_control": rates[&true], "without_control": rates[&false] },
     });
     println!("{result}");
