@@ -8,6 +8,7 @@ from pathlib import Path
 from cluster import Truth
 from host import Host
 
+POLICY_PATH = Path(__file__).resolve().parents[2] / "examples/checkout/policy.toml"
 CUSTOMER_COUNT = 5000
 RESTAURANT_COUNT = 200
 MENU_LENGTH = 12

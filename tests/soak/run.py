@@ -21,7 +21,7 @@ from typing import Any
 import tomli_w
 from cluster import Cluster
 from host import Host, show_progress
-from production import LIVE_TABLES, Production
+from production import LIVE_TABLES, POLICY_PATH, Production
 from resources import Usage, compute_growth, list_nodes, measure_usage
 from scoring import Score
 from services import start_checkout
@@ -44,7 +44,6 @@ KILLED_NODES = [
 RETENTION_DAYS = 2
 MIN_CORRECT_RATIO = 0.99
 MAX_GROWTH_RATIO = 1.5
-POLICY_PATH = Path(__file__).resolve().parents[2] / "examples/checkout/policy.toml"
 
 
 def parse_arguments() -> argparse.Namespace:
