@@ -21,6 +21,8 @@ use crate::cluster::{Cluster, build_command, find_processes, wait_until};
 use crate::workload::{POLICY, Traffic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MEMORY_BATCH_COUNT: u64 = 500_000;
+const SESSION_LIFETIME: Duration = Duration::from_hours(2);
 
 #[derive(Parser)]
 struct Arguments {
@@ -51,6 +53,7 @@ fn main() {
     }
     let mut cluster = start_cluster();
     let traffic = Traffic {
+        first_session: 0,
         session_count: arguments.session_count,
         request_rate: arguments.request_rate,
         is_one_request_per_session: arguments.memory,
@@ -98,11 +101,14 @@ fn start_cluster() -> Cluster {
         cluster.spawn(name, build_command(&program).args(arguments));
         wait_until(|| TcpStream::connect(address).map_err(|error| error.to_string()));
     }
-    let mut settings = String::from(
+    let mut settings = format!(
         "cluster.shard_count = 1
          capture.session_key.cookie = 'sid'
          storage.closing_lag = '5s'
-         replay = { candidate = 'faulty', control = 'correct' }\n",
+         replay.candidate = 'faulty'
+         replay.control = 'correct'
+         replay.idle_timeout = '{SESSION_LIFETIME:?}'
+         replay.max_age = '{SESSION_LIFETIME:?}'\n",
     );
     for variant in ["correct", "faulty"] {
         settings += &format!(
@@ -164,16 +170,25 @@ fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Val
 
 fn measure_memory(cluster: &mut Cluster, traffic: Traffic) -> Value {
     let worker_id = cluster.start_worker("first");
+    let started_at = Instant::now();
     cluster.read_output(&["run", "start"]);
-    traffic.send(cluster.gateway);
-    let report = loop {
-        let report = cluster.read_json(&["report"]);
-        if report["ledger"]["pending"] == 0 && report["ledger"]["in_flight"] == 0 {
-            break report;
+    // Sending in batches keeps the worker from shedding, and replaces the copies that were dropped.
+    let (mut first_session, mut session_count, mut report) = (0, 0, Value::Null);
+    while session_count < traffic.session_count {
+        let batch_count = MEMORY_BATCH_COUNT.min(traffic.session_count - session_count);
+        Traffic { first_session, session_count: batch_count, ..traffic }.send(cluster.gateway);
+        first_session += batch_count;
+        let is_settled = |ledger: &Value| {
+            ledger["copied"] == first_session && ledger["pending"] == 0 && ledger["in_flight"] == 0
+        };
+        while !is_settled(&report["ledger"]) {
+            std::thread::sleep(POLL_INTERVAL);
+            report = cluster.read_json(&["report"]);
         }
-        std::thread::sleep(POLL_INTERVAL);
-    };
-    let session_count = report["ledger"]["compared"].as_u64().unwrap();
+        session_count = report["ledger"]["compared"].as_u64().unwrap();
+        eprintln!("{}", report["ledger"]);
+    }
+    assert!(started_at.elapsed() < SESSION_LIFETIME, "the first sessions have ended");
     let worker_bytes = read_memory_bytes(worker_id, "VmRSS");
     json!({
         "live_session_count": session_count,

@@ -108,6 +108,8 @@ pub async fn serve(arguments: &[String]) {
 
 #[derive(Clone, Copy)]
 pub struct Traffic {
+    /// The index of the first session, which determines its content.
+    pub first_session: u64,
     pub session_count: u64,
     pub request_rate: u64,
     /// If set, each session has a customer of its own and only creates its cart.
@@ -132,7 +134,8 @@ impl Traffic {
                 for index in (client_index..self.session_count).step_by(CLIENT_COUNT as usize) {
                     let offset = Duration::from_secs_f64(index as f64 / session_rate);
                     tokio::time::sleep_until(started_at + offset).await;
-                    wrong_count += self.send_session(&client, gateway, index).await;
+                    wrong_count +=
+                        self.send_session(&client, gateway, self.first_session + index).await;
                 }
                 wrong_count
             });
