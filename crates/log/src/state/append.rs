@@ -14,11 +14,6 @@ use crate::{ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
-/// The producers of a shard share this many bytes in flight, whatever their number and backlog. It
-/// bounds the queues on the leader's link, which Raft's messages share. See `journal/flow-control.md`.
-const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
-const MIN_BATCH_BYTES: usize = 4 << 10;
-const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// The records of one entry that are on disk but not saved. This happens only to a retry, or when
 /// a tick or an activation is committed between the leader's screening and the append.
@@ -145,10 +140,10 @@ impl ShardState {
     pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
+        self.flow.add_batch(batch.len());
         let newest_dictionary = self.dictionaries.last().map(|&(dictionary, _)| dictionary);
         let reply = AppendReply {
-            max_batch_bytes: (MAX_IN_FLIGHT_BYTES / self.active_producer_count.max(1))
-                .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES),
+            max_batch_bytes: self.flow.get_max_batch_bytes(),
             dictionary: newest_dictionary.filter(|dictionary| dictionary.expires_at > self.now),
             timeline: self.timeline,
             ..AppendReply::default()

@@ -2,6 +2,7 @@
 
 mod append;
 mod closing;
+mod flow;
 mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
 
 pub(crate) use self::append::{Exclusion, Screening};
 use self::closing::ClosingWindow;
+use self::flow::FlowControl;
 use self::runs::Run;
 use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versioned};
 use crate::gap::LATE_GAP_MARGIN;
@@ -52,8 +54,7 @@ pub(crate) struct ShardState {
     pub first_retained_index: u64,
     pub active_fingerprint: Option<ActiveFingerprint>,
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
-    /// The producers that were neither fenced nor finished at the last tick.
-    active_producer_count: usize,
+    flow: FlowControl,
     retired: RetiredProducers,
     pub gaps: ShardGaps,
     /// The retained entries that the index must filter: appends with records that
@@ -81,7 +82,7 @@ impl ShardState {
             first_retained_index: 0,
             active_fingerprint: None,
             producers: BTreeMap::new(),
-            active_producer_count: 0,
+            flow: FlowControl::default(),
             retired: RetiredProducers::default(),
             gaps: ShardGaps::default(),
             exclusions: BTreeMap::new(),
@@ -132,20 +133,20 @@ impl ShardState {
             self.now = tick.now;
             self.closing_window = ClosingWindow::default();
         }
-        let previous_closed = self.closed;
+        let (previous_closed, previous_now) = (self.closed, self.now);
         self.closed = self.closed.max(tick.closed);
         if tick.timeline == self.timeline {
             self.now = self.now.max(tick.now);
             self.closing_window.add_tick(self.now, self.closed);
         }
         // The closed timestamp stands still during an outage, so an outage fences no producer.
-        self.active_producer_count = 0;
+        let mut active_count = 0;
         for producer in self.producers.values_mut().filter(|producer| !producer.is_fenced) {
             producer.is_fenced = producer.last_seen + tick.producer_timeout < self.closed;
             if producer.report.is_final {
                 continue;
             }
-            self.active_producer_count += usize::from(!producer.is_fenced);
+            active_count += u64::from(!producer.is_fenced);
             let is_recorder = producer.report.copied == 0 && producer.report.calls_copied > 0;
             if producer.complete_through < self.closed && !is_recorder {
                 let after = producer.complete_through.max(previous_closed);
@@ -155,6 +156,7 @@ impl ShardState {
                 ranges.insert(TimeRange { after, through: self.closed + LATE_GAP_MARGIN });
             }
         }
+        self.flow.add_tick(self.now.duration_since(previous_now), active_count);
     }
 
     /// Returns the status without the retained captures, which `Index::complete_status` adds.

@@ -132,15 +132,15 @@ fn screening_rejects_truncated_batches_and_foreign_slots() {
 }
 
 #[test]
-fn active_producers_share_a_fixed_number_of_bytes_in_flight() {
+fn active_producers_share_the_bytes_in_flight() {
     let mut replica = create_replica();
-    for index in 1..512_u64 {
+    for index in 1..128_u64 {
         let producer = ProducerId(index.to_be_bytes());
         replica.append(AppendHeader { producer, ..build_header(0, 0) }, &[]);
     }
     replica.append(build_header(0, 0), &[]);
     replica.advance(TICK);
-    assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, (8 << 20) / 512);
+    assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, (1 << 20) / 128);
     replica.advance(PRODUCER_TIMEOUT + 2 * CLOSING_LAG);
     assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, 1 << 20);
 }

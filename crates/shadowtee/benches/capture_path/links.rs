@@ -19,15 +19,14 @@ pub fn limit_links(cluster: &mut Cluster, mbit: u32, options: &Options) {
         "mount -t tmpfs tmpfs /run; ip link set lo up; ip link add switch type bridge
          ip address add 192.0.2.100/24 dev switch; ip link set switch up",
     );
-    let Options { mtu, queue_ms, .. } = options;
-    let limit = format!("root tbf rate {mbit}mbit burst 128kb latency {queue_ms}ms");
+    let mtu = options.mtu;
     for (number, name) in (1..).zip(LOG_NODES) {
         run_script(&format!(
             "ip netns add {name}
              ip link add name {name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {name}
-             ip link set dev {name} master switch up; tc qdisc add dev {name} {limit}
+             ip link set dev {name} master switch up
              ip -n {name} address add 192.0.2.{number}/24 dev eth0; ip -n {name} link set lo up
-             ip -n {name} link set eth0 up; tc -n {name} qdisc add dev eth0 {limit}"
+             ip -n {name} link set eth0 up"
         ));
         let address = &cluster.config.log_nodes[name].address;
         cluster.edit_config(|text| text.replace(address, &format!("192.0.2.{number}:7000")));
@@ -35,6 +34,16 @@ pub fn limit_links(cluster: &mut Cluster, mbit: u32, options: &Options) {
         wrapper.extend(["nsenter".into(), format!("--net=/run/netns/{name}")]);
     }
     cluster.reload_config();
+    set_link_rate(mbit, options);
+}
+
+pub fn set_link_rate(mbit: u32, options: &Options) {
+    let limit = format!("root tbf rate {mbit}mbit burst 128kb latency {}ms", options.queue_ms);
+    for name in LOG_NODES {
+        run_script(&format!(
+            "tc qdisc replace dev {name} {limit}; tc -n {name} qdisc replace dev eth0 {limit}"
+        ));
+    }
 }
 
 /// Returns the bytes that this namespace has sent to the log nodes.

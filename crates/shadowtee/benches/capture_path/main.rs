@@ -69,6 +69,9 @@ struct Options {
     /// Limits each direction of each log node's link. It needs new network and mount namespaces.
     #[arg(long)]
     link_mbit: Option<u32>,
+    /// The rate of those links from the pause on.
+    #[arg(long, requires = "link_mbit")]
+    degraded_mbit: Option<u32>,
     /// The MTU of those links.
     #[arg(long, default_value_t = 1500)]
     mtu: u32,

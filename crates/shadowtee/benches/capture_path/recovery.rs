@@ -14,12 +14,12 @@ use tokio::time::{Instant, sleep};
 use crate::Options;
 use crate::agent::generate_load;
 use crate::cluster::{Cluster, LOG_NODES};
-use crate::links::read_sent_bytes;
+use crate::links::{read_sent_bytes, set_link_rate};
 use crate::process::round;
 
 const WARM_UP_DURATION: Duration = Duration::from_secs(20);
 const PAUSE_DURATION: Duration = Duration::from_secs(8);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The log has recovered when the copies without an outcome are at most this many seconds of load.
 const RECOVERED_BACKLOG_SECONDS: u64 = 2;
 
@@ -55,6 +55,7 @@ pub async fn measure_recovery(cluster: &mut Cluster, options: &Options) -> Value
     let initial = cluster.wait_for_ledger(|_| true).await.cluster;
     let (initial_sent_bytes, initial_election_count) = (read_sent_bytes(), count_elections());
     LOG_NODES.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    options.degraded_mbit.inspect(|&mbit| set_link_rate(mbit, options));
     sleep(PAUSE_DURATION).await;
     LOG_NODES.iter().for_each(|name| cluster.signal(name, Signal::CONT));
 
@@ -64,8 +65,10 @@ pub async fn measure_recovery(cluster: &mut Cluster, options: &Options) -> Value
         sleep(POLL_INTERVAL).await;
         ledger = log.get_ledger().await.map_or(ledger, |ledger| ledger.cluster);
         let backlog = count_copies().saturating_sub(ledger.saved + ledger.dropped.total());
+        let (seconds, saved) = (resumed_at.elapsed().as_secs_f64(), ledger.saved - initial.saved);
+        eprintln!("{seconds:5.1} s: {saved} saved, {backlog} without an outcome");
         recovery_seconds = (backlog <= rate * RECOVERED_BACKLOG_SECONDS)
-            .then(|| recovery_seconds.unwrap_or(round(resumed_at.elapsed().as_secs_f64())));
+            .then(|| recovery_seconds.unwrap_or(round(seconds)));
     }
     is_stopped.store(true, Relaxed);
     load.join().unwrap();
