@@ -1,16 +1,14 @@
-//! The time to rewrite, compare and summarize one request: `cargo bench -p shadowtee-diff`.
+//! The time to compare one request with a 1 KB response: `cargo bench -p shadowtee-diff --bench compare`.
 
-use std::hint::black_box;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+mod support;
 
-use shadowtee_capture::*;
-use shadowtee_config::CompareConfig;
-use shadowtee_diff::*;
-use shadowtee_masking::{Key, Masker, Policy};
-use shadowtee_verdict::{RunSummary, VerdictKind};
+use std::time::Duration;
 
-const ITERATION_COUNT: u32 = 20_000;
+use shadowtee_capture::{Headers, Outcome, Response};
+use shadowtee_verdict::VerdictKind;
+use support::{Benchmark, build_capture, create_masker};
+
+const ROUND_DURATION: Duration = Duration::from_millis(150);
 const ROUND_COUNT: usize = 7;
 /// An order's identifier in production, the control and the candidate.
 const ORDER_IDS: [u64; 3] = [1001, 1_000_000_001, 1_000_000_002];
@@ -33,67 +31,11 @@ fn build_outcome(order_id: u64, second: usize, total: u64) -> Outcome {
     Outcome::Response(Response { status: 200, headers, body: body.into(), ..Response::default() })
 }
 
-fn build_capture(outcome: Outcome) -> Capture {
-    let headers =
-        [("accept", "application/json"), ("x-customer-id", "77"), ("x-request-id", "r1-4711-3")];
-    let request = Request {
-        method: "GET".into(),
-        target: "/orders/1001".into(),
-        headers: Headers::from_iter(headers),
-        ..Request::default()
-    };
-    let kind = CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
-    let header = RecordHeader {
-        timestamp: Timestamp(1),
-        clock_error_us: 0,
-        id: CaptureId::default(),
-        slot: Slot::default(),
-        kind,
-    };
-    Capture {
-        header,
-        route: "/orders/{order_id}".into(),
-        latency: Duration::ZERO,
-        exchange: Exchange { request, outcome },
-    }
-}
-
 /// Prints the least and the greatest time per request over the rounds.
 fn measure(name: &str, [production, control, candidate]: [Outcome; 3], expected: VerdictKind) {
-    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::default());
-    let comparator = Comparator::new(&CompareConfig::default(), Arc::new(masker));
-    let (capture, effects) = (build_capture(production), Effects::default());
-    let (mut session, mut summary) = (SessionState::default(), RunSummary::default());
-    let reply =
-        |outcome: &Outcome| Reply { outcome: outcome.clone(), latency: Duration::ZERO, calls: &[] };
-    let rounds = [(); ROUND_COUNT].map(|()| {
-        let started_at = Instant::now();
-        for _ in 0..ITERATION_COUNT {
-            black_box(comparator.rewrite_request(&mut session, &capture));
-            let production = Production { capture: capture.clone(), calls: Vec::new() };
-            let pending = comparator.compare_responses(
-                &mut session,
-                production,
-                reply(&candidate),
-                Some(reply(&control)),
-            );
-            let comparison = comparator.finish(
-                &mut session,
-                pending,
-                &effects,
-                Some(&effects),
-                Caveats::default(),
-            );
-            assert_eq!(comparison.verdict.kind, expected);
-            summary.add(&comparison);
-        }
-        started_at.elapsed() / ITERATION_COUNT
-    });
-    println!(
-        "{name:32} {:.2?} to {:.2?}",
-        rounds.iter().min().unwrap(),
-        rounds.iter().max().unwrap()
-    );
+    let benchmark = Benchmark { capture: build_capture(production), control, candidate, expected };
+    let rounds = benchmark.measure_rounds(create_masker(""), "", ROUND_DURATION, ROUND_COUNT);
+    println!("{name:32} {:.2?} to {:.2?}", rounds[0], rounds[ROUND_COUNT - 1]);
 }
 
 fn main() {
