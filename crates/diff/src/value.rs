@@ -178,8 +178,9 @@ impl Decimal {
         integer.checked_mul(if self.is_negative { -factor } else { factor })
     }
 
+    /// XXH3 combines a short input and its seed by XOR, so small seeds would make 101 and 1070 collide.
     fn to_seed(&self) -> u64 {
-        (self.exponent as u64) << 1 | u64::from(self.is_negative)
+        xxh3_64(&(self.exponent << 1 | i64::from(self.is_negative)).to_le_bytes())
     }
 }
 

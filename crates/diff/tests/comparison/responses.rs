@@ -180,6 +180,16 @@ fn rules_decide_the_verdict_and_what_is_listed() {
 }
 
 #[test]
+fn an_unordered_array_of_many_numbers_is_paired_by_value() {
+    let ascending: Vec<_> = (-2000..2000).collect();
+    let descending: Vec<_> = ascending.iter().rev().collect();
+    let [sorted, reversed] = [format!("{ascending:?}"), format!("{descending:?}")]
+        .map(|tags| respond_ok(&format!(r#"{{"tags":{tags}}}"#)));
+    let sides = [sorted.clone(), sorted, reversed];
+    assert_eq!(Session::with_rules(RULES).describe("GET /a", sides), "match");
+}
+
+#[test]
 fn only_the_rules_that_applied_count_as_used() {
     let sides = [r#"{"debug":1,"km":1}"#, r#"{"debug":1,"km":1}"#, r#"{"debug":2,"km":9}"#];
     let comparison = Session::with_rules(RULES).compare("GET /a", sides.map(respond_ok));
