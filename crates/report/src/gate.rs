@@ -54,6 +54,9 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     if report.verdicts.conclusive() == 0 {
         return Some("no request has a conclusive verdict".into());
     }
+    if let digests @ [_, _, ..] = &report.run.candidate.image_digests[..] {
+        return Some(format!("the candidate ran several images: {}", digests.join(", ")));
+    }
     let ledger = &report.ledger;
     let compared_ratio = ledger.compared as f64 / (ledger.copied - ledger.in_flight).max(1) as f64;
     let minimum = input.compare.gate.min_compared_ratio;

@@ -96,6 +96,8 @@ pub struct ServiceDescription {
     pub name: String,
     /// Its program and arguments.
     pub command: Vec<String>,
+    /// The IDs of the images that the workers ran. There are several if the image was replaced.
+    pub image_digests: Vec<String>,
 }
 
 /// The refused attempts of one side to reach one destination.
@@ -185,7 +187,7 @@ impl Report {
         let routes = list_routes(&policy, summary);
         let rule_names = run.spec.compare.rules.iter().map(ToString::to_string);
         let mut report = Self {
-            run: describe_run(run),
+            run: describe_run(run, summary),
             ledger: ledger.clone(),
             verdicts: summary.verdicts,
             inconclusive_reasons: summary.count_inconclusive_reasons(),
@@ -215,16 +217,17 @@ impl Report {
     }
 }
 
-fn describe_run(run: &Run) -> RunDescription {
-    let describe = |service: &NamedService| ServiceDescription {
+fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
+    let describe = |side, service: &NamedService| ServiceDescription {
+        image_digests: summary.image_digests.get(&side).into_iter().flatten().cloned().collect(),
         name: service.name.clone(),
         command: service.config.command.clone(),
     };
     RunDescription {
         id: run.id,
         state: run.state,
-        candidate: describe(&run.spec.candidate),
-        control: run.spec.control.as_ref().map(describe),
+        candidate: describe(Side::Candidate, &run.spec.candidate),
+        control: run.spec.control.as_ref().map(|control| describe(Side::Control, control)),
         start: run.start.to_string(),
         end: run.end.as_ref().map(Timestamp::to_string),
         masking_fingerprint: run.policy.fingerprint,

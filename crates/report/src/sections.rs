@@ -139,8 +139,11 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
 
 fn build_identity(report: &Report) -> Block<'_> {
     let run = &report.run;
-    let describe =
-        |service: &ServiceDescription| format!("{} ({})", service.name, service.command.join(" "));
+    let describe = |service: &ServiceDescription| {
+        let images = service.image_digests.iter().map(|digest| format!("image {digest}"));
+        let command = (!service.command.is_empty()).then(|| service.command.join(" "));
+        format!("{} ({})", service.name, Vec::from_iter(images.chain(command)).join(", "))
+    };
     let state = run.state;
     let control = run
         .control

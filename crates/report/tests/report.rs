@@ -121,6 +121,20 @@ fn the_gate_fails_without_comparisons_whatever_its_settings() {
 }
 
 #[test]
+fn the_report_names_the_image_and_the_gate_fails_if_the_candidate_ran_two() {
+    let mut results = build_results(10);
+    let mut commit = RunSummary::default();
+    commit.add_image_digest(Side::Candidate, "sha256:1a");
+    commit.add_image_digest(Side::Control, "sha256:2b");
+    (0..2).for_each(|_| results.summary.merge(&commit));
+    let html = render_html(&build_report(&results, ""));
+    assert!(html.contains("v2 (image sha256:1a, v2)") && html.contains("v1 (image sha256:2b, v1)"));
+    assert_eq!(list_failed_checks(&results, ""), [""; 0]);
+    results.summary.add_image_digest(Side::Candidate, "sha256:3c");
+    assert_eq!(list_failed_checks(&results, ""), ["comparisons"]);
+}
+
+#[test]
 fn the_gate_fails_on_too_little_coverage() {
     assert_eq!(
         list_failed_checks(&build_results(9), "gate.optional_routes = ['GET *']"),

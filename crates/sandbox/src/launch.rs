@@ -98,6 +98,10 @@ impl Launch {
         Ok(Self { namespace, request: Arc::new(request), image: image.map(Arc::new) })
     }
 
+    pub(crate) fn get_image_digest(&self) -> Option<String> {
+        self.image.as_ref().map(|image| image.digest.clone())
+    }
+
     /// The command line, for messages.
     pub(crate) fn format_command(&self) -> String {
         match &self.request.program {

@@ -44,6 +44,7 @@ pub struct Service {
     address: SocketAddr,
     status: watch::Receiver<ServiceStatus>,
     logs: LogBuffer,
+    image_digest: Option<String>,
     stop_token: CancellationToken,
     supervisor_task: AbortOnDropHandle<()>,
 }
@@ -74,16 +75,23 @@ impl Service {
         supervisor.wait_until_ready(&mut instance).await?;
         let (status_sender, status) =
             watch::channel(ServiceStatus { is_ready: true, ..Default::default() });
-        let stop_token = CancellationToken::new();
+        let (image_digest, stop_token) =
+            (supervisor.launch.get_image_digest(), CancellationToken::new());
         let task = tokio::spawn(supervisor.supervise(instance, status_sender, stop_token.clone()));
         Ok(Self {
             namespace,
             address,
             status,
             logs,
+            image_digest,
             stop_token,
             supervisor_task: AbortOnDropHandle::new(task),
         })
+    }
+
+    /// The digest of the image's configuration, which container tools show as the image ID.
+    pub fn image_digest(&self) -> Option<&str> {
+        self.image_digest.as_deref()
     }
 
     /// Returns the current state. A connection breaks a few milliseconds before the crash that broke

@@ -15,6 +15,7 @@ pub const OVERFLOW_KEY: &str = "(other)";
 const MAX_KEY_COUNT: usize = 1024;
 const MAX_FIELD_COUNT: usize = 64;
 const MAX_REFUSAL_ROUTE_COUNT: usize = 16;
+const MAX_IMAGE_COUNT: usize = 16;
 
 /// Counts of requests by channel and field.
 pub type FieldCounts = BTreeMap<Channel, BTreeMap<String, u64>>;
@@ -44,6 +45,8 @@ pub struct RunSummary {
     pub rule_usage: BTreeMap<String, u64>,
     /// Columns that only one side has.
     pub schema_changes: BTreeSet<String>,
+    /// The digests of the images that the workers started for each side.
+    pub image_digests: BTreeMap<Side, BTreeSet<String>>,
 }
 
 /// The verdicts of one route.
@@ -195,6 +198,14 @@ impl RunSummary {
             row_count;
     }
 
+    /// Notes that `side` ran the image with `digest`.
+    pub fn add_image_digest(&mut self, side: Side, digest: &str) {
+        let digests = self.image_digests.entry(side).or_default();
+        if digests.len() < MAX_IMAGE_COUNT {
+            digests.insert(digest.into());
+        }
+    }
+
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: &Self) {
         self.verdicts.merge(&other.verdicts);
@@ -228,6 +239,9 @@ impl RunSummary {
         }
         merge_counts(&mut self.rule_usage, &other.rule_usage, MAX_KEY_COUNT);
         self.add_schema_changes(&other.schema_changes);
+        for (&side, digests) in &other.image_digests {
+            digests.iter().for_each(|digest| self.add_image_digest(side, digest));
+        }
     }
 
     /// Returns the inconclusive verdicts of all routes by reason.

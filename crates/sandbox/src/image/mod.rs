@@ -21,6 +21,8 @@ const REPLACED_PATHS: [&str; 5] =
 /// An unpacked image.
 pub(crate) struct Image {
     pub(crate) root: PathBuf,
+    /// The digest of its configuration, which covers every layer.
+    pub(crate) digest: String,
     config: RuntimeConfig,
     _temporary_directory: Option<TempDir>,
 }
@@ -37,9 +39,11 @@ impl Image {
         let manifest = layout.read_manifest()?;
         let config = layout.read_runtime_config(&manifest)?;
         let parent = cache_directory.map_or_else(std::env::temp_dir, Path::to_owned);
-        let cached_root = parent.join(format!("v{UNPACK_VERSION}-{}", manifest.config.get_hash()?));
+        let hash = manifest.config.get_hash()?;
+        let cached_root = parent.join(format!("v{UNPACK_VERSION}-{hash}"));
+        let digest = format!("sha256:{hash}");
         if cache_directory.is_some() && cached_root.exists() {
-            return Ok(Self { root: cached_root, config, _temporary_directory: None });
+            return Ok(Self { root: cached_root, digest, config, _temporary_directory: None });
         }
         fs::create_dir_all(&parent)?;
         let staging_directory = TempDir::with_prefix_in("shadowtee-image-", &parent)?;
@@ -54,13 +58,18 @@ impl Image {
             layer::remove_entry(&root, Path::new(path))?;
         }
         if cache_directory.is_none() {
-            return Ok(Self { root, config, _temporary_directory: Some(staging_directory) });
+            return Ok(Self {
+                root,
+                digest,
+                config,
+                _temporary_directory: Some(staging_directory),
+            });
         }
         rustix::fs::syncfs(fs::File::open(&root)?)?;
         // The rename fails if another sandbox has unpacked the same image meanwhile.
         match fs::rename(&root, &cached_root) {
             Err(error) if !cached_root.exists() => Err(error),
-            _ => Ok(Self { root: cached_root, config, _temporary_directory: None }),
+            _ => Ok(Self { root: cached_root, digest, config, _temporary_directory: None }),
         }
     }
 

@@ -5,7 +5,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
+use shadowtee_config::ServiceConfig;
+use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec, Service};
 
 use crate::support::*;
 
@@ -104,4 +105,21 @@ async fn unpacks_once_into_a_hidden_cache_that_no_run_changes() {
         assert_eq!(get_successful_stdout(&run_process(&sandbox, spec).await), EXPECTED_OUTPUT);
     }
     assert_eq!(std::fs::read_dir(data_directory.join("images")).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_service_has_the_digest_of_its_image() {
+    let workspace = Workspace::create(User::Root);
+    build_image(&workspace);
+    let config = ServiceConfig {
+        command: ["busybox", "httpd", "-f"].map(String::from).into(),
+        image: Some(workspace.path().join("image.tar")),
+        port: 80,
+        ..ServiceConfig::default()
+    };
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let service = Service::start(&sandbox, &config, Vec::new()).await.unwrap();
+    let blob_path = format!("image/blobs/{}", service.image_digest().unwrap().replace(':', "/"));
+    let blob = std::fs::read_to_string(workspace.path().join(blob_path)).unwrap();
+    assert_contains(&blob, "Entrypoint");
 }
