@@ -9,7 +9,7 @@ impl Policy {
     pub fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool {
         let root = self.create_cursor(self.find_route(direction, request));
         let leaf = keys.iter().copied().fold(root, Cursor::step);
-        leaf.get_decision().is_some_and(|decision| decision.action == Action::Keep)
+        leaf.get_action() == Action::Keep
     }
 
     /// Lists the routes that the file declares, as a method, which may be `*`, and a template.

@@ -201,3 +201,18 @@ fn presets_apply_only_to_their_providers_routes() {
         assert_eq!((&masked.target, &masked.body), (&exchange.request.target, &expected.into()));
     }
 }
+
+#[test]
+fn a_masked_jwt_differs_from_the_same_jwt_with_another_signature() {
+    let mask_signature = |signature: &str| {
+        let token = format!("eyJhbGciOiJIUzI1NiJ9.eyJleHAiOjF9.{signature}");
+        let masked = mask_request(POLICY, "GET /files/", &[("x-token", &token)], b"").unwrap();
+        let value = str::from_utf8(masked.headers.get("x-token").unwrap()).unwrap();
+        value.rsplit('.').next().unwrap().to_owned()
+    };
+    let signatures = ["x", "x", "y"].map(|symbol| mask_signature(&symbol.repeat(43)));
+    assert_eq!(signatures[0], signatures[1]);
+    assert_ne!(signatures[0], signatures[2]);
+    let (prefix, suffix) = (&signatures[0][..16], &signatures[0][24..]);
+    assert_eq!([prefix, suffix].concat(), "A".repeat(35));
+}
