@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use shadowtee_config::RuleAction;
-use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition};
+use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition, OVERFLOW_KEY};
 
 use crate::cause::Signature;
 use crate::input::{NoMasking, TextMasker};
@@ -14,7 +14,8 @@ use crate::rules::{Rule, Rules};
 use crate::value::{Decimal, Value};
 use crate::walk::Delta;
 
-/// The limit for each disposition, so that other differences cannot displace a regression.
+/// The limit for each channel and disposition, so that other differences cannot displace a
+/// regression. One more difference stands for the rest, so that no later rule accepts them unseen.
 const MAX_DIFFERENCE_COUNT: usize = 24;
 const MAX_FIELD_COUNT: usize = 32;
 const MAX_VALUE_BYTES: usize = 240;
@@ -155,19 +156,21 @@ impl<'a> Findings<'a> {
         }
         let findings = &mut self.list.borrow_mut().findings;
         let differences = findings.iter().map(|finding| &finding.difference);
-        let mut peers = differences.filter(|known| known.disposition == disposition);
+        let peers = differences
+            .filter(|known| known.channel == channel && known.disposition == disposition);
         // Only a field that the candidate invented can contain something that was never masked.
         let field = match delta.kind {
             DifferenceKind::Extra | DifferenceKind::Refused => self.scrub_field(&delta.field),
             _ => delta.field[..delta.field.floor_char_boundary(MAX_FIELD_BYTES)].into(),
         };
-        if peers.clone().count() >= MAX_DIFFERENCE_COUNT
-            || peers.any(|known| {
-                (known.channel, known.kind) == (channel, delta.kind) && known.field == field
-            })
-        {
+        if peers.clone().any(|known| known.kind == delta.kind && known.field == field) {
             return;
         }
+        let field = match peers.count() {
+            ..MAX_DIFFERENCE_COUNT => field,
+            MAX_DIFFERENCE_COUNT => OVERFLOW_KEY.into(),
+            _ => return,
+        };
         let render = |value: Option<&Value>| value.map(|value| self.render_value(value));
         let difference = Difference {
             channel,

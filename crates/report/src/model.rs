@@ -1,16 +1,17 @@
 //! The content of a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use shadowtee_capture::{Fingerprint, RunId, Timestamp};
 use shadowtee_cluster::{NamedService, ReportLedger, Run, RunReport, RunState};
-use shadowtee_config::CompareConfig;
-use shadowtee_diff::matches_pattern;
+use shadowtee_config::{CompareConfig, CompareRule, RuleAction};
+use shadowtee_diff::{matches_pattern, rule_applies};
 use shadowtee_log::ClusterLedger;
 use shadowtee_masking::{Direction, Policy};
 use shadowtee_verdict::{
-    FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side, SideSummary, VerdictCounts,
+    Disposition, FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side, SideSummary,
+    VerdictCounts,
 };
 
 use crate::calibration::propose_changes;
@@ -60,7 +61,7 @@ pub struct Report {
     pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
     /// The number of requests to which each of the run's rules applied.
     pub rule_usage: BTreeMap<String, u64>,
-    /// The run's rules that never applied.
+    /// The run's rules, and the newer `accept` rules, that never applied.
     pub unused_rules: Vec<String>,
     /// The verdicts by the start of each interval of capture time.
     pub timeline: Vec<(String, VerdictCounts)>,
@@ -185,7 +186,6 @@ impl Report {
         // The policy was valid when the run started.
         let policy = Policy::parse(&run.policy.text).unwrap_or_default();
         let routes = list_routes(&policy, summary);
-        let rule_names = run.spec.compare.rules.iter().map(ToString::to_string);
         let mut report = Self {
             run: describe_run(run, summary),
             ledger: ledger.clone(),
@@ -202,9 +202,7 @@ impl Report {
             schema_changes: summary.schema_changes.iter().cloned().collect(),
             database_connections: summary.database_connections.clone(),
             rule_usage: summary.rule_usage.clone(),
-            unused_rules: rule_names
-                .filter(|name| !summary.rule_usage.contains_key(name))
-                .collect(),
+            unused_rules: list_unused_rules(input),
             timeline: summary
                 .timeline
                 .iter()
@@ -215,6 +213,33 @@ impl Report {
         report.gate = Gate::evaluate(&report, input);
         report
     }
+}
+
+fn list_unused_rules(ReportInput { run, summary, compare, .. }: ReportInput) -> Vec<String> {
+    // The report applies an `accept` rule to groups and refusals that the workers did not accept.
+    let accepts_anything = |rule: &CompareRule| {
+        let mut regressions =
+            summary.groups.iter().filter(|group| group.key.disposition == Disposition::Regression);
+        let mut refusals = summary.refusals.values().flatten();
+        regressions
+            .any(|group| rule_applies(rule, &group.key.location.route, &group.key.location.field))
+            || refusals.any(|(destination, refusal)| {
+                let mut routes = refusal.routes.keys().map(String::as_str).chain([""]);
+                routes.any(|route| rule_applies(rule, route, destination))
+            })
+    };
+    let is_acceptance = |rule: &CompareRule| rule.action == RuleAction::Accept;
+    let rules = run
+        .spec
+        .compare
+        .rules
+        .iter()
+        .chain(compare.rules.iter().filter(|rule| is_acceptance(rule)));
+    let names: BTreeSet<_> = rules
+        .filter(|rule| !(is_acceptance(rule) && accepts_anything(rule)))
+        .map(ToString::to_string)
+        .collect();
+    names.into_iter().filter(|name| !summary.rule_usage.contains_key(name)).collect()
 }
 
 fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {

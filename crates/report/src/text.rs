@@ -65,8 +65,9 @@ impl Lines {
         self.add(
             5,
             &format!(
-                "{} requests, {} to {}",
+                "{} {}, {} to {}",
                 format_count(group.count),
+                if group.count == 1 { "request" } else { "requests" },
                 group.first_time,
                 group.last_time
             ),

@@ -161,6 +161,10 @@ fn the_gate_fails_on_one_mismatch_or_refusal_until_a_rule_accepts_it() {
     };
     let partial = accept("body.total", CHECKOUT) + &accept("a.test:443", CHECKOUT);
     assert_eq!(list_failed_checks(&results, &partial), ["refusals", "GET /orders/{id}"]);
+    let rules =
+        accept("body.total", CHECKOUT) + &accept("a.test:*", "*") + &accept("body.tip", "*");
+    let unused_rules = build_report(&results, &rules).unused_rules;
+    assert_eq!(unused_rules, ["accept body.tip on *", "ignore body.debug"]);
     assert_eq!(
         list_failed_checks(&results, &(accept("body.total", "*") + &accept("a.test:*", "*"))),
         [""; 0]

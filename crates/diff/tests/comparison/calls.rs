@@ -71,3 +71,16 @@ fn a_refusal_is_a_mismatch_unless_the_control_is_refused_too() {
         "control_differs; a.test:443 refused (unattributed)"
     );
 }
+
+#[test]
+fn many_differences_in_the_response_hide_neither_a_second_charge_nor_their_own_overflow() {
+    let build_side = |value| {
+        let members = Vec::from_iter((0..30).map(|index| format!(r#""field_{index}":{value}"#)));
+        respond_ok(&format!("{{{}}}", members.join(","))).with_call("POST /charges", "amount=5")
+    };
+    let sides =
+        [build_side(1), build_side(1), build_side(2).with_call("POST /charges", "amount=5")];
+    let description = Session::new().describe("POST /a", sides);
+    assert!(description.contains("; POST pay.test/charges repeated;"), "{description}");
+    assert!(description.ends_with("; body.field_23 changed; (other) changed"), "{description}");
+}
