@@ -55,6 +55,12 @@ pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.
 pub(crate) const READ_VERDICTS: ShardMethod<(RunId, u64), WithPayloads<Option<u64>>> =
     Method::new("log.read_verdicts", OBSERVERS).idempotent();
+/// Returns the compressed verdicts of the slot's first commit that ends at or after the timestamp,
+/// and the end of that commit.
+pub(crate) const FIND_VERDICTS: ShardMethod<
+    (RunId, Slot, Timestamp),
+    WithPayloads<Option<Timestamp>>,
+> = Method::new("log.find_verdicts", OBSERVERS).idempotent();
 
 /// The masking and the time scale under which records were built.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! Runs: their life cycle, commits and results.
 
 use futures::future::try_join_all;
-use shadowtee_capture::{Epoch, Fingerprint, FormatError, RunId, ShardId, SlotRange, Timestamp};
+use shadowtee_capture::{
+    Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotRange, Timestamp,
+};
 use shadowtee_verdict::{RunSummary, Verdict};
 
 use super::{LogClient, LogError};
@@ -143,6 +145,31 @@ impl LogClient {
                 .then_some(VerdictPageToken { shard_index: shard_index + 1, entry_index: 0 }),
         };
         Ok(VerdictPage { verdicts, next_page })
+    }
+
+    /// Returns the run's verdicts on `captures`, which must have one slot and be in timestamp order.
+    pub async fn find_verdicts(
+        &self,
+        run: RunId,
+        mut captures: &[RecordHeader],
+    ) -> Result<Vec<Verdict>, LogError> {
+        let mut verdicts = Vec::new();
+        while let Some(&RecordHeader { slot, timestamp, .. }) = captures.first() {
+            let shard = self.shard_map().get_shard(slot);
+            let response =
+                self.call(shard, protocol::FIND_VERDICTS, (run, slot, timestamp)).await?;
+            let Some(through) = response.header else { break };
+            let covered;
+            (covered, captures) =
+                captures.split_at(captures.partition_point(|header| header.timestamp <= through));
+            for frame in &response.payloads {
+                let is_covered = |verdict: &Verdict| {
+                    covered.iter().any(|header| header.id == verdict.capture_id)
+                };
+                verdicts.extend(decode_verdicts(frame)?.into_iter().filter(is_covered));
+            }
+        }
+        Ok(verdicts)
     }
 }
 

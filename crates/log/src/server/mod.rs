@@ -7,6 +7,7 @@ mod node_clock;
 mod read;
 mod retirement;
 mod shard;
+mod verdicts;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -207,6 +208,7 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::READ, Shard::read);
     routes.add(protocol::LOOK_UP, Shard::look_up);
     routes.add(protocol::READ_VERDICTS, Shard::read_verdicts);
+    routes.add(protocol::FIND_VERDICTS, Shard::find_verdicts);
     routes.add(protocol::GET_STATUS, Shard::get_status);
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_PARTITION, Shard::get_partition);

@@ -5,14 +5,13 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use shadowtee_capture::{Record, RunId, Timestamp};
+use bytes::BytesMut;
+use shadowtee_capture::{Record, Timestamp};
 use shadowtee_replication::LogEntry;
-use shadowtee_rpc::{Status, WithPayloads};
+use shadowtee_rpc::Status;
 
 use super::shard::Shard;
 use crate::batch::BatchItem;
-use crate::command::Command;
 use crate::index::{Index, KeySet, Row, Selection, SpanError};
 use crate::protocol::{LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
 use crate::{ReplicaStatus, SessionGap, ShardHealth, ShardStatus, TimeRange};
@@ -21,11 +20,8 @@ const PAGE_BYTES: usize = 4 << 20;
 const ENTRY_READ_BYTES: usize = 1 << 20;
 /// Entries this close together are read in one call, with those between them.
 const MAX_ENTRY_GAP: u64 = 3;
-const MAX_COMMITS_PER_PAGE: usize = 64;
-/// Verdicts compress well, so a page of them is smaller than a page of records.
-const VERDICT_PAGE_BYTES: usize = 512 << 10;
 
-fn report_damage(entry_index: u64) -> Status {
+pub(super) fn report_damage(entry_index: u64) -> Status {
     Status::Unavailable(format!("entry {entry_index} does not match the index"))
 }
 
@@ -133,7 +129,7 @@ impl Shard {
     }
 
     /// Reads the entry at `first_index`, and some of those through `last_index`.
-    async fn read_entries(
+    pub(super) async fn read_entries(
         &self,
         first_index: u64,
         last_index: u64,
@@ -143,35 +139,6 @@ impl Shard {
         let entries = result.map_err(|error| Status::Unavailable(error.to_string()))?;
         let is_first = entries.first().is_some_and(|entry| entry.index == first_index);
         if is_first { Ok(entries) } else { Err(report_damage(first_index)) }
-    }
-
-    pub async fn read_verdicts(
-        self: Arc<Self>,
-        (run, first_index): (RunId, u64),
-    ) -> Result<WithPayloads<Option<u64>>, Status> {
-        let state = self.read_latest(|state| {
-            let bounds = (state.applied_index, state.purged_through, state.first_retained_index);
-            state.runs.contains_key(&run).then_some(bounds)
-        });
-        let Some((applied_index, purged_through, first_retained_index)) = state.await? else {
-            return Ok(WithPayloads::default());
-        };
-        self.catch_up_index(applied_index).await?;
-        let first_index = first_index.max(first_retained_index);
-        let find = move |index: &Index| index.find_commits(run, first_index, MAX_COMMITS_PER_PAGE);
-        let mut page = WithPayloads::<Option<u64>>::default();
-        for entry_index in self.query_index(purged_through, find).await? {
-            let entries = self.read_entries(entry_index, entry_index).await?;
-            let Ok((Command::Commit(commit), _)) = Command::decode(&entries[0].command) else {
-                return Err(report_damage(entry_index));
-            };
-            page.header = Some(entry_index + 1);
-            page.payloads.push(commit.verdicts);
-            if page.payloads.iter().map(Bytes::len).sum::<usize>() >= VERDICT_PAGE_BYTES {
-                break;
-            }
-        }
-        Ok(page)
     }
 
     pub async fn get_status(self: Arc<Self>, (): ()) -> Result<ShardStatus, Status> {

@@ -124,6 +124,8 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     assert_eq!(calls.matches("/v1/charges").count(), 2, "{calls}");
     let session = browser.read_text("//h2[.='Session']/following-sibling::table").await;
     assert_contains(&session, "/items");
+    assert_eq!(browser.count_elements(".verdict.match").await, 2, "{session}");
+    assert_contains(&browser.read_text("//tr[td[@class='selected']]/td[5]").await, "mismatch");
 
     browser.find("//input[@name='reason']").await.send_keys(MARKUP).await.unwrap();
     browser.click("//button[.='Accept']").await;

@@ -160,6 +160,11 @@ async fn a_run_balances_and_returns_each_verdict_once() {
     }
     ids.sort();
     assert!(ids.into_iter().eq(captures[100..].iter().map(|capture| capture.header.id)));
+    for (index, header) in captures.iter().map(|capture| capture.header).enumerate() {
+        let verdicts = cluster.log.find_verdicts(run, &[header]).await.unwrap();
+        let ids: Vec<_> = verdicts.iter().map(|verdict| verdict.capture_id).collect();
+        assert_eq!(ids, Vec::from_iter((index >= 100).then_some(header.id)), "capture {index}");
+    }
 }
 
 #[tokio::test]

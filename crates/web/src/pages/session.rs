@@ -1,4 +1,4 @@
-//! The timeline of the session around one request, as production served it.
+//! The timeline of the session around one request, with production's responses and the verdicts.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use maud::{Markup, html};
 use shadowtee_capture::{Outcome, Slot};
 use shadowtee_cluster::RunReport;
 use shadowtee_log::{LogClient, LogError, TimeRange};
-use shadowtee_verdict::Example;
+use shadowtee_verdict::{Example, Verdict, VerdictKind};
 
 use crate::layout::render_table;
 
@@ -29,13 +29,15 @@ pub async fn render_session(
     let example_index =
         records.iter().position(|record| record.header.id == example.capture_id).unwrap_or(0);
 
+    let end_index = records.len().min(example_index + NEIGHBOR_COUNT + 1);
+    let records = &records[example_index.saturating_sub(NEIGHBOR_COUNT)..end_index];
+    let headers: Vec<_> = records.iter().map(|record| record.header).collect();
+    let verdicts = log.find_verdicts(results.run.id, &headers).await?;
+
     let mut decoder = log.create_decoder()?;
     let mut rows = Vec::new();
-    for record in records
-        .iter()
-        .take(example_index + NEIGHBOR_COUNT + 1)
-        .skip(example_index.saturating_sub(NEIGHBOR_COUNT))
-    {
+    for record in records {
+        let verdict = verdicts.iter().find(|verdict| verdict.capture_id == record.header.id);
         let capture = decoder.decode(record)?;
         let (request, is_example) =
             (&capture.exchange.request, record.header.id == example.capture_id);
@@ -49,9 +51,21 @@ pub async fn render_session(
                 }
             }
             td.figure { (format!("{:.1?}", capture.latency)) }
+            td { @if let Some(verdict) = verdict { (render_verdict(verdict)) } @else { span.muted { "none" } } }
         });
     }
-    Ok(render_table(&["time", "request", "production", "latency"], rows, "None."))
+    Ok(render_table(&["time", "request", "production", "latency", "verdict"], rows, "None."))
+}
+
+fn render_verdict(verdict: &Verdict) -> Markup {
+    html! {
+        span.verdict.(verdict.kind.as_str()) { (verdict.kind.as_str()) }
+        @if let VerdictKind::Inconclusive(reason) = verdict.kind { " (" (reason) ")" }
+        @if let Some(first) = verdict.differences.first() {
+            " " code { (first.field) " " (first.kind) }
+            @if verdict.differences.len() > 1 { " and " (verdict.differences.len() - 1) " more" }
+        }
+    }
 }
 
 /// An example names no slot, so this reads the one instant at which it was captured.
