@@ -16,7 +16,7 @@ const POLICY: &str = r#"
     [shared]
     keep = [
         "header.x-label", "path.action", "path.note_id", "body.note_id", "body.count", "body.fault",
-        "body.has_context", "body.is_valid", "body.rejection_status",
+        "body.has_context", "body.is_valid", "body.rejection_status", "body.seconds",
     ]
     [inbound."POST /{action}"]
     [inbound."POST /read/{note_id}"]

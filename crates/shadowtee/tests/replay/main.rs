@@ -5,4 +5,5 @@ mod failover;
 mod fixture;
 mod gaps;
 mod report_lines;
+mod reports;
 mod verdicts;

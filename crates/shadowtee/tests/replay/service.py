@@ -21,6 +21,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 VARIANT = os.environ.get("VARIANT", "correct")
 counters = collections.Counter()
 notes = {}
+request_times = {}
 notified_sessions = set()
 
 
@@ -131,6 +132,15 @@ class Handler(BaseHTTPRequestHandler):
             return self.handle_count()
         self.status = self.body["rejection_status"]
         return {}
+
+    def handle_interval(self):
+        now = time.monotonic()
+        seconds = now - request_times.get(self.session, now)
+        request_times[self.session] = now
+        return {"seconds": seconds}
+
+    def handle_quote(self):
+        return {"count": 2 if self.body["delivery_mode"] == "express" else 1}
 
     def handle_crash(self):
         if VARIANT == "faulty":

@@ -1,0 +1,111 @@
+//! Replays of a saved range, and what `shadowtee report` says about them.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::cluster::wait_until;
+use crate::fixture::Fixture;
+
+/// Starts a live run of the correct version. `settings` continues the `[replay]` table.
+fn start_live_run(settings: &str) -> Fixture {
+    let mut fixture = Fixture::start(settings);
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start"]);
+    fixture
+}
+
+/// Replays the captures of run 1, and returns the new run's report.
+fn replay_again(fixture: &Fixture, arguments: &[&str]) -> Value {
+    let command = [&["run", "start", "--range-of", "1", "--wait"], arguments].concat();
+    fixture.cluster.read_output(&command);
+    fixture.wait_for_report()
+}
+
+/// Returns the exit status of the release gate, and its JUnit document.
+fn check_gate(fixture: &Fixture) -> (Option<i32>, String) {
+    let output = fixture.cluster.run_command(&["report", "--check", "--format", "junit"]);
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn the_gate_passes_only_a_covered_run_whose_mismatches_are_accepted() {
+    let mut fixture = start_live_run(
+        "[compare]
+         gate = { min_comparisons_per_route = 3, optional_routes = ['POST /read/*'] }
+         rule = [{ action = 'ignore', field = 'body.debug' }]\n",
+    );
+    let assert_failure = |fixture: &Fixture, expected: &str| {
+        let (status, junit) = check_gate(fixture);
+        assert!(status == Some(1) && junit.contains(expected), "{status:?} {junit}");
+    };
+    assert_failure(&fixture, "no request has a conclusive verdict");
+    fixture.post("a", "/notify", json!({ "fault": "omit" }));
+    fixture.post("a", "/count", json!({}));
+    fixture.wait_for_report();
+    assert_failure(&fixture, "min_comparisons_per_route is 3");
+    fixture.post("b", "/count", json!({}));
+    let report = fixture.wait_for_report();
+    assert_eq!(report["unused_rules"], json!(["ignore body.debug"]));
+    assert_eq!(report["untested"][0], "POST /read/{note_id} has no conclusive verdict.");
+    let (status, junit) = check_gate(&fixture);
+    assert!(
+        status == Some(0) && junit.contains(r#"failures="0" errors="0" skipped="1""#),
+        "{junit}"
+    );
+
+    replay_again(&fixture, &["--candidate", "faulty"]);
+    assert_failure(&fixture, "/provider/message missing in 1 ");
+    let path = fixture.cluster.path().join("shadowtee.toml");
+    let rule = "{ action = 'accept', field = 'POST */provider/message', reason = 'Moved' }";
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, config.replace("rule = [", &format!("rule = [{rule}, "))).unwrap();
+    assert_eq!(check_gate(&fixture).0, Some(0));
+
+    // The slow version sleeps for 500 ms in two of the three requests.
+    let report = replay_again(&fixture, &["--candidate", "slow"]);
+    let route = &report["routes"][0];
+    assert!(route["candidate"]["p50_ms"].as_f64().unwrap() >= 450.0, "{route}");
+    assert!(route["control"]["p50_ms"].as_f64() < route["candidate"]["p50_ms"].as_f64(), "{route}");
+    assert_eq!([&route["control"]["error_ratio"], &route["candidate"]["error_ratio"]], [0.0; 2]);
+}
+
+#[test]
+fn a_replay_keeps_a_multiple_of_the_recorded_pace() {
+    let mut fixture = start_live_run("");
+    fixture.post("a", "/interval", json!({}));
+    std::thread::sleep(Duration::from_secs(4));
+    let recorded_seconds = fixture.post("a", "/interval", json!({}))["seconds"].as_f64().unwrap();
+    fixture.wait_for_report();
+    // The service returns the time since the session's previous request, which always differs.
+    let measure_interval = |arguments: &[&str]| {
+        let report = replay_again(&fixture, arguments);
+        let groups = [&report["unattributed_differences"], &report["differences"]];
+        let group = groups.iter().find_map(|groups| groups.get(0)).unwrap();
+        let text = group["examples"][0]["candidate"].as_str().unwrap();
+        text.parse::<f64>().unwrap()
+    };
+    for (arguments, speed) in [(&["--speed", "0.5"], 0.5), (&["--speed", "2"], 2.0)] {
+        let (seconds, expected) = (measure_interval(arguments), recorded_seconds / speed);
+        // A loaded machine can delay either request.
+        assert!((expected / 2.0..expected * 2.0).contains(&seconds), "{seconds} s at {speed}");
+    }
+    assert!(measure_interval(&[]) < recorded_seconds / 4.0);
+}
+
+#[test]
+fn calibration_names_a_tokenized_input_that_disables_a_branch() {
+    let mut fixture = start_live_run("");
+    fixture.post("a", "/quote", json!({ "delivery_mode": "express", "email": "ada@example.test" }));
+    assert_eq!(fixture.list_non_matches(), ["a inconclusive"]);
+    let calibration = fixture.cluster.read_output(&["report", "--calibration"]);
+    assert!(calibration.contains("body.count changed"), "{calibration}");
+    assert!(calibration.contains(r#"keep = ["request.delivery_mode""#), "{calibration}");
+    assert!(!calibration.contains("request.email"), "{calibration}");
+    wait_until(|| {
+        let untested = fixture.cluster.read_json(&["report"])["untested"].to_string();
+        let is_listed = untested.contains("the path that production took did not run in 1 of")
+            && untested.contains("request.delivery_mode");
+        if is_listed { Ok(()) } else { Err(untested) }
+    });
+}
