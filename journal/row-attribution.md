@@ -49,5 +49,17 @@ give a confident wrong answer.
 
 After an ambiguous verdict, that route's requests do not overlap any other such route's for a while.
 Stopping all other requests was rejected, since one slow request would then stall a live run into
-shedding, which loses more verdicts than the ambiguity does. The first ambiguous verdict stands, as a
-request is never sent twice. `run start --serial` replays the range without any.
+shedding, which loses more verdicts than the ambiguity does.
+
+That prevents further ambiguity, but the first verdict stood, since a request is never sent twice to one
+overlay. It is now settled on other overlays.
+
+| Option | Result |
+|---|---|
+| Compare the contenders' rows as one set | Shows that they all match, but cannot say which one has an extra row. Not built. |
+| A standing second pair of sandboxes | No start-up delay, but it doubles memory for an event that did not occur once in 47,000 requests of the Python service. Not built. |
+| Commit the verdict and amend it later | The ledger and the summary would need retractions. Not built. |
+| **New sandboxes for each batch, while the cursor waits** | Chosen. It is the code of `shadowtee replay`, and the partition keeps executing. |
+
+The second replay has only those sessions, so a difference that needs concurrency does not recur in it.
+Its failure never restarts the partition: it has a context and a thread of its own.

@@ -30,13 +30,15 @@ mod intake;
 mod partition;
 mod run_log;
 mod scheduler;
+mod serial;
 mod session;
 mod session_table;
 mod stall;
 mod worker;
 
 pub use crate::credentials::KeyGenerationError;
-pub use crate::debug::{RequestResult, SessionReplay, SessionSelector, replay_session};
+pub use crate::debug::{SessionReplay, SessionSelector, replay_session};
 pub use crate::error::ReplayError;
 use crate::host::Host;
+pub use crate::serial::RequestResult;
 pub use crate::worker::run_worker;

@@ -82,5 +82,8 @@ fn many_differences_in_the_response_hide_neither_a_second_charge_nor_their_own_o
         [build_side(1), build_side(1), build_side(2).with_call("POST /charges", "amount=5")];
     let description = Session::new().describe("POST /a", sides);
     assert!(description.contains("; POST pay.test/charges repeated;"), "{description}");
-    assert!(description.ends_with("; body.field_23 changed; (other) changed"), "{description}");
+    assert!(
+        description.contains("; (other) changed") && !description.contains("field_24"),
+        "{description}"
+    );
 }

@@ -160,11 +160,7 @@ impl Partition {
             return Box::pin(self.execute_alone(environment, execution)).await;
         }
         let _shared_guard = self.suspect_lock.read().await;
-        // Serial replay costs throughput, which a live run that is falling behind cannot spare.
-        let run = &self.context.run;
-        let is_behind =
-            run.is_live && self.get_lag(capture.header.timestamp) > run.spec.replay.max_lag / 2;
-        let _serial_guard = if is_behind {
+        let _serial_guard = if self.is_behind(capture.header.timestamp) {
             None
         } else {
             self.serial_routes.acquire(|| format_route(capture)).await

@@ -1,5 +1,6 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
+mod ambiguous_rows;
 mod dispatch;
 mod reader;
 mod serial_routes;
@@ -17,6 +18,7 @@ use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
+use self::ambiguous_rows::AmbiguousRequests;
 use self::dispatch::Job;
 use self::serial_routes::SerialRoutes;
 pub(crate) use self::supervisor::PartitionThread;
@@ -26,7 +28,7 @@ use crate::context::RunContext;
 use crate::environment::{InstanceDatabase, Settlement};
 use crate::generations::Generations;
 use crate::run_log::RunLog;
-use crate::scheduler::{LagLimit, OrderGate, Scheduler};
+use crate::scheduler::{LagLimit, OrderGate, Scheduler, Sequence};
 use crate::session::Session;
 use crate::session_table::SessionTable;
 
@@ -69,6 +71,7 @@ struct Partition {
     sessions: RefCell<SessionTable<Session>>,
     generations: Generations,
     serial_routes: SerialRoutes,
+    ambiguous_requests: AmbiguousRequests,
     suspects: Rc<RefCell<Suspects>>,
     suspect_lock: RwLock<()>,
     dispatch_signal: Notify,
@@ -107,6 +110,7 @@ impl Partition {
             sessions: RefCell::new(SessionTable::new(replay.into())),
             generations: Generations::new(context.clone()),
             serial_routes: SerialRoutes::default(),
+            ambiguous_requests: AmbiguousRequests::default(),
             suspects,
             suspect_lock: RwLock::new(()),
             dispatch_signal: Notify::new(),
@@ -136,6 +140,7 @@ impl Partition {
             self.context.spawn(self.clone().execute_requests());
         }
         self.context.spawn(self.clone().finalize_requests());
+        self.context.spawn(self.clone().settle_ambiguous_requests());
         self.commit_results().await
     }
 
@@ -150,28 +155,46 @@ impl Partition {
         (closed_timestamp + read_at.elapsed()).duration_since(ready_at)
     }
 
+    /// Serial replay costs throughput, which a live run that is falling behind cannot spare.
+    fn is_behind(&self, timestamp: Timestamp) -> bool {
+        let run = &self.context.run;
+        run.is_live && self.get_lag(timestamp) > run.spec.replay.max_lag / 2
+    }
+
     async fn finalize_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
             let ended_requests = self.suspects.borrow().get_ended();
             sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
                 for (sequence, settlement) in environment.finalize_requests().await? {
-                    if let Settlement::Compared(request) = &settlement
-                        && let VerdictKind::Inconclusive(
-                            InconclusiveReason::AmbiguousRows | InconclusiveReason::AmbiguousCall,
-                        ) = request.comparison.verdict.kind
-                    {
-                        self.serial_routes
-                            .record_ambiguous_verdict(&request.comparison.verdict.route);
+                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement) {
+                        self.settle_request(sequence, settlement);
                     }
-                    let byte_count = settlement.estimate_size();
-                    self.scheduler.borrow_mut().settle(sequence, settlement, byte_count);
                 }
             }
             self.suspects.borrow_mut().clear(&ended_requests);
             self.buffer_signal.notify_one();
             self.dispatch_signal.notify_one();
         }
+    }
+
+    /// Returns `settlement` unless a serial replay will replace it.
+    fn handle_ambiguity(&self, sequence: Sequence, settlement: Settlement) -> Option<Settlement> {
+        use InconclusiveReason::{AmbiguousCall, AmbiguousRows};
+        let Settlement::Compared(request) = settlement else { return Some(settlement) };
+        let verdict = &request.comparison.verdict;
+        if let VerdictKind::Inconclusive(reason @ (AmbiguousRows | AmbiguousCall)) = verdict.kind {
+            self.serial_routes.record_ambiguous_verdict(&verdict.route);
+            if reason == AmbiguousRows {
+                return self.queue_ambiguous_request(sequence, request).map(Settlement::Compared);
+            }
+        }
+        Some(Settlement::Compared(request))
+    }
+
+    fn settle_request(&self, sequence: Sequence, settlement: Settlement) {
+        let byte_count = settlement.estimate_size();
+        self.scheduler.borrow_mut().settle(sequence, settlement, byte_count);
     }
 
     async fn commit_results(&self) -> Result<(), ReplayError> {

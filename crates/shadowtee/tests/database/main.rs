@@ -1,5 +1,6 @@
 //! Snapshots, overlays and shadow databases, with real PostgreSQL servers.
 
+mod ambiguous_rows;
 mod changes;
 #[allow(dead_code, reason = "the replay tests use the rest")]
 #[path = "../replay/cluster.rs"]

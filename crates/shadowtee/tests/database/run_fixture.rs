@@ -71,6 +71,7 @@ impl RunFixture {
             ("correct", "VARIANT = 'correct'", ""),
             ("faulty", "VARIANT = 'faulty'", ""),
             ("slow", "HOLD_SECONDS = '1.5'", ""),
+            ("slow_faulty", "VARIANT = 'faulty'\nenvironment.HOLD_SECONDS = '1.5'", ""),
             ("constrained", "VARIANT = 'correct'", "ALTER TABLE items ADD CHECK (price < 1000)"),
         ] {
             settings += &format!(

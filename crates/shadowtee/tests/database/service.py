@@ -14,6 +14,13 @@ QUERIES = {
     "/visit": """INSERT INTO visits (label) VALUES (:'label');
                  SELECT count(*) FROM visits WHERE label = :'label'""",
     "/stock": "INSERT INTO items (price) VALUES (0); SELECT count(*) FROM items",
+    # The rows name no request. The faulty variant adds a second row for the session `twice`.
+    "/like": rf"""SELECT FROM pg_sleep(:delay) \gset
+                  INSERT INTO visits (label) VALUES (NULL);
+                  INSERT INTO visits (label)
+                  SELECT NULL WHERE :'label' = 'twice' AND {SURCHARGE} = 1;
+                  SELECT FROM pg_sleep(:delay) \gset
+                  SELECT 0""",
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset
