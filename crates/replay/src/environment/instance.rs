@@ -134,11 +134,15 @@ impl Instance {
             config.migration_command.clear();
         }
         let service = Service::start(&sandbox.sandbox, &config, Vec::new()).await;
+        let service = service.map_err(|error| launcher.to_startup_error(&error))?;
+        if let Some(digest) = service.image_digest() {
+            context.summary.borrow_mut().add_image_digest(side, digest);
+        }
         let log_path = context.host.get_log_path(&format!("{}-{side}", context.name));
         Ok(Self {
             side,
             connections: ConnectionPool::default(),
-            service: service.map_err(|error| launcher.to_startup_error(&error))?,
+            service,
             service_log: RefCell::new(ServiceLog::new(log_path)),
             logged_crash_count: Cell::new(0),
             context,
