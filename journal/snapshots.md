@@ -46,14 +46,6 @@ Rows of 390 bytes with `jsonb`, one stream, alternating, at a load average of 70
 - Not built: several loading connections for one stream. It would reorder the rows of every table,
   which changes unordered results, and `stream_count` gives the same rate.
 
-## Stale data
-
-`make soak` with generations alone lost 95 of 45,339 verdicts to stale data (0.21%), with 1% of
-restaurants changing a price and 1% new customers each day. That is above the 0.1% at which applying
-other services' changes to live overlays is worth comparing. It is not built. The follower's masked
-statements are the input that it would need; what is missing is storing them with cluster
-timestamps and telling which tables the candidate does not own.
-
 ## A schema from elsewhere
 
 Pagila, on PostgreSQL 18 with pgvector, has 70 tables and partitions, 122,209 rows and a virtual
