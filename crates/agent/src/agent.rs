@@ -20,6 +20,7 @@ use shadowtee_tee::{ShedController, TeeListener, TeeReader, read_monotonic_clock
 
 use crate::control::Control;
 use crate::encoder::Encoder;
+use crate::large::LargeCaptureThread;
 use crate::producer::{Append, AppendResult, Producer};
 use crate::report::Occasion;
 
@@ -61,6 +62,9 @@ pub enum AgentError {
     /// The control thread did not start, or panicked.
     #[error("the agent's control thread failed: {0}")]
     ControlThread(io::Error),
+    /// The thread for large captures did not start.
+    #[error("cannot start the agent's second masking thread: {0}")]
+    MaskingThread(io::Error),
 }
 
 enum Event {
@@ -138,19 +142,26 @@ impl Agent {
     /// Runs until `shutdown` completes, and then for up to 3 s while records or reports are unsent.
     /// It needs a current-thread runtime and nothing else.
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), AgentError> {
+        let large_thread = LargeCaptureThread::start().map_err(AgentError::MaskingThread)?;
         tokio::select! {
-            result = self.serve(false) => return result,
+            result = self.serve(&large_thread, false) => return result,
             () = shutdown => {}
         }
-        tokio::time::timeout(SHUTDOWN_TIMEOUT, self.serve(true)).await.unwrap_or(Ok(()))
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, self.serve(&large_thread, true))
+            .await
+            .unwrap_or(Ok(()))
     }
 
-    async fn serve(&mut self, is_stopping: bool) -> Result<(), AgentError> {
+    async fn serve(
+        &mut self,
+        large_thread: &LargeCaptureThread,
+        is_stopping: bool,
+    ) -> Result<(), AgentError> {
         let mut published_at = Instant::now();
         loop {
             self.apply_settings()?;
             self.accept_tees();
-            let interval = self.drain_tees();
+            let interval = self.drain_tees(large_thread);
             self.send_due_appends(is_stopping);
             if published_at.elapsed() >= HEARTBEAT_INTERVAL {
                 published_at = Instant::now();
@@ -237,7 +248,7 @@ impl Agent {
     }
 
     /// Drains each tee once, and returns how long to wait before the next time.
-    fn drain_tees(&mut self) -> Duration {
+    fn drain_tees(&mut self, large_thread: &LargeCaptureThread) -> Duration {
         let clock = *self.control.clock.borrow();
         let is_synchronized = self.is_clock_synchronized();
         let (mut fill_ratio, mut has_more) = (0.0, false);
@@ -249,7 +260,7 @@ impl Agent {
                 is_synchronized || producer.reader.get_backlog_age() > self.storage.closing_lag / 4;
             if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due) {
                 fill_ratio = producer.reader.get_fill_ratio().max(fill_ratio);
-                has_more |= producer.drain(encoder, clock, queue_capacity);
+                has_more |= producer.drain(encoder, large_thread, clock, queue_capacity);
             }
         }
         let now = Instant::now();

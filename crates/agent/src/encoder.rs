@@ -34,6 +34,21 @@ impl Encoder {
         }
     }
 
+    /// Returns an encoder with the same key and policy, and no dictionary.
+    pub fn fork(&self) -> Self {
+        Self { masker: self.masker.clone(), dictionary: None, record: Vec::new(), ..*self }
+    }
+
+    /// Takes over the unclassified fields that `fork` has seen.
+    pub fn join(&mut self, fork: &Self) {
+        self.masker.merge_unclassified_fields(&fork.masker);
+    }
+
+    /// Takes the record that [`Encoder::encode`] returned last.
+    pub fn take_record(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.record)
+    }
+
     pub fn masker(&self) -> &Masker {
         &self.masker
     }

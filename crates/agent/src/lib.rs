@@ -8,6 +8,7 @@ mod agent;
 mod control;
 mod encoder;
 mod hardening;
+mod large;
 mod outbox;
 mod producer;
 mod report;

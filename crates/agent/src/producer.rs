@@ -1,11 +1,13 @@
 //! Everything that the agent does for one tee process.
 
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shadowtee_capture::{
-    CaptureKind, DropReason, Fingerprint, MonotonicTime, ProducerId, RawOrigin, SessionHash,
-    ShardId, ShardMap, Timestamp,
+    CaptureKind, DropReason, Fingerprint, MonotonicTime, ProducerId, RawCapture, RawOrigin,
+    RecordHeader, SessionHash, ShardId, ShardMap, Timestamp,
 };
 use shadowtee_log::{
     AppendHeader, AppendReply, ClockEstimate, LogError, ProducerReport, SessionGap, encode_gap,
@@ -13,8 +15,9 @@ use shadowtee_log::{
 use shadowtee_tee::{AgentRegion, DroppedRequest, TeeReader, read_monotonic_clock};
 
 use crate::encoder::{EncodeError, Encoder};
+use crate::large::{LargeCaptureThread, LargeResult, is_large};
 use crate::outbox::Outbox;
-use crate::report::{Accounts, Occasion, Reporter};
+use crate::report::{Accounts, Occasion, PendingCapture, Reporter};
 use crate::sender::Sender;
 
 /// One drain ends after this many captures or record bytes, so that replies are not kept waiting.
@@ -22,6 +25,7 @@ const MAX_DRAIN_COUNT: usize = 256;
 const MAX_DRAIN_BYTES: usize = 512 << 10;
 /// A queue with this many bytes is sent without waiting for the next flush.
 const FULL_BATCH_BYTES: usize = 128 << 10;
+const BACKLOG_ERROR: EncodeError = EncodeError { reason: DropReason::MaskingBacklog, route: None };
 
 /// An append to start.
 pub(crate) struct Append {
@@ -51,6 +55,8 @@ pub(crate) struct Producer {
     granted_lease_limit: u64,
     /// Every request that the tee had finished or dropped by this time is queued or counted.
     complete_through: Timestamp,
+    /// One for each of `Accounts::deferred`.
+    large_results: VecDeque<Receiver<LargeResult>>,
 }
 
 impl Producer {
@@ -74,6 +80,8 @@ impl Producer {
         reader.release(outbox.state.cursor);
         reader.release_dropped_requests(outbox.state.dropped_position);
         let mut producer = Self {
+            // What an earlier agent was masking is lost, which a closed channel expresses.
+            large_results: outbox.state.deferred.iter().map(|_| sync_channel(1).1).collect(),
             outbox,
             reader,
             shard_map,
@@ -94,6 +102,7 @@ impl Producer {
         self.outbox.state.reset(self.reader.read_counters());
         self.outbox.reset(self.senders.len());
         self.senders.fill(Sender::default());
+        self.large_results.clear();
         self.reporter.reset();
         self.granted_lease_limit = 0;
     }
@@ -106,14 +115,16 @@ impl Producer {
     pub fn drain(
         &mut self,
         encoder: &mut Encoder,
+        large_thread: &LargeCaptureThread,
         clock: &ClockEstimate,
         queue_capacity: usize,
     ) -> bool {
         self.outbox.capacity = queue_capacity;
+        self.collect_large_results(encoder, clock);
         let started_at = read_monotonic_clock();
         let mut dropped_position = self.outbox.state.dropped_position;
         while let Some(request) = self.reader.get_dropped_request(dropped_position) {
-            self.stage_gap(request, encoder, clock);
+            self.stage_gap(build_gap(request, encoder, clock));
             dropped_position += 1;
         }
         let (mut capture_count, mut byte_count) = (0, 0);
@@ -123,31 +134,23 @@ impl Producer {
             }
             let Some(capture) = self.reader.read_next() else { break false };
             capture_count += 1;
-            let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
+            if is_large(&capture) {
+                let pending = describe_capture(&capture, encoder, clock);
+                match large_thread.submit(capture, encoder, *clock) {
+                    Some(receiver) => {
+                        self.outbox.state.deferred.push_back(pending);
+                        self.large_results.push_back(receiver);
+                    }
+                    None => self.count_drop(pending, BACKLOG_ERROR),
+                }
+                continue;
+            }
             let result = encoder.encode(&capture, clock).and_then(|(header, record)| {
                 byte_count += record.len();
-                let shards = match header.kind {
-                    CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
-                        let shard = usize::from(self.shard_map.get_shard(header.slot).0);
-                        shard..shard + 1
-                    }
-                    _ => 0..self.senders.len(),
-                };
-                // A call that goes to every shard is counted by its fate in shard 0.
-                let mut results = shards.map(|shard| self.outbox.stage(shard, record, is_inbound));
-                let is_staged = results.next() == Some(true);
-                results.for_each(drop);
-                let error = EncodeError { reason: DropReason::LogUnavailable, route: None };
-                is_staged.then_some(()).ok_or(error)
+                self.stage_record(header, record)
             });
             if let Err(error) = result {
-                self.outbox.state.count_drop(is_inbound, error);
-                if let RawOrigin::Inbound { session, .. } = capture.origin
-                    && session != SessionHash::from_key(&capture.id.0)
-                {
-                    let request = DroppedRequest { session, started_at: capture.started_at };
-                    self.stage_gap(request, encoder, clock);
-                }
+                self.count_drop(describe_capture(&capture, encoder, clock), error);
             }
         };
         let cursor = self.reader.cursor();
@@ -155,6 +158,8 @@ impl Producer {
         let oldest_unread = MonotonicTime(now.0.saturating_sub(backlog_age.as_nanos() as u64));
         self.complete_through = clock.convert(started_at).min(clock.convert(oldest_unread));
         let state = &mut self.outbox.state;
+        let deferred_times = state.deferred.iter().map(|capture| capture.timestamp);
+        self.complete_through = deferred_times.fold(self.complete_through, Timestamp::min);
         if (cursor, dropped_position) != (state.cursor, state.dropped_position) {
             (state.cursor, state.dropped_position) = (cursor, dropped_position);
             self.outbox.enqueue_staged(encoder.get_stamp(clock), now, self.complete_through);
@@ -165,14 +170,56 @@ impl Producer {
         has_more
     }
 
-    /// Records that the session of `request` lacks it.
-    fn stage_gap(&mut self, request: DroppedRequest, encoder: &Encoder, clock: &ClockEstimate) {
-        let DroppedRequest { session, started_at } = request;
-        let gap = SessionGap {
-            timestamp: clock.convert(started_at) - clock.get_error(started_at),
-            slot: session.slot(),
-            session: encoder.masker().derive_session_id(session),
+    /// Queues or counts each large capture that is finished, in a commit of its own.
+    fn collect_large_results(&mut self, encoder: &mut Encoder, clock: &ClockEstimate) {
+        while let Some(result) = self.large_results.front().map(Receiver::try_recv)
+            && !matches!(result, Err(TryRecvError::Empty))
+            && let Some(pending) = self.outbox.state.deferred.pop_front()
+        {
+            self.large_results.pop_front();
+            let (stamp, record) = match result {
+                Ok(result) => {
+                    encoder.join(&result.encoder);
+                    (result.stamp, result.record)
+                }
+                Err(_) => (encoder.get_stamp(clock), Err(BACKLOG_ERROR)),
+            };
+            if let Err(error) =
+                record.and_then(|(header, record)| self.stage_record(header, &record))
+            {
+                self.count_drop(pending, error);
+            }
+            self.outbox.enqueue_staged(stamp, read_monotonic_clock(), self.complete_through);
+            self.outbox.commit();
+        }
+    }
+
+    fn stage_record(&mut self, header: RecordHeader, record: &[u8]) -> Result<(), EncodeError> {
+        let is_inbound = matches!(header.kind, CaptureKind::Inbound { .. });
+        let shards = match header.kind {
+            CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
+                let shard = usize::from(self.shard_map.get_shard(header.slot).0);
+                shard..shard + 1
+            }
+            _ => 0..self.senders.len(),
         };
+        // A call that goes to every shard is counted by its fate in shard 0.
+        let mut results = shards.map(|shard| self.outbox.stage(shard, record, is_inbound));
+        let is_staged = results.next() == Some(true);
+        results.for_each(drop);
+        is_staged
+            .then_some(())
+            .ok_or(EncodeError { reason: DropReason::LogUnavailable, route: None })
+    }
+
+    fn count_drop(&mut self, capture: PendingCapture, error: EncodeError) {
+        self.outbox.state.count_drop(capture.is_inbound, error);
+        if let Some(gap) = capture.gap {
+            self.stage_gap(gap);
+        }
+    }
+
+    fn stage_gap(&mut self, gap: SessionGap) {
         let (shard_index, mut record) = (self.shard_map.get_shard(gap.slot).0.into(), Vec::new());
         encode_gap(gap, &mut record);
         if !self.outbox.stage(shard_index, &record, false) {
@@ -193,7 +240,9 @@ impl Producer {
             tee_name: self.reader.name().into(),
             fingerprint,
             enqueued: self.outbox.get_inbound_counts(),
-            is_final: self.reader.is_finished() && self.outbox.is_empty(),
+            is_final: self.reader.is_finished()
+                && self.outbox.is_empty()
+                && self.large_results.is_empty(),
             ..self.outbox.state.build_counters(self.reader.read_counters())
         };
         if self.reporter.update(current, &mut self.outbox.state, now, occasion) {
@@ -289,6 +338,7 @@ impl Producer {
     pub fn is_flushed(&self) -> bool {
         let version = self.reporter.latest().version;
         self.outbox.is_empty()
+            && self.large_results.is_empty()
             && self
                 .senders
                 .iter()
@@ -303,5 +353,37 @@ impl Producer {
     /// Returns why an append failed, if the last one to any shard did.
     pub fn get_append_error(&self) -> Option<&str> {
         self.senders.iter().find_map(|sender| sender.error.as_deref())
+    }
+}
+
+/// Builds the record that the session of `request` lacks it.
+fn build_gap(request: DroppedRequest, encoder: &Encoder, clock: &ClockEstimate) -> SessionGap {
+    let DroppedRequest { session, started_at } = request;
+    SessionGap {
+        timestamp: clock.convert(started_at) - clock.get_error(started_at),
+        slot: session.slot(),
+        session: encoder.masker().derive_session_id(session),
+    }
+}
+
+fn describe_capture(
+    capture: &RawCapture,
+    encoder: &Encoder,
+    clock: &ClockEstimate,
+) -> PendingCapture {
+    let gap = match capture.origin {
+        RawOrigin::Inbound { session, .. } if session != SessionHash::from_key(&capture.id.0) => {
+            Some(build_gap(
+                DroppedRequest { session, started_at: capture.started_at },
+                encoder,
+                clock,
+            ))
+        }
+        _ => None,
+    };
+    PendingCapture {
+        is_inbound: matches!(capture.origin, RawOrigin::Inbound { .. }),
+        gap,
+        timestamp: clock.convert(capture.responded_at),
     }
 }

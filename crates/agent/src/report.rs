@@ -1,11 +1,11 @@
 //! The agent's counters for one producer, and the reports and leases that are built from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, ProducerId};
-use shadowtee_log::ProducerReport;
+use shadowtee_capture::{DropCounts, DropReason, ProducerId, Timestamp};
+use shadowtee_log::{ProducerReport, SessionGap};
 use shadowtee_tee::{Cursor, TeeCounters};
 
 use crate::encoder::EncodeError;
@@ -17,21 +17,32 @@ const OTHER_ROUTES: &str = "(other)";
 const REPORT_INTERVAL: Duration = Duration::from_millis(900);
 /// A lease covers this long at the current rate. It bounds `gateway_lost`, and how long a tee keeps
 /// copying without its agent or the log.
-const LEASE_DURATION: Duration = Duration::from_secs(10);
+const LEASE_DURATION: Duration = Duration::from_secs(20);
 /// Covers a burst from idle until the next renewal.
 const MIN_LEASE_SIZE: u64 = 16_384;
 /// A rate is measured over at least this long.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// What it takes to count a capture as dropped, even after a restart.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PendingCapture {
+    pub is_inbound: bool,
+    /// `None` for a call, and for a request that is a session of its own.
+    pub gap: Option<SessionGap>,
+    pub timestamp: Timestamp,
+}
+
 /// What the agent commits together with a producer's queues.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
-    /// Every capture before this position is queued or counted below.
+    /// Every capture before this position is queued, deferred or counted below.
     pub cursor: Cursor,
     /// Every request that the tee dropped before this position has a queued gap or is counted below.
     pub dropped_position: u64,
     /// The drops for which no gap was queued, by shard index.
     pub untraced_drop_counts: BTreeMap<usize, u64>,
+    /// The captures before `cursor` that are with the thread for large ones, oldest first.
+    pub deferred: VecDeque<PendingCapture>,
     inbound_dropped: DropCounts,
     calls_dropped: DropCounts,
     masking_drops: BTreeMap<String, DropCounts>,
@@ -103,7 +114,8 @@ impl Accounts {
     /// Returns the terms of a report that the tee and the agent count.
     pub fn build_counters(&self, tee: TeeCounters) -> ProducerReport {
         let TeeCounters { mut inbound, mut calls } = tee;
-        let in_tee = inbound.copied.saturating_sub(inbound.read + inbound.dropped.total());
+        let in_tee = inbound.copied.saturating_sub(inbound.read + inbound.dropped.total())
+            + self.deferred.iter().filter(|capture| capture.is_inbound).count() as u64;
         inbound.dropped = subtract_drops(&inbound.dropped, &self.baseline.dropped);
         calls.dropped = subtract_drops(&calls.dropped, &self.baseline.calls_dropped);
         inbound.ineligible.retain(|reason, count| {

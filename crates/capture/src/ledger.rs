@@ -83,6 +83,8 @@ define_reasons! {
         OverlayLost = "overlay_lost",
         /// The saved record could not be decoded or sent as an HTTP request.
         Unreplayable = "unreplayable",
+        /// The exchange was large, and the agent had too many of those to mask or was restarted.
+        MaskingBacklog = "masking_backlog",
     }
 }
 

@@ -101,6 +101,14 @@ impl FieldLog {
         }
     }
 
+    /// Adds the unclassified fields of `other`, with one value each.
+    pub fn merge_unclassified(&mut self, other: &Self) {
+        for (path, field) in other.unclassified.values() {
+            self.route.clone_from(&field.route);
+            self.count_unclassified(path);
+        }
+    }
+
     pub fn list_unclassified(&self) -> Vec<UnclassifiedField> {
         let mut fields: Vec<_> =
             self.unclassified.values().map(|(_, field)| field.clone()).collect();

@@ -211,6 +211,13 @@ impl Masker {
         self.log.list_unclassified()
     }
 
+    /// Adds the unclassified fields that `other` has seen, if it has the same fingerprint.
+    pub fn merge_unclassified_fields(&mut self, other: &Self) {
+        if other.fingerprint == self.fingerprint {
+            self.log.merge_unclassified(&other.log);
+        }
+    }
+
     /// Returns the token of one word or of a whole value, as the action `tokenize` does for a
     /// field. Text past the nesting limit becomes [`REDACTED_TEXT`].
     pub fn tokenize_text(&self, text: &str) -> String {

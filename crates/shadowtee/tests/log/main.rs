@@ -5,6 +5,7 @@ mod clocks;
 mod cluster;
 mod crashes;
 mod gateway;
+mod large;
 mod membership;
 mod reads;
 mod storage;

@@ -1,0 +1,66 @@
+//! Exchanges that take the masker far longer than the others, at the default closing lag.
+
+use rustix::process::Signal;
+use shadowtee_capture::DropReason;
+use shadowtee_testing::wait_until_ok;
+
+use crate::cluster::Cluster;
+use crate::traffic::*;
+
+/// Builds a JSON body of nearly `max_body_bytes`, in which no word repeats.
+fn build_largest_body(cluster: &Cluster) -> String {
+    let mut body = String::from("[0");
+    while body.len() + 40 < cluster.config.capture.max_body_bytes.as_u64() as usize {
+        body += &format!(r#","{:032x}""#, rand::random::<u128>());
+    }
+    body + "]"
+}
+
+#[tokio::test]
+async fn saves_an_exchange_with_the_largest_bodies() {
+    let mut cluster = start_cluster("").await;
+    let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));
+    copy_exchange(&tee, &body, &body);
+    let captures = assert_all_saved(&cluster, 1).await;
+    assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
+}
+
+#[tokio::test]
+async fn large_exchanges_cost_no_small_one() {
+    let mut cluster = start_cluster("").await;
+    let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));
+    let traffic = Traffic::start(std::slice::from_ref(&tee), 10);
+    for _ in 0..3 {
+        traffic.send_more(50).await;
+        copy_exchange(&tee, &body, &body);
+    }
+    traffic.send_more(3000).await;
+    let small_count = traffic.stop();
+    let ledger = cluster.wait_for_requests(small_count + 3).await.cluster;
+    // On a busy machine, the last large exchange may miss the closing lag.
+    assert_eq!(ledger.dropped.total(), ledger.dropped.get(DropReason::Late), "{ledger:?}");
+    let mut captures = read_captures(&cluster).await;
+    captures.retain(|capture| capture.exchange.request.body.len() < body.len());
+    assert!(get_request_numbers(&captures).into_iter().eq(0..small_count), "{ledger:?}");
+}
+
+#[tokio::test]
+async fn a_large_exchange_is_counted_if_the_agent_is_killed_while_it_masks_it() {
+    let mut cluster = start_cluster("").await;
+    let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));
+    (0..2).for_each(|_| copy_exchange(&tee, &body, &body));
+    let threads_path = format!("/proc/{}/task", cluster.get_process_id("agent-1"));
+    wait_until_ok(async || {
+        let threads = std::fs::read_dir(&threads_path).unwrap().flatten();
+        let mut lines =
+            threads.flat_map(|entry| std::fs::read_to_string(entry.path().join("stat")));
+        let line = lines.find(|line| line.contains("(large-captures)")).unwrap_or_default();
+        let user_ticks = line.split(' ').nth(13).and_then(|field| field.parse::<u64>().ok());
+        (user_ticks >= Some(5)).then_some(()).ok_or(line)
+    })
+    .await;
+    cluster.stop("agent-1", Signal::KILL);
+    cluster.spawn("agent-1");
+    let ledger = cluster.wait_for_requests(2).await.cluster;
+    assert_eq!(ledger.saved + ledger.dropped.get(DropReason::MaskingBacklog), 2, "{ledger:?}");
+}
