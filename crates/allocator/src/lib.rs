@@ -29,6 +29,16 @@ pub fn set_thresholds(thresholds: &Thresholds) {
     }
 }
 
+/// Limits the arenas of the threads that start later. Trimming spares the end of an arena, and by
+/// default every thread that overlaps with all earlier ones adds one, up to eight per core.
+pub fn limit_arena_count(arena_count: i32) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call has no pointer arguments, and changes only later allocation decisions.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, arena_count)
+    };
+}
+
 /// Returns free pages to the kernel, and never ends. By itself glibc frees only the end of an arena,
 /// so every arena that a thread has ever used stays near its peak.
 pub async fn run_trimming() {

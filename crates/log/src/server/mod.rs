@@ -86,6 +86,16 @@ pub struct LogServer {
 }
 
 impl LogServer {
+    /// Keeps the process's memory flat. Call it before any thread starts. See `journal/log-memory.md`.
+    pub fn configure_allocator() {
+        shadowtee_allocator::limit_arena_count(2);
+        shadowtee_allocator::set_thresholds(&Thresholds {
+            mmap_bytes: 2 << 20,
+            trim_bytes: 2 << 20,
+            padding_bytes: 128 << 10,
+        });
+    }
+
     /// Starts the node `[log.NAME]`. It does not wait for its peers.
     /// `should_trust_disk` is [`GroupOptions::should_trust_disk`].
     pub async fn start(
@@ -93,11 +103,6 @@ impl LogServer {
         name: &str,
         should_trust_disk: bool,
     ) -> Result<Self, ServerError> {
-        shadowtee_allocator::set_thresholds(&Thresholds {
-            mmap_bytes: 2 << 20,
-            trim_bytes: 8 << 20,
-            padding_bytes: 128 << 10,
-        });
         let node_config =
             config.log_nodes.get(name).ok_or_else(|| ServerError::UnknownNode(name.into()))?;
         let transport = Transport::new(Role::Log, config.cluster.credentials_directory.as_deref())?;

@@ -26,6 +26,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     let _lock = super::teardown::lock_data_directory(&config)?;
+    LogServer::configure_allocator();
     // More threads than shards would only steal work from each other.
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
