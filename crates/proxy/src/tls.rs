@@ -139,14 +139,16 @@ impl Tls {
     }
 }
 
-/// The connection's first bytes, not ALPN, select the HTTP version.
+/// Returns the socket, and whether ALPN selected HTTP/2.
 pub(crate) async fn accept_tls(
     acceptor: &TlsAcceptor,
     transport: impl Transport + 'static,
-) -> io::Result<Socket> {
+) -> io::Result<(Socket, bool)> {
     let handshake =
         tokio::time::timeout(crate::worker::HANDSHAKE_TIMEOUT, acceptor.accept(transport));
-    Ok(Socket::new(TlsStream::from(handshake.await??)))
+    let stream = handshake.await??;
+    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2_PROTOCOL);
+    Ok((Socket::new(TlsStream::from(stream)), is_http2))
 }
 
 impl CertificateAuthority {

@@ -7,7 +7,7 @@ use http::StatusCode;
 use shadowtee_capture::Scheme;
 
 use crate::error::{ExchangeError, Refusal};
-use crate::http1::{self, Connection, Reader, Writer};
+use crate::http1::{Connection, Reader, Writer};
 use crate::message::{PumpError, Request, RequestSink, ResponseSink, pump_body};
 use crate::route::{Origin, matches_host, select_forward_origin};
 use crate::server::Mode;
@@ -72,18 +72,18 @@ async fn intercept(
         };
     }
     let is_tls = connection.reader.input().first() == Some(&TLS_HANDSHAKE_RECORD);
-    let mut socket = connection.reader.into_socket();
+    let (mut socket, mut is_http2) = (connection.reader.into_socket(), false);
     if is_tls && let Some(authority) = &client.worker.settings.tls.authority {
         origin.scheme = Scheme::Https;
         let result = accept_tls(&authority.get_acceptor(&origin.host)?, socket).await;
-        socket = result.inspect_err(|error| {
+        (socket, is_http2) = result.inspect_err(|error| {
             let message = format_args!("TLS with the caller failed; does it trust the CA? {error}");
             client.worker.log_upstream_error(&origin, &message);
         })?;
     }
     let (worker, address) = (client.worker.clone(), client.address);
     let inner = Client { worker, address, scheme: origin.scheme, tunnel_origin: Some(origin) };
-    Box::pin(http1::serve_connection(Rc::new(inner), socket)).await;
+    Box::pin(inner.serve_connection(socket, is_http2)).await;
     Ok(())
 }
 

@@ -19,13 +19,13 @@ use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::http1;
 use crate::message::Request;
 use crate::route::Origin;
 use crate::server::{Mode, Settings};
 use crate::socket::Socket;
 use crate::tls::accept_tls;
 use crate::upstream::Pool;
+use crate::{http1, http2};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closing an idle connection races with its next request. During a drain, a connection gets this
@@ -103,12 +103,12 @@ impl Worker {
 
     async fn serve_client(self: Rc<Self>, (stream, address): Accepted) -> io::Result<()> {
         let stream = TcpStream::from_std(stream)?;
-        let (scheme, socket) = match &self.settings.tls.acceptor {
+        let (scheme, (socket, is_http2)) = match &self.settings.tls.acceptor {
             Some(acceptor) => (Scheme::Https, Box::pin(accept_tls(acceptor, stream)).await?),
-            None => (Scheme::Http, Socket::new(stream)),
+            None => (Scheme::Http, (Socket::new(stream), false)),
         };
         let client = Client { worker: self, address, scheme, tunnel_origin: None };
-        http1::serve_connection(Rc::new(client), socket).await;
+        client.serve_connection(socket, is_http2).await;
         Ok(())
     }
 
@@ -130,6 +130,15 @@ impl Worker {
 }
 
 impl Client {
+    /// Unless ALPN has set `is_http2`, the connection's first bytes select the HTTP version.
+    pub async fn serve_connection(self, socket: Socket, is_http2: bool) {
+        if is_http2 {
+            Box::pin(http2::serve_connection(Rc::new(self), socket)).await;
+        } else {
+            http1::serve_connection(Rc::new(self), socket).await;
+        }
+    }
+
     /// Starts to copy `request` as the client sent it.
     pub fn start_copy(&self, request: &Request) -> ExchangeCopy {
         let settings = &self.worker.settings;

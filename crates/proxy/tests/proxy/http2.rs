@@ -1,5 +1,6 @@
 //! HTTP/2 on either side.
 
+use std::io::Read;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::block_in_place;
 
 use crate::harness::*;
-use crate::recorder::write_certificates;
+use crate::recorder::{start_tls, start_tls_provider, write_certificates};
 use crate::support::wire::Upstream;
 
 async fn connect_client(address: SocketAddr) -> SendRequest<Bytes> {
@@ -133,4 +134,20 @@ fn http2_over_tls_between_two_proxies_is_transparent_and_drains() {
     server.send(&response);
     client.expect(&response);
     inner.thread.join().unwrap();
+}
+
+#[test]
+fn alpn_selects_the_http_version() {
+    const SETTINGS_FRAME_TYPE: u8 = 4;
+    let (directory, upstream) = (tempfile::tempdir().unwrap(), Upstream::bind());
+    let [authority, files] = write_certificates(directory.path(), "gateway");
+    let proxy = start_tls_provider(&upstream, files);
+    let invalid_request = "INVALID CONNECTION PREFACE\r\n\r\n";
+    let mut client = start_tls(proxy.connect(), &proxy, &authority, &["http/1.1"]);
+    client.send(invalid_request).expect("HTTP/1.1 400");
+
+    let mut client = start_tls(proxy.connect(), &proxy, &authority, &["h2"]);
+    let mut frame_header = [0; 9];
+    client.send(invalid_request).0.read_exact(&mut frame_header).unwrap();
+    assert_eq!(frame_header[3], SETTINGS_FRAME_TYPE, "{frame_header:?}");
 }

@@ -1,5 +1,6 @@
 //! The recorder, by base URL and as a forward proxy, and TLS on both sides.
 
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -44,7 +45,7 @@ pub fn write_certificates(directory: &Path, name: &str) -> [KeyPairFiles; 2] {
 }
 
 /// Starts a provider that speaks TLS: a gateway in front of `upstream`.
-fn start_tls_provider(upstream: &Upstream, files: KeyPairFiles) -> RunningProxy {
+pub fn start_tls_provider(upstream: &Upstream, files: KeyPairFiles) -> RunningProxy {
     let mut options = build_gateway(&upstream.url());
     options.config.tls = Some(files);
     RunningProxy::start(options)
@@ -55,23 +56,34 @@ fn open_tunnel(
     recorder: &RunningProxy,
     provider: &RunningProxy,
     authority: &KeyPairFiles,
-) -> Wire<impl std::io::Read + std::io::Write + use<>> {
+) -> Wire<StreamOwned<ClientConnection, TcpStream>> {
     let mut client = recorder.connect();
     client
         .send(&format!("CONNECT {} HTTP/1.1\r\n\r\n", provider.address))
         .expect("HTTP/1.1 200 OK\r\n\r\n");
+    start_tls(client, provider, authority, &[])
+}
+
+/// Starts TLS on `client`, expecting the certificate of `server` and offering `protocols` in ALPN.
+pub fn start_tls(
+    client: Wire,
+    server: &RunningProxy,
+    authority: &KeyPairFiles,
+    protocols: &[&str],
+) -> Wire<StreamOwned<ClientConnection, TcpStream>> {
     let mut roots = RootCertStore::empty();
     let pem = std::fs::read(&authority.certificate_file).unwrap();
     roots.add(CertificateDer::from_pem_slice(&pem["\u{feff}".len()..]).unwrap()).unwrap();
     #[allow(deprecated, reason = "deprecated only for lacking post-quantum key exchange")]
     let builder =
         ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
-    let config = builder
+    let mut config = builder
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let connection = ClientConnection::new(config.into(), ServerName::from(provider.address.ip()));
+    config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
+    let connection = ClientConnection::new(config.into(), ServerName::from(server.address.ip()));
     Wire(StreamOwned::new(connection.unwrap(), client.0))
 }
 
