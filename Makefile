@@ -1,6 +1,8 @@
 .PHONY: baseline deb soak accuracy fault-test bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
+BENCH_BUILD = cargo build --release --locked --workspace --lib --bins --example http_load \
+	--bench copy --bench shedding --bench capture_path --bench replay
 
 build:
 	@scripts/install-dependencies runtime
@@ -27,11 +29,10 @@ test: build test-dependencies
 bench-build:
 	@scripts/install-dependencies bench
 	@scripts/install-test-packages python
-	cargo build --release --locked --workspace --lib --bins --example http_load \
-		--bench copy --bench shedding --bench capture_path --bench replay
+	$(BENCH_BUILD)
 
 bench: bench-build
-	@PYTHONPATH=benches python3 -B benches/run_all.py
+	@$(BENCH_BUILD) --quiet --message-format=json | PYTHONPATH=benches python3 -B benches/run_all.py
 
 bench-gateway: bench-build
 	@PYTHONPATH=benches python3 -B -m gateway $(ARGUMENTS)

@@ -1,4 +1,7 @@
-"""Runs every benchmark that has a target, and merges the JSON objects on their last lines."""
+"""Runs every benchmark that has a target, and merges the JSON objects on their last lines.
+
+Standard input is the output of `cargo build --message-format=json`. Run it with `make bench`.
+"""
 
 import json
 import os
@@ -15,33 +18,34 @@ HEADLINE_KEYS = [
 ]
 
 
-def build_cargo_command(name: str, *arguments: str) -> list[str]:
-    """`--workspace` selects the features that `make bench` has built."""
-    return ["cargo", "bench", "--locked", "--workspace", "--bench", name, "--", *arguments]
+def read_executables() -> dict[str, str]:
+    """`cargo bench` would rebuild each benchmark, with other settings than the one build had."""
+    artifacts = [message for message in map(json.loads, sys.stdin) if message.get("executable")]
+    return {artifact["target"]["name"]: artifact["executable"] for artifact in artifacts}
 
 
 def build_gateway_command(suite: str, round_count: int) -> list[str]:
     return [sys.executable, "-B", "-m", "gateway", "--suites", suite, f"--rounds={round_count}"]
 
 
-def list_commands() -> list[list[str]]:
+def list_commands(executables: dict[str, str]) -> list[list[str]]:
     cores = (sorted(os.sched_getaffinity(0)) * 6)[-6:]
     log_node_cores = "/".join(f"{cores[index]},{cores[index + 1]}" for index in [0, 2, 4])
     return [
-        build_cargo_command("copy"),
-        build_cargo_command("shedding"),
+        [executables["copy"]],
+        [executables["shedding"]],
         build_gateway_command("burst", round_count=7),
         build_gateway_command("saturation", round_count=3),
-        build_cargo_command("capture_path", "agent"),
-        build_cargo_command("capture_path", "log", "--cpus", log_node_cores),
-        build_cargo_command("replay", "--session-count=20000"),
+        [executables["capture_path"], "agent"],
+        [executables["capture_path"], "log", "--cpus", log_node_cores],
+        [executables["replay"], "--session-count=20000"],
     ]
 
 
 def main() -> None:
     figures: dict[str, object] = {}
     user_error_count = 0
-    for command in list_commands():
+    for command in list_commands(read_executables()):
         start = time.monotonic()
         output = subprocess.check_output(command, text=True)
         print(f"$ {' '.join(command)}  # {time.monotonic() - start:.0f} s\n{output}", flush=True)

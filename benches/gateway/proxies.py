@@ -86,8 +86,14 @@ def build_envoy_command(
         route_config={"virtual_hosts": [host]},
         http_filters=filters,
     )
+    listener = {
+        "address": build_address(port),
+        "filter_chains": [{"filters": [manager]}],
+        # By default, each run would split the connections between the workers differently.
+        "connection_balance_config": {"exact_balance": {}},
+    }
     resources = {
-        "listeners": [{"address": build_address(port), "filter_chains": [{"filters": [manager]}]}],
+        "listeners": [listener],
         "clusters": [
             build_cluster("production", UPSTREAM_PORT),
             build_cluster("shadow", SHADOW_PORT),

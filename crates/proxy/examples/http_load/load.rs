@@ -1,6 +1,5 @@
 //! A busy-polling HTTP/1.1 client. At a fixed rate, latency counts from the scheduled send time.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -106,6 +105,12 @@ impl Connection<'_> {
     }
 }
 
+/// Reusing connections in the order of their responses would sort them by the server's thread, and
+/// load one thread at a time. See `journal/gateway-benchmark.md`.
+fn remove_random(indexes: &mut Vec<usize>) -> Option<usize> {
+    (!indexes.is_empty()).then(|| indexes.swap_remove(rand::random_range(0..indexes.len())))
+}
+
 /// A connection that fails is not used again, and its request is not counted as correct.
 fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(256));
@@ -129,7 +134,7 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
     };
     let connection_count = options.connections / options.threads;
     let mut connections = (0..connection_count).map(connect).collect::<io::Result<Vec<_>>>()?;
-    let mut idle_indexes: VecDeque<_> = (0..connection_count).collect();
+    let mut idle_indexes: Vec<_> = (0..connection_count).collect();
     let (mut totals, mut scratch) = (Totals::default(), vec![0; 256 << 10]);
     let mut samples = samples.iter().cycle().skip(rand::random_range(0..samples.len()));
     let interval = options.rate.map(|rate| Duration::from_secs_f64(options.threads as f64 / rate));
@@ -148,7 +153,7 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
         }
         if due_time <= now
             && due_time < end
-            && let Some(index) = idle_indexes.pop_front()
+            && let Some(index) = remove_random(&mut idle_indexes)
             && let Some(sample) = samples.next()
         {
             next_due_time += interval.unwrap_or_default();
@@ -179,7 +184,7 @@ fn run_thread(options: &Options, samples: &[Sample]) -> io::Result<Totals> {
                         offset.as_secs_f64() / options.segment_seconds.unwrap_or(f64::MAX);
                     totals.get_segment_mut(segment as usize).push(due_time.elapsed());
                 }
-                idle_indexes.push_back(index);
+                idle_indexes.push(index);
             }
         }
     }
