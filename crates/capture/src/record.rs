@@ -119,6 +119,20 @@ pub struct Capture {
     pub exchange: Exchange,
 }
 
+impl Capture {
+    /// An estimate of the memory that the capture holds, in bytes.
+    pub fn estimate_size(&self) -> usize {
+        let Exchange { request, outcome } = &self.exchange;
+        size_of::<Self>()
+            + request.target.len()
+            + request.headers.as_bytes().len()
+            + request.body.len()
+            + outcome
+                .response()
+                .map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
+    }
+}
+
 /// `route`, `latency` and `exchange` of a [`Capture`].
 type Payload = (String, Duration, Exchange);
 

@@ -1,16 +1,20 @@
 //! The worker's end of the connection to the server.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shadowtee_capture::{CallContext, Outcome, Request};
+use shadowtee_capture::{CallContext, CaptureId, Outcome, Request};
 
 use crate::channel::{Receiver, Sender, open_channel};
-use crate::protocol::{Reply, ServerMessage, WireContext};
+use crate::protocol::{Reply, ServerMessage, WireContext, WireDelay, read_monotonic_clock};
 use crate::{Refusal, RefusalReason, UndeclaredNames};
+
+/// The delays beyond this count are merged until they are taken.
+const MAX_DELAY_COUNT: usize = 1024;
 
 /// Something that a sandboxed process tried. The event is written to the worker's socket before the
 /// process gets any answer.
@@ -78,6 +82,46 @@ impl std::fmt::Debug for Responder {
     }
 }
 
+/// A time in which the server or the worker kept a client waiting, long enough for it to time out.
+#[derive(Clone, Debug)]
+pub struct Delay {
+    /// When the client waited.
+    pub interval: Range<Instant>,
+    /// The request that caused the call, if the client got as far as to name it.
+    pub parent: Option<CaptureId>,
+}
+
+/// The delays that the server has reported.
+#[derive(Debug)]
+pub struct DelayLog {
+    delays: Vec<Delay>,
+    complete_through: Instant,
+}
+
+impl DelayLog {
+    /// Returns the new delays, and the time before which there are no others. That time stands still
+    /// while the server does.
+    pub fn take_delays(&mut self) -> (Vec<Delay>, Instant) {
+        (std::mem::take(&mut self.delays), self.complete_through)
+    }
+
+    fn record_progress(&mut self, running_at: Option<Duration>, delays: Vec<WireDelay>) {
+        let (now, clock_reading) = (Instant::now(), read_monotonic_clock());
+        let to_instant = |time| now - clock_reading.saturating_sub(time);
+        self.complete_through = running_at.map_or(self.complete_through, to_instant);
+        for (start, end, context) in delays {
+            let interval = to_instant(start)..to_instant(end);
+            match self.delays.get_mut(MAX_DELAY_COUNT) {
+                Some(merged) => {
+                    let start = merged.interval.start.min(interval.start);
+                    *merged = Delay { interval: start..interval.end, parent: None };
+                }
+                None => self.delays.push(Delay { interval, parent: context.map(|(id, _)| id) }),
+            }
+        }
+    }
+}
+
 /// The events of one sandbox, in order.
 ///
 /// Calls stall while nothing polls it. Once it is dropped, the server refuses every call that no
@@ -86,6 +130,7 @@ pub struct InterceptorEvents {
     sender: Arc<Sender>,
     receiver: Receiver<ServerMessage>,
     undeclared_names: Arc<Mutex<UndeclaredNames>>,
+    delay_log: Arc<Mutex<DelayLog>>,
 }
 
 impl InterceptorEvents {
@@ -96,7 +141,13 @@ impl InterceptorEvents {
         undeclared_names: Arc<Mutex<UndeclaredNames>>,
     ) -> io::Result<Self> {
         let (sender, receiver) = open_channel(stream)?;
-        Ok(Self { sender, receiver, undeclared_names })
+        let delay_log = DelayLog { delays: Vec::new(), complete_through: Instant::now() };
+        Ok(Self { sender, receiver, undeclared_names, delay_log: Arc::new(Mutex::new(delay_log)) })
+    }
+
+    /// Returns the log that [`receive`](Self::receive) keeps current.
+    pub fn get_delay_log(&self) -> Arc<Mutex<DelayLog>> {
+        self.delay_log.clone()
     }
 
     /// Returns the next event, or `None` if the server has ended. Cancel safe.
@@ -117,6 +168,10 @@ impl InterceptorEvents {
                     let (request, context) = call.unzip();
                     let context = to_context(context.flatten());
                     InterceptorEvent::Refused(Refusal { destination, reason, context, request })
+                }
+                ServerMessage::Progress { running_at, delays } => {
+                    self.delay_log.lock().record_progress(running_at, delays);
+                    continue;
                 }
                 ServerMessage::NameAssigned(name) => {
                     self.undeclared_names.lock().assign_address(name);

@@ -31,7 +31,7 @@ pub fn find_recording<'a>(
 
 /// Keeps the items whose recording has the origin and method of `call` and the most specific
 /// template that matches its path. `/{}/{}` therefore never stands in for `/v1/charges`.
-pub(crate) fn select_route<T>(
+pub fn select_route<T>(
     call: &Request,
     items: impl Iterator<Item = T>,
     get_recording: impl Fn(&T) -> &Capture,
@@ -56,7 +56,15 @@ pub(crate) fn select_route<T>(
     selected_items
 }
 
-pub(crate) fn has_same_origin(left: &Request, right: &Request) -> bool {
+/// Whether two recordings have the same origin, method and route.
+pub fn has_same_route(left: &Capture, right: &Capture) -> bool {
+    let (left_call, right_call) = (&left.exchange.request, &right.exchange.request);
+    left.route == right.route
+        && left_call.method == right_call.method
+        && has_same_origin(left_call, right_call)
+}
+
+fn has_same_origin(left: &Request, right: &Request) -> bool {
     let get_origin = |request: &Request| Origin::from_authority(request.scheme, &request.authority);
     left.scheme == right.scheme
         && (left.authority == right.authority

@@ -11,11 +11,12 @@ use shadowtee_capture::{
 use shadowtee_cluster::{NamedService, Run};
 use shadowtee_database::ClockReading;
 use shadowtee_diff::{Comparator, Production};
-use shadowtee_interceptor::SharedRecordings;
+use shadowtee_interceptor::ContextFreeRecordings;
 use shadowtee_masking::{Masker, Policy};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
+use crate::correlation::UncorrelatedRecordings;
 use crate::credentials::TokenSigner;
 use crate::intake::RecordedRequest;
 use crate::stall::{StallDetector, TICK_INTERVAL};
@@ -29,8 +30,8 @@ pub(crate) struct RunContext {
     pub masker: Masker,
     pub comparator: Comparator,
     pub signer: Option<TokenSigner>,
-    /// Indexed by side, because each side uses an uncorrelated recording once.
-    pub shared_recordings: [RefCell<SharedRecordings>; 2],
+    pub context_free_recordings: RefCell<ContextFreeRecordings>,
+    pub uncorrelated_recordings: RefCell<UncorrelatedRecordings>,
     /// Whether production has made a call with context.
     pub has_correlated_calls: Cell<bool>,
     /// Whether production or a side has made a call without context.
@@ -75,12 +76,16 @@ impl RunContext {
                 comparator
             },
             signer: TokenSigner::create(&run.spec.replay.jwt)?,
-            shared_recordings: Default::default(),
+            context_free_recordings: RefCell::default(),
+            uncorrelated_recordings: RefCell::default(),
             has_correlated_calls: Cell::new(false),
             has_uncorrelated_calls: Cell::new(false),
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),
-            stalls: RefCell::new(StallDetector::new(Instant::now())),
+            stalls: RefCell::new(StallDetector::new(
+                Instant::now(),
+                run.spec.replay.request_timeout,
+            )),
             initial_clock: ClockReading::take(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
@@ -109,19 +114,17 @@ impl RunContext {
 
     /// Adds a context-free or uncorrelated call. One that cannot be decoded answers nothing.
     pub fn add_shared_recording(&self, record: &Record) {
-        let Ok(recording) = self.decode_record(record).map(Arc::new) else { return };
         if record.header.kind == CaptureKind::UncorrelatedCall {
             self.has_uncorrelated_calls.set(true);
-        }
-        for recordings in &self.shared_recordings {
-            recordings.borrow_mut().add(recording.clone());
+            self.uncorrelated_recordings.borrow_mut().enqueue_record(record);
+        } else if let Ok(recording) = self.decode_record(record) {
+            self.context_free_recordings.borrow_mut().add(Arc::new(recording));
         }
     }
 
     pub fn remove_shared_recordings(&self, before: Timestamp) {
-        for recordings in &self.shared_recordings {
-            recordings.borrow_mut().remove_before(before);
-        }
+        self.context_free_recordings.borrow_mut().remove_before(before);
+        self.uncorrelated_recordings.borrow_mut().remove_through(before);
     }
 
     pub fn derive_session_id(&self, session: SessionHash) -> SessionId {

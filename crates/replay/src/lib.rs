@@ -8,15 +8,17 @@
 //!    earlier requests, which are executed again.
 //! 3. The `scheduler` starts it when its session's previous request has been answered.
 //! 4. The `environment` of the session's generation sends it to both sides and answers their calls.
+//!    `correlation` finds the request and the recording of a call without context.
 //! 5. When its call window has closed, `attribution` supplies its rows and it gets a verdict.
 //! 6. The verdict is committed with the cursor, under the partition's epoch.
 //!
-//! `intake`, `session_table`, `scheduler` and `attribution` do no I/O and read no clock.
+//! `intake`, `session_table`, `scheduler`, `correlation` and `attribution` do no I/O and read no clock.
 
 mod allocator;
 mod attribution;
 mod content_coding;
 mod context;
+mod correlation;
 mod credentials;
 mod debug;
 mod environment;

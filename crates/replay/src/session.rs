@@ -28,10 +28,12 @@ pub(crate) struct Session {
     has_uncertain_order: Cell<bool>,
     /// The snapshot has the writes of the requests up to this timestamp.
     snapshot_timestamp: Timestamp,
-    /// Whether the sides have been given different recordings for calls without context.
+    /// Whether a side may have been given the wrong answer to a call without context.
     pub has_unequal_answers: Cell<bool>,
     /// Whether a re-signed token may have let a side execute a request that production refused.
     has_executed_refused_request: Cell<bool>,
+    /// Whether a stall of shadowtee has changed what the candidate did.
+    pub was_stalled: Cell<bool>,
     /// Whether it began before its generation's snapshot.
     predates_snapshot: bool,
 }
@@ -49,6 +51,7 @@ impl Session {
             drop_reason: Cell::new(None),
             has_gap: Cell::new(false),
             has_unequal_answers: Cell::new(false),
+            was_stalled: Cell::new(false),
             has_executed_refused_request: Cell::new(false),
             has_uncertain_order: Cell::new(false),
             snapshot_timestamp,

@@ -6,24 +6,30 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(200);
-/// A longer interval between two ticks is a stall.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer interval between two ticks is a stall. The interceptor reports the shorter ones that
+/// delay a call.
 const MIN_STALL: Duration = Duration::from_secs(1);
-const MAX_STALL_COUNT: usize = 64;
+/// A stall is also one that takes this share of `request_timeout`.
+const TIMEOUT_RATIO: u32 = 4;
+const MAX_STALL_COUNT: usize = 256;
 
 pub(crate) struct StallDetector {
+    min_stall: Duration,
     last_tick: Instant,
+    /// The newest is first.
     stalls: VecDeque<Range<Instant>>,
 }
 
 impl StallDetector {
-    pub fn new(now: Instant) -> Self {
-        Self { last_tick: now, stalls: VecDeque::new() }
+    pub fn new(now: Instant, request_timeout: Duration) -> Self {
+        let min_stall = MIN_STALL.min(TICK_INTERVAL + request_timeout / TIMEOUT_RATIO);
+        Self { min_stall, last_tick: now, stalls: VecDeque::new() }
     }
 
     /// Records that the process is running. Call it every [`TICK_INTERVAL`].
     pub fn record_tick(&mut self, now: Instant) {
-        if now.duration_since(self.last_tick) > MIN_STALL {
+        if now.duration_since(self.last_tick) > self.min_stall {
             self.record_stall(self.last_tick..now);
         }
         self.last_tick = now;
@@ -31,8 +37,15 @@ impl StallDetector {
 
     /// Records a time in which a part of the environment did not run.
     pub fn record_stall(&mut self, stall: Range<Instant>) {
-        self.stalls.truncate(MAX_STALL_COUNT - 1);
-        self.stalls.push_front(stall);
+        match self.stalls.front_mut() {
+            Some(newest) if stall.start <= newest.end && newest.start <= stall.end => {
+                *newest = newest.start.min(stall.start)..newest.end.max(stall.end);
+            }
+            _ => {
+                self.stalls.truncate(MAX_STALL_COUNT - 1);
+                self.stalls.push_front(stall);
+            }
+        }
     }
 
     /// Whether the process stalled at some time in `interval`.
@@ -53,10 +66,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stall_that_can_cause_a_request_timeout_is_detected() {
+        let (start, end) = (Instant::now(), Instant::now() + Duration::from_millis(400));
+        let is_detected = |timeout_seconds| {
+            let mut detector = StallDetector::new(start, Duration::from_secs(timeout_seconds));
+            detector.record_tick(end);
+            detector.overlaps(start..end)
+        };
+        assert_eq!([1, 30].map(is_detected), [true, false]);
+    }
+
+    #[test]
     fn a_stall_restarts_the_waits_that_it_interrupts() {
         let origin = Instant::now();
         let to_instant = |seconds| origin + Duration::from_secs(seconds);
-        let mut detector = StallDetector::new(to_instant(10));
+        let mut detector = StallDetector::new(to_instant(10), Duration::from_secs(30));
         detector.record_tick(to_instant(11));
         detector.record_tick(to_instant(20));
         assert!(!detector.overlaps(to_instant(9)..to_instant(11)));

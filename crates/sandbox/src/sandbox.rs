@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use shadowtee_interceptor::server::Settings;
-use shadowtee_interceptor::{InterceptorEvents, ServerCertificate};
+use shadowtee_interceptor::{Delay, DelayLog, InterceptorEvents, ServerCertificate};
 use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::sync::watch;
@@ -23,7 +24,6 @@ use crate::spawner::ControlSocket;
 use crate::{KernelRefusal, Process, ProcessSpec, SandboxSpec, Service};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A stalled interceptor must fail the sandbox before it makes the candidate's requests time out.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A network namespace with only `lo`, its interceptor and its sandbox services.
@@ -34,6 +34,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Sandbox {
     pub(crate) namespace: Arc<Namespace>,
     failure: watch::Receiver<Option<String>>,
+    delay_log: Arc<Mutex<DelayLog>>,
     _monitor: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -64,8 +65,12 @@ impl Sandbox {
             };
             failure_sender.send_replace(Some(cause));
         });
-        let sandbox =
-            Self { namespace, failure, _monitor: Arc::new(AbortOnDropHandle::new(monitor)) };
+        let sandbox = Self {
+            namespace,
+            failure,
+            delay_log: events.get_delay_log(),
+            _monitor: Arc::new(AbortOnDropHandle::new(monitor)),
+        };
         Ok((sandbox, events))
     }
 
@@ -100,6 +105,12 @@ impl Sandbox {
     /// Returns what the kernel has refused since the last call. It costs a few milliseconds.
     pub async fn take_kernel_refusals(&self) -> Result<Vec<KernelRefusal>> {
         self.namespace.take_kernel_refusals().await
+    }
+
+    /// Returns the times at which a client had to wait for the interceptor or for its events to be
+    /// handled, and the time before which there are no others.
+    pub fn take_delays(&self) -> (Vec<Delay>, Instant) {
+        self.delay_log.lock().take_delays()
     }
 
     /// Waits until the holder, the interceptor or a sandbox service has ended, or the interceptor has

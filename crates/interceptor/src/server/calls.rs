@@ -13,6 +13,7 @@ use shadowtee_capture::{
 use shadowtee_config::{Origin, Stub};
 
 use super::connection::Connection;
+use super::delays::Wait;
 use super::response::{ResponseBody, build_refusal, convert_response};
 use super::worker_link::{BytePermit, WorkerLink};
 use crate::RefusalReason;
@@ -59,12 +60,16 @@ pub(super) async fn handle_call(
     connection: &Connection,
     scheme: Scheme,
     request: http::Request<Incoming>,
+    mut wait: Wait,
 ) -> io::Result<http::Response<ResponseBody>> {
     let (head, body) = request.into_parts();
     let (server, is_head) = (&connection.server, head.method == http::Method::HEAD);
     let (mut request, context) = convert_head(&head, scheme, connection);
     let origin = Origin::from_authority(request.scheme, &request.authority);
-    let body = read_body(body, &server.worker).await?;
+    wait.context = context;
+    let body = read_body(body, &server.worker).await;
+    wait.restart();
+    let body = body?;
 
     // A proxy's client names the destination in the request. Any other client dialed it.
     let endpoint = match &origin {
@@ -92,13 +97,17 @@ pub(super) async fn handle_call(
             .worker
             .report(ServerMessage::Refused { destination, reason, call }, body_permit)
             .await;
+        wait.finish();
         return Ok(build_refusal(reason, endpoint));
     }
     if let Some(stub) = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request)) {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
+        wait.finish();
         return convert_response(stub.response.clone(), is_head);
     }
-    match server.worker.forward_call(request, context, body_permit).await {
+    let reply = server.worker.forward_call(request, context, body_permit).await;
+    wait.finish();
+    match reply {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint)),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
             convert_response(response, is_head)

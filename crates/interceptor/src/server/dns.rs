@@ -11,13 +11,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
 use super::Server;
+use super::delays::Wait;
 use crate::RefusalReason;
 use crate::protocol::ServerMessage;
 
 const TTL_SECONDS: u32 = 30;
 const MAX_QUERY_BYTES: usize = 4096;
 
-pub(super) async fn serve_udp(server: &Server, socket: UdpSocket) -> io::Error {
+pub(super) async fn serve_udp(server: &Arc<Server>, socket: UdpSocket) -> io::Error {
     let mut buffer = [0; MAX_QUERY_BYTES];
     loop {
         let (length, client) = match socket.recv_from(&mut buffer).await {
@@ -41,7 +42,8 @@ pub(super) async fn serve_tcp(server: Arc<Server>, mut stream: TcpStream) -> io:
 
 /// A name that resolves has one A record. Other types get an empty answer, which resolvers treat
 /// differently from a missing name.
-async fn answer_query(server: &Server, query: &[u8]) -> Option<Vec<u8>> {
+async fn answer_query(server: &Arc<Server>, query: &[u8]) -> Option<Vec<u8>> {
+    let wait = Wait::start(server);
     let query = Packet::parse(query).ok()?;
     let question = query.questions.first()?.clone();
     let mut reply = Packet::new_reply(query.id());
@@ -67,6 +69,7 @@ async fn answer_query(server: &Server, query: &[u8]) -> Option<Vec<u8>> {
             }
         }
     }
+    wait.finish();
     reply.questions.push(question);
     reply.build_bytes_vec_compressed().ok()
 }

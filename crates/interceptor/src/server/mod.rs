@@ -2,6 +2,7 @@
 
 mod calls;
 mod connection;
+mod delays;
 mod dns;
 mod response;
 mod tls;
@@ -20,6 +21,7 @@ use shadowtee_config::{Endpoint, Stub};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
+use self::delays::DelayMonitor;
 use self::tls::TlsConfigs;
 use self::worker_link::WorkerLink;
 use crate::{CertificateAuthority, Destinations, UndeclaredNames};
@@ -61,6 +63,7 @@ struct Server {
     /// The declared endpoints to which a client has sent data over TLS.
     trusted_endpoints: Mutex<HashSet<Endpoint>>,
     worker: Arc<WorkerLink>,
+    delays: DelayMonitor,
 }
 
 /// Serves until the DNS socket fails.
@@ -73,7 +76,10 @@ pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallibl
         tls_configs: TlsConfigs::new(settings.authority),
         trusted_endpoints: Mutex::default(),
         worker: WorkerLink::start(sockets.worker)?,
+        delays: DelayMonitor::new(),
     });
+    tokio::spawn(delays::record_ticks(server.clone()));
+    tokio::spawn(delays::report_progress(server.clone()));
     for listener in sockets.call_listeners {
         tokio::spawn(accept_connections(server.clone(), listener, connection::serve_connection));
     }

@@ -1,6 +1,6 @@
-//! Attributes transactions, and calls without context, to the requests that made them.
+//! Attributes transactions to the requests that made them.
 //!
-//! Neither names a request. The contenders for such an effect are the requests that were in flight
+//! A transaction names no request. The contenders for such an effect are the requests that were in flight
 //! at its time, and those that ended less than `call_window` earlier. The one whose messages contain
 //! the most of the effect's values wins. A close result is ambiguous.
 
@@ -20,7 +20,7 @@ use shadowtee_verdict::Side;
 use self::scoring::Choice;
 pub(crate) use self::tokens::WriteHistory;
 use self::tokens::{Shape, TokenHash};
-pub(crate) use self::window::{CallResult, Effect, RouteKey, WindowId, WindowSpec};
+pub(crate) use self::window::{RouteKey, WindowId, WindowSpec};
 use self::window::{TimedEffect, Window, Windows};
 
 /// How long an effect waits for its contenders' responses, which contain the generated keys.
@@ -32,17 +32,13 @@ const MAX_LEARNED_COUNT: usize = 1 << 16;
 #[derive(Debug, Default)]
 pub(crate) struct AttributedEffects {
     /// Indexed by side, each in order.
-    pub effects: [Vec<Effect>; 2],
+    pub rows: [Vec<RowChange>; 2],
     /// Whether a transaction may be wrongly included or missing.
     pub has_ambiguous_rows: bool,
-    /// Whether a call may be wrongly included or missing.
-    pub has_ambiguous_calls: bool,
 }
 
 #[derive(Default)]
 struct SideState {
-    /// Calls that wait for the transactions that precede them.
-    unmerged_calls: VecDeque<TimedEffect>,
     /// Effects that are not yet attributed, in order.
     pending: VecDeque<TimedEffect>,
     read_through: Option<Instant>,
@@ -57,15 +53,6 @@ struct SideState {
     late_shapes: HashSet<(RouteKey, Shape)>,
     /// Shapes of the effects that occurred while no request could have had them.
     background_shapes: HashSet<Shape>,
-}
-
-impl SideState {
-    fn advance_to(&mut self, time: Option<Instant>) {
-        self.read_through = self.read_through.max(time);
-        while let Some(call) = self.unmerged_calls.pop_front_if(|call| Some(call.time) <= time) {
-            self.pending.push_back(call);
-        }
-    }
 }
 
 pub(crate) struct Attribution {
@@ -115,36 +102,24 @@ impl Attribution {
         size_of::<Window>() / 2 + window_side.tokens.byte_count()
     }
 
-    /// Adds a call that names no request. A later `add_transactions` attributes it.
-    pub fn add_call(
-        &mut self,
-        side: Side,
-        received_at: Instant,
-        call: Request,
-        result: CallResult,
-    ) {
-        let effect = TimedEffect::new(received_at, Effect::Call(Box::new(call), result));
-        self.sides[side as usize].unmerged_calls.push_back(effect);
-    }
-
     /// Adds transactions in commit order. With `read_through`, no earlier one remains to be added.
-    /// Returns the effects that belong to no request.
+    /// Returns the rows that belong to no request.
     pub fn add_transactions(
         &mut self,
         side: Side,
         transactions: impl IntoIterator<Item = (Instant, Vec<RowChange>)>,
         read_through: Option<Instant>,
-    ) -> Vec<Effect> {
+    ) -> Vec<RowChange> {
         let index = side as usize;
         let state = &mut self.sides[index];
         for (committed_at, changes) in transactions {
-            state.advance_to(Some(committed_at));
-            state.pending.push_back(TimedEffect::new(committed_at, Effect::Transaction(changes)));
+            state.read_through = state.read_through.max(Some(committed_at));
+            state.pending.push_back(TimedEffect::new(committed_at, changes));
         }
-        state.advance_to(read_through);
+        state.read_through = state.read_through.max(read_through);
         let mut unattributed = Vec::new();
         while let Some(effect) = self.take_attributable(index) {
-            unattributed.extend(self.attribute(index, effect));
+            unattributed.extend(self.attribute(index, effect).into_iter().flatten());
         }
         unattributed
     }
@@ -168,10 +143,9 @@ impl Attribution {
             }
         }
         AttributedEffects {
-            effects: (window.sides)
-                .map(|side| side.effects.into_iter().map(|timed| timed.effect).collect()),
+            rows: (window.sides)
+                .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
             has_ambiguous_rows: window.has_ambiguous_rows,
-            has_ambiguous_calls: window.has_ambiguous_calls,
         }
     }
 
@@ -211,26 +185,23 @@ impl Attribution {
         state.pending.pop_front()
     }
 
-    /// Returns the effect if it belongs to no request.
-    fn attribute(&mut self, index: usize, effect: TimedEffect) -> Option<Effect> {
-        let tokens = effect.extract_tokens();
+    /// Returns the rows if the effect belongs to no request.
+    fn attribute(&mut self, index: usize, effect: TimedEffect) -> Option<Vec<RowChange>> {
+        let tokens = tokens::extract_row_tokens(&effect.changes);
         let choice = self.choose_window(index, &effect, &tokens);
         let state = &mut self.sides[index];
-        let is_call = matches!(effect.effect, Effect::Call(..));
         let (id, learned_shapes) = match choice {
             Choice::InFlight(id) => (id, Some(&mut state.known_shapes)),
             Choice::Late(id) => (id, Some(&mut state.late_shapes)),
             Choice::Ambiguous(ids) => {
                 for &id in &ids {
-                    let window = self.windows.get_mut(id)?;
-                    window.has_ambiguous_calls |= is_call;
-                    window.has_ambiguous_rows |= !is_call;
+                    self.windows.get_mut(id)?.has_ambiguous_rows = true;
                 }
                 (ids[0], None)
             }
             Choice::Background => {
                 insert_bounded(&mut state.background_shapes, effect.shape);
-                return Some(effect.effect);
+                return Some(effect.changes);
             }
         };
         let window = self.windows.get_mut(id)?;
@@ -238,9 +209,7 @@ impl Attribution {
             insert_bounded(shapes, (window.spec.route, effect.shape));
             for token in tokens.iter().rev().filter(|token| token.is_key) {
                 window.sides[index].tokens.add_key(token);
-                if !is_call {
-                    (*window.spec.session).as_ref().add(index, token.hash);
-                }
+                (*window.spec.session).as_ref().add(index, token.hash);
             }
         }
         window.sides[index].effects.push(effect);

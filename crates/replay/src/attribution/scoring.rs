@@ -5,14 +5,12 @@ use std::rc::Rc;
 
 use super::Attribution;
 use super::tokens::EffectToken;
-use super::window::{CallResult, Effect, TimedEffect, Window, WindowId};
+use super::window::{TimedEffect, Window, WindowId};
 
 /// The lead over every other contender that makes an attribution certain.
 const MIN_MARGIN: u32 = 6;
 /// The score of a contender whose route is known to have effects of the same shape.
 const KNOWN_SHAPE_SCORE: u32 = 12;
-/// The score of a contender that was in flight in production when the answer was recorded.
-const RECORDED_OVERLAP_SCORE: u32 = 18;
 /// The score for values that a contender needs to claim an effect of a background job's shape.
 const MIN_BACKGROUND_SCORE: u32 = 12;
 
@@ -42,7 +40,7 @@ impl Attribution {
         let state = &self.sides[index];
         let score_window = |id| {
             let window = self.windows.get(id)?;
-            let value_score = score_values(window, index, effect, tokens);
+            let value_score = score_values(window, index, tokens);
             let is_known = state.known_shapes.contains(&(window.spec.route, effect.shape));
             let score = value_score + u32::from(is_known) * KNOWN_SHAPE_SCORE;
             Some(Contender { id, window, value_score, score })
@@ -110,12 +108,7 @@ fn weigh_holder(
 }
 
 /// A key that only an earlier request of the session wrote counts half.
-fn score_values(
-    window: &Window,
-    index: usize,
-    effect: &TimedEffect,
-    tokens: &[EffectToken],
-) -> u32 {
+fn score_values(window: &Window, index: usize, tokens: &[EffectToken]) -> u32 {
     let history = (*window.spec.session).as_ref();
     let score_token = |token: &EffectToken| {
         if window.sides[index].tokens.contains(token.hash) {
@@ -126,8 +119,5 @@ fn score_values(
             0
         }
     };
-    let has_recorded_overlap = matches!(&effect.effect, Effect::Call(_, CallResult::Answered(recording))
-        if window.spec.recorded_interval.contains(&recording.header.timestamp));
-    tokens.iter().map(score_token).sum::<u32>()
-        + u32::from(has_recorded_overlap) * RECORDED_OVERLAP_SCORE
+    tokens.iter().map(score_token).sum()
 }

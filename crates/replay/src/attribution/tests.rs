@@ -1,7 +1,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use shadowtee_capture::{ColumnSchema, RowOperation, TableSchema, Timestamp};
+use shadowtee_capture::{ColumnSchema, RowOperation, TableSchema};
 
 use super::*;
 
@@ -35,7 +35,6 @@ impl Fixture {
         let (method, target) = request_line.split_once(' ').unwrap();
         let id = self.attribution.open_window(WindowSpec {
             sent_at: self.to_instant(sent_at),
-            recorded_interval: Timestamp(0)..=Timestamp(0),
             route: method.len() as RouteKey,
             is_safe_method: method == "GET",
             session: session.clone(),
@@ -66,12 +65,9 @@ impl Fixture {
     /// Returns the keys that each side wrote, separated by `|`, and `?` if they are ambiguous.
     fn close_window(&mut self, id: WindowId) -> String {
         let attributed = self.attribution.close_window(id);
-        let describe_effect = |effect: &Effect| match effect {
-            Effect::Transaction(changes) => changes[0].new_values[0].clone().unwrap(),
-            Effect::Call(request, _) => request.target.clone(),
-        };
-        let keys = (attributed.effects)
-            .map(|effects| effects.iter().map(describe_effect).collect::<Vec<_>>().join(","));
+        let get_key = |row: &RowChange| row.new_values[0].clone().unwrap();
+        let keys =
+            attributed.rows.map(|rows| rows.iter().map(get_key).collect::<Vec<_>>().join(","));
         keys.join("|") + if attributed.has_ambiguous_rows { "?" } else { "" }
     }
 }
@@ -160,25 +156,10 @@ fn a_background_job_is_not_attributed_to_a_request_that_it_overlaps() {
 }
 
 #[test]
-fn a_call_without_context_is_attributed_in_order_with_the_transactions() {
-    let mut fixture = Fixture::new();
-    let first = fixture.add_request(&Session::default(), (0, 10), "POST /orders", "{id:5003}");
-    let second = fixture.add_request(&Session::default(), (1, 9), "POST /orders", "{id:5004}");
-    let call = Request { target: "/charge/5004".into(), ..Request::default() };
-    let received_at = fixture.to_instant(6);
-    fixture.attribution.add_call(Side::Candidate, received_at, call, CallResult::Unanswered);
-    fixture.commit_row(Side::Candidate, 5, "orders", "5004");
-    fixture.commit_row(Side::Candidate, 7, "orders", "5003");
-    assert_eq!(fixture.close_window(first), "5003|");
-    assert_eq!(fixture.close_window(second), "5004,/charge/5004|");
-}
-
-#[test]
 fn attribution_waits_for_the_responses_of_the_contenders() {
     let mut fixture = Fixture::new();
     let id = fixture.attribution.open_window(WindowSpec {
         sent_at: fixture.to_instant(0),
-        recorded_interval: Timestamp(0)..=Timestamp(0),
         route: 0,
         is_safe_method: false,
         session: Session::default(),

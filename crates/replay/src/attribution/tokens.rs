@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use shadowtee_capture::{Headers, Request, Response, RowChange};
 use shadowtee_masking::REDACTED_TEXT;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::credentials::decode_jwt_claims;
 
@@ -119,7 +119,7 @@ impl RequestTokens {
     }
 }
 
-/// A token of a column value or of a call.
+/// A token of a column value.
 pub(super) struct EffectToken {
     pub hash: TokenHash,
     /// Roughly the bits of evidence that a match gives.
@@ -152,20 +152,6 @@ pub(super) fn extract_row_tokens(changes: &[RowChange]) -> Vec<EffectToken> {
     tokens
 }
 
-/// Returns the distinct tokens of a call. Its identifiers count as keys.
-pub(super) fn extract_call_tokens(call: &Request) -> Vec<EffectToken> {
-    let mut tokens = Vec::new();
-    for is_key in [true, false] {
-        let texts = [call.target.as_bytes(), &call.body].into_iter().flat_map(split_tokens);
-        add_distinct_tokens(
-            &mut tokens,
-            texts.filter(|token| is_identifier(token) == is_key),
-            is_key,
-        );
-    }
-    tokens
-}
-
 fn add_distinct_tokens<'a>(
     tokens: &mut Vec<EffectToken>,
     texts: impl Iterator<Item = &'a [u8]>,
@@ -185,8 +171,7 @@ fn add_distinct_tokens<'a>(
     }
 }
 
-/// A digest of which operations a transaction applied to which tables, or of a call's
-/// method and destination.
+/// A digest of which operations a transaction applied to which tables.
 pub(super) type Shape = u64;
 
 pub(super) fn get_row_shape(changes: &[RowChange]) -> Shape {
@@ -199,10 +184,6 @@ pub(super) fn get_row_shape(changes: &[RowChange]) -> Shape {
     let mut hasher = Xxh3Default::new();
     operations.hash(&mut hasher);
     hasher.finish()
-}
-
-pub(super) fn get_call_shape(call: &Request) -> Shape {
-    xxh3_64_with_seed(call.authority.as_bytes(), xxh3_64(call.method.as_bytes()))
 }
 
 /// What attribution remembers about a session.

@@ -1,17 +1,12 @@
 //! The time during which a request can have effects, and the effects that it has been given.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Instant;
 
-use shadowtee_capture::{Capture, Request, RowChange, Timestamp};
+use shadowtee_capture::RowChange;
 
-use super::tokens::{
-    EffectToken, RequestTokens, Shape, WriteHistory, extract_call_tokens, extract_row_tokens,
-    get_call_shape, get_row_shape,
-};
+use super::tokens::{RequestTokens, Shape, WriteHistory, get_row_shape};
 
 /// Identifies a request within one [`Attribution`](super::Attribution).
 pub(crate) type WindowId = u64;
@@ -21,50 +16,22 @@ pub(crate) type RouteKey = u64;
 /// What attribution knows about a request before it is sent.
 pub(crate) struct WindowSpec {
     pub sent_at: Instant,
-    /// When the request was in flight in production.
-    pub recorded_interval: RangeInclusive<Timestamp>,
     pub route: RouteKey,
     /// Whether the method is one that should not write.
     pub is_safe_method: bool,
     pub session: Rc<dyn AsRef<WriteHistory>>,
 }
 
-/// Something that a side did without naming a request.
-#[derive(Debug)]
-pub(crate) enum Effect {
-    Transaction(Vec<RowChange>),
-    Call(Box<Request>, CallResult),
-}
-
-/// What a call without context got.
-#[derive(Debug)]
-pub(crate) enum CallResult {
-    Answered(Arc<Capture>),
-    Unanswered,
-    /// The interceptor refused this destination.
-    Refused(String),
-}
-
+/// A transaction.
 pub(super) struct TimedEffect {
     pub time: Instant,
     pub shape: Shape,
-    pub effect: Effect,
+    pub changes: Vec<RowChange>,
 }
 
 impl TimedEffect {
-    pub fn new(time: Instant, effect: Effect) -> Self {
-        let shape = match &effect {
-            Effect::Transaction(changes) => get_row_shape(changes),
-            Effect::Call(request, _) => get_call_shape(request),
-        };
-        Self { time, shape, effect }
-    }
-
-    pub fn extract_tokens(&self) -> Vec<EffectToken> {
-        match &self.effect {
-            Effect::Transaction(changes) => extract_row_tokens(changes),
-            Effect::Call(request, _) => extract_call_tokens(request),
-        }
+    pub fn new(time: Instant, changes: Vec<RowChange>) -> Self {
+        Self { time, shape: get_row_shape(&changes), changes }
     }
 }
 
@@ -87,7 +54,6 @@ pub(super) struct Window {
     pub successor: Option<WindowId>,
     pub sides: [WindowSide; 2],
     pub has_ambiguous_rows: bool,
-    pub has_ambiguous_calls: bool,
 }
 
 impl Window {
@@ -117,7 +83,6 @@ impl Windows {
             successor: None,
             sides: Default::default(),
             has_ambiguous_rows: false,
-            has_ambiguous_calls: false,
         }));
         id
     }

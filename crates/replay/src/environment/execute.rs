@@ -4,16 +4,18 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::Instant;
 
-use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Request, SessionId};
+use shadowtee_capture::{CallContext, Capture, DropReason, Outcome, Record, Request, SessionId};
 use shadowtee_diff::{Caveats, Production, Reply, Sides, is_safe_method};
 use shadowtee_verdict::Side;
 
 use super::instance::TimedOutcome;
 use super::late_calls::LateCaller;
+use super::uncorrelated::CorrelationState;
 use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
 use crate::ReplayError;
 use crate::attribution::{RouteKey, WindowId, WindowSpec};
 use crate::content_coding::decode_body;
+use crate::correlation::RequestIndex;
 use crate::credentials::{AssumedSignature, restore_expired_tokens};
 use crate::http_client::{InvalidRequest, WireRequest};
 use crate::intake::RecordedRequest;
@@ -31,6 +33,8 @@ pub(crate) struct Execution {
     pub caveats: Caveats,
     /// Identifies the verdict. `None` for a request that only rebuilds its session's state.
     pub sequence: Option<Sequence>,
+    /// The uncorrelated calls of its time, if the partition no longer has them.
+    pub fetched_calls: Vec<Record>,
 }
 
 impl Execution {
@@ -48,10 +52,17 @@ impl Execution {
             incomplete_recording,
             ..session.update_caveats(request.continuity, production.capture.latency)
         };
-        Self { production, session_id: request.session, session, caveats, sequence }
+        Self {
+            production,
+            session_id: request.session,
+            session,
+            caveats,
+            sequence,
+            fetched_calls: Vec::new(),
+        }
     }
 
-    fn get_route_key(&self) -> RouteKey {
+    pub(super) fn get_route_key(&self) -> RouteKey {
         let capture = &self.production.capture;
         let seed = xxhash_rust::xxh3::xxh3_64(capture.exchange.request.method.as_bytes());
         xxhash_rust::xxh3::xxh3_64_with_seed(capture.route.as_bytes(), seed)
@@ -63,12 +74,14 @@ impl Environment {
     /// it holds until `finalize_requests` yields its verdict, or the reason why it was not sent.
     pub async fn execute(
         &self,
-        execution: Execution,
+        mut execution: Execution,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let instances = self.get_instances();
-        let late_caller = self.late_callers.borrow_mut().remove(&execution.session_id);
-        if let Some(late_caller) = late_caller {
-            Box::pin(self.wait_for_late_calls(late_caller, &execution.production.capture)).await;
+        if self.late_callers.borrow().contains_key(&execution.session_id) {
+            Box::pin(
+                self.wait_for_session_calls(execution.session_id, &execution.production.capture),
+            )
+            .await;
         }
         let prepared = catch_unwind(AssertUnwindSafe(|| self.prepare_requests(&execution)));
         let Ok(Ok((requests, assumed_signature))) = prepared else {
@@ -86,21 +99,23 @@ impl Environment {
 
         let sent_at = Instant::now();
         let window = self.open_window(&execution, &requests, sent_at);
-        let Execution { production, session_id, session, mut caveats, sequence } = execution;
+        let request_index = self.open_correlation(&mut execution);
+        let Execution { mut production, session_id, session, mut caveats, sequence, .. } =
+            execution;
         let capture_id = production.capture.header.id;
         let open_request = OpenRequest {
             session: session.clone(),
             recordings: production.calls.clone(),
             effects: Default::default(),
-            correlated_calls: Vec::new(),
+            correlation: CorrelationState::new(request_index, production.calls.len()),
+            has_delayed_call: false,
             window,
         };
         self.open_requests.borrow_mut().insert(capture_id, open_request);
 
-        let mut wire_requests = instances
-            .iter()
-            .zip(&requests)
-            .map(|(instance, request)| self.send_request(instance, &request.1, window));
+        let mut wire_requests = instances.iter().zip(&requests).map(|(instance, request)| {
+            self.send_request(instance, &request.1, window, request_index)
+        });
         let (candidate, control) = (wire_requests.next(), wire_requests.next());
         let (candidate, control) = futures::join!(
             futures::future::OptionFuture::from(candidate),
@@ -114,15 +129,18 @@ impl Environment {
                 session.check_assumed_signature(signature, &production.capture, &answer.outcome);
         }
 
-        self.late_callers
-            .borrow_mut()
-            .extend(LateCaller::new(&production).map(|late| (session_id, late)));
+        if let Some(caller) =
+            LateCaller::new(&production, self.context.has_uncorrelated_calls.get())
+        {
+            self.late_callers.borrow_mut().entry(session_id).or_default().push(caller);
+        }
 
         let mut byte_count = size_of::<OpenRequest>() + size_of::<AnsweredRequest>();
         let open_requests = self.open_requests.borrow();
         let open_request = &open_requests[&capture_id];
+        production.calls.extend_from_slice(&open_request.recordings[production.calls.len()..]);
         // The recordings, and the calls that the sides make in their place.
-        byte_count += open_request.recordings.iter().map(estimate_size).sum::<usize>() * 2;
+        byte_count += open_request.recordings.iter().map(Capture::estimate_size).sum::<usize>() * 2;
         let mut to_reply = |side: Side, (answer, window_byte_count): (TimedOutcome, usize)| {
             byte_count += window_byte_count;
             let calls = &open_request.effects[side as usize].calls;
@@ -177,14 +195,10 @@ impl Environment {
         requests: &[SideRequest],
         sent_at: Instant,
     ) -> Option<WindowId> {
-        if self.context.run.spec.database.is_none() && !self.context.has_uncorrelated_calls.get() {
-            return None;
-        }
-        let Capture { header, latency, .. } = &execution.production.capture;
+        self.context.run.spec.database.as_ref()?;
         let mut attribution = self.attribution.borrow_mut();
         let window = attribution.open_window(WindowSpec {
             sent_at,
-            recorded_interval: header.timestamp - *latency..=header.timestamp,
             route: execution.get_route_key(),
             is_safe_method: is_safe_method(&requests[0].0.method),
             session: execution.session.clone(),
@@ -195,37 +209,27 @@ impl Environment {
         Some(window)
     }
 
-    /// Returns the outcome, and the memory that attribution holds for it.
+    /// Returns the outcome, and the memory that attribution and correlation hold for it.
     async fn send_request(
         &self,
         instance: &Instance,
         request: &WireRequest,
         window: Option<WindowId>,
+        request_index: RequestIndex,
     ) -> Result<(TimedOutcome, usize), ReplayError> {
         let timeout = self.context.run.spec.replay.request_timeout;
         let mut answer = instance.send_request(request, timeout).await?;
         if let Outcome::Response(response) = &mut answer.outcome {
             decode_body(&mut response.headers, &mut response.body);
         }
-        let byte_count = window.map_or(0, |window| {
-            let response = answer.outcome.response();
-            self.attribution.borrow_mut().end_request(
-                window,
-                instance.side,
-                response,
-                answer.ended_at,
-            )
-        });
+        let (side, response, ended_at) =
+            (instance.side, answer.outcome.response(), answer.ended_at);
+        let mut byte_count =
+            self.correlator.borrow_mut().end_request(request_index, side, response, ended_at);
+        if let Some(window) = window {
+            byte_count +=
+                self.attribution.borrow_mut().end_request(window, side, response, ended_at);
+        }
         Ok((answer, byte_count))
     }
-}
-
-fn estimate_size(capture: &Capture) -> usize {
-    let request = &capture.exchange.request;
-    let response = capture.exchange.outcome.response();
-    size_of::<Capture>()
-        + request.target.len()
-        + request.headers.as_bytes().len()
-        + request.body.len()
-        + response.map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
 }

@@ -1,17 +1,16 @@
 //! Turns answered requests into verdicts once their call windows have closed.
 
-use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Capture, DropReason};
+use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
-use shadowtee_diff::{CallAnswer, ObservedCall};
+use shadowtee_diff::{CallAnswer, Production};
+use shadowtee_interceptor::Delay;
 use shadowtee_verdict::{Comparison, InconclusiveReason, Side, Verdict, VerdictKind};
 
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
-use crate::attribution::{CallResult, Effect};
 use crate::scheduler::Sequence;
 
 /// A verdict waits at least this long, so that a failure of the sandbox is noticed before the
@@ -24,6 +23,7 @@ impl Environment {
         let mut observed_through = Instant::now();
         self.read_rows().await?;
         for instance in self.get_instances() {
+            observed_through = observed_through.min(self.record_delays(instance));
             let attributed_through =
                 self.attribution.borrow().get_attributed_through(instance.side);
             observed_through = observed_through.min(attributed_through.unwrap_or(observed_through));
@@ -65,8 +65,9 @@ impl Environment {
                 transactions,
                 caught_up_at,
             );
-            for effect in unattributed {
-                self.count_unattributed(instance.side, effect);
+            for row in unattributed {
+                let mut summary = self.context.summary.borrow_mut();
+                summary.add_unattributed_rows(instance.side, &row.table.name, 1);
             }
             if caught_up_at.is_some() {
                 return Ok(());
@@ -74,78 +75,47 @@ impl Environment {
         }
     }
 
-    fn count_unattributed(&self, side: Side, effect: Effect) {
-        match effect {
-            Effect::Transaction(changes) => {
-                let mut summary = self.context.summary.borrow_mut();
-                changes
-                    .iter()
-                    .for_each(|row| summary.add_unattributed_rows(side, &row.table.name, 1));
-            }
-            Effect::Call(_, CallResult::Answered(_)) => {}
-            Effect::Call(request, CallResult::Unanswered) => {
-                self.context.count_refusals(side, &self.context.scrub_text(&request.authority), 1);
-            }
-            Effect::Call(_, CallResult::Refused(destination)) => {
-                self.context.count_refusals(side, &destination, 1);
+    /// Notes the delays of the side's interceptor. Returns the time before which there are no others.
+    fn record_delays(&self, instance: &Instance) -> Instant {
+        let (delays, complete_through) = instance.take_delays();
+        let mut open_requests = self.open_requests.borrow_mut();
+        for Delay { interval, parent } in delays {
+            match parent.and_then(|id| open_requests.get_mut(&id)) {
+                Some(request) => request.has_delayed_call = true,
+                None => self.context.stalls.borrow_mut().record_stall(interval),
             }
         }
+        complete_through
     }
 
-    /// Moves the effects that attribution found for the request into `open_request.effects`.
-    fn collect_effects(&self, open_request: &mut OpenRequest, request: &mut AnsweredRequest) {
-        if let Some(window) = open_request.window {
-            let attributed = self.attribution.borrow_mut().close_window(window);
-            request.caveats.ambiguous_rows = attributed.has_ambiguous_rows;
-            request.caveats.ambiguous_calls = attributed.has_ambiguous_calls;
-            for (&side, effects) in Side::ALL.iter().zip(attributed.effects) {
-                let mut rows = Vec::new();
-                for effect in effects {
-                    match effect {
-                        Effect::Transaction(changes) => rows.extend(changes),
-                        Effect::Call(call, CallResult::Answered(recording)) => {
-                            open_request.correlated_calls.push((side, *call, recording));
-                        }
-                        Effect::Call(call, CallResult::Unanswered) => {
-                            let answer = CallAnswer::Unanswered;
-                            open_request.add_call(side, ObservedCall { request: *call, answer });
-                        }
-                        Effect::Call(_, CallResult::Refused(destination)) => {
-                            open_request.add_refusal(side, destination);
-                        }
-                    }
-                }
-                let has_database = self.context.run.spec.database.is_some();
-                open_request.effects[side as usize].rows = has_database.then_some(rows);
-            }
-        }
-        let list_recordings = |side: Side| -> BTreeSet<_> {
-            let calls = open_request.correlated_calls.iter().filter(|call| call.0 == side);
-            calls.map(|(.., recording)| recording.header.id).collect()
-        };
-        if self.context.run.spec.control.is_some()
-            && list_recordings(Side::Candidate) != list_recordings(Side::Control)
-        {
-            open_request.session.has_unequal_answers.set(true);
-        }
-        request.caveats.unequal_answers = open_request.session.has_unequal_answers.get();
-        let Some(pending) = &mut request.pending else { return };
-        // Production made the uncorrelated calls whose recordings either side used.
-        let mut correlated_calls = std::mem::take(&mut open_request.correlated_calls);
-        correlated_calls.sort_by_key(|(.., recording)| recording.header.timestamp);
-        for (side, call, recording) in correlated_calls {
-            let known_calls = &pending.production().calls;
-            let index = known_calls.iter().position(|known| known.header.id == recording.header.id);
-            let index = index.unwrap_or_else(|| pending.add_recording(Capture::clone(&recording)));
-            let answer = CallAnswer::Recording(index);
-            open_request.add_call(side, ObservedCall { request: call, answer });
+    /// Whether shadowtee held up the request, or a call that it made after its response.
+    fn was_stalled(&self, open_request: &OpenRequest, request: &AnsweredRequest) -> bool {
+        let has_late_call = request.pending.as_ref().is_some_and(|pending| {
+            let Production { capture, calls } = pending.production();
+            calls.iter().any(|call| call.header.timestamp > capture.header.timestamp)
+        });
+        let call_window = self.context.run.spec.replay.call_window;
+        let ended_at = request.answered_at + call_window * u32::from(has_late_call);
+        open_request.has_delayed_call
+            || self.context.stalls.borrow().overlaps(request.sent_at..ended_at)
+    }
+
+    /// Moves the rows that attribution found for the request into `open_request.effects`.
+    fn collect_rows(&self, open_request: &mut OpenRequest, request: &mut AnsweredRequest) {
+        let Some(window) = open_request.window else { return };
+        let attributed = self.attribution.borrow_mut().close_window(window);
+        request.caveats.ambiguous_rows = attributed.has_ambiguous_rows;
+        for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
+            effects.rows = Some(rows);
         }
     }
 
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
         let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
         self.forget_late_caller(request.session_id, request.capture_id);
-        self.collect_effects(&mut open_request, &mut request);
+        self.collect_rows(&mut open_request, &mut request);
+        self.close_correlation(&mut open_request, &mut request);
+        let was_stalled = self.was_stalled(&open_request, &request);
         let (sequence, mut caveats) = (request.sequence?, request.caveats);
         // The control makes the calls that production made, so a recording of it is missing.
         let control_calls = &open_request.effects[Side::Control as usize].calls;
@@ -162,10 +132,19 @@ impl Environment {
         let Some(mut comparison) = comparison else {
             return Some((sequence, Settlement::Dropped(DropReason::Unreplayable)));
         };
-        let was_stalled =
-            self.context.stalls.borrow().overlaps(request.sent_at..request.answered_at);
-        if was_stalled && comparison.verdict.kind == VerdictKind::Mismatch {
-            let kind = VerdictKind::Inconclusive(InconclusiveReason::SandboxFailed);
+        // What the candidate did after a timeout also changes the rest of its session.
+        let session = &open_request.session;
+        let reason = match comparison.verdict.kind {
+            VerdictKind::Mismatch if was_stalled || session.was_stalled.get() => {
+                session.was_stalled.set(true);
+                Some(InconclusiveReason::SandboxFailed)
+            }
+            VerdictKind::Match if open_request.correlation.has_unverified_call => {
+                Some(InconclusiveReason::AmbiguousCall)
+            }
+            _ => None,
+        };
+        if let Some(kind) = reason.map(VerdictKind::Inconclusive) {
             comparison =
                 Comparison::from(Verdict { kind, differences: Vec::new(), ..comparison.verdict });
         }

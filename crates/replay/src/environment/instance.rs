@@ -9,6 +9,7 @@ use shadowtee_capture::{Failure, Outcome};
 use shadowtee_cluster::{Generation, NamedService};
 use shadowtee_config::ServiceConfig;
 use shadowtee_database::ChangeBatch;
+use shadowtee_interceptor::Delay;
 use shadowtee_sandbox::{Sandbox, SandboxError, SandboxSpec, Service};
 use shadowtee_verdict::Side;
 use tokio::time::{sleep, timeout, timeout_at};
@@ -241,6 +242,11 @@ impl Instance {
             self.context.stalls.borrow_mut().record_stall(started_at..Instant::now());
         }
         result.map_err(|error| to_error(&error))
+    }
+
+    /// Returns the interceptor's new delays, and the time before which there are no others.
+    pub(super) fn take_delays(&self) -> (Vec<Delay>, Instant) {
+        self.sandbox.sandbox.take_delays()
     }
 
     /// Stores the service's output, and closes idle connections.

@@ -8,15 +8,15 @@ mod instance;
 mod late_calls;
 mod live_tables;
 mod service_log;
+mod uncorrelated;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use foldhash::HashMap;
-use shadowtee_capture::{Capture, CaptureId, DropReason, Request, SessionId};
+use shadowtee_capture::{Capture, CaptureId, DropReason, SessionId};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
 use shadowtee_verdict::{Comparison, RunSummary, Side};
@@ -26,9 +26,11 @@ pub(crate) use self::execute::Execution;
 use self::instance::{Instance, Launcher};
 use self::late_calls::LateCaller;
 use self::live_tables::LiveTables;
+use self::uncorrelated::CorrelationState;
 use crate::ReplayError;
 use crate::attribution::{Attribution, WindowId};
 use crate::context::RunContext;
+use crate::correlation::Correlator;
 use crate::credentials::ReplayTime;
 use crate::scheduler::Sequence;
 use crate::session::Session;
@@ -78,11 +80,13 @@ impl ComparedRequest {
 /// A request from just before it is sent until its call window closes.
 struct OpenRequest {
     session: Rc<Session>,
+    /// Production's calls with this request's context, then those that were correlated with it.
     recordings: Vec<Capture>,
     /// Indexed by side.
     effects: [Effects; 2],
-    /// Calls that named this request, and that an uncorrelated recording answered.
-    correlated_calls: Vec<(Side, Request, Arc<Capture>)>,
+    correlation: CorrelationState,
+    /// Whether shadowtee kept one of its calls waiting.
+    has_delayed_call: bool,
     window: Option<WindowId>,
 }
 
@@ -122,9 +126,10 @@ pub(crate) struct Environment {
     open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
-    /// For each session whose latest request has recorded calls after its response, that request.
-    late_callers: RefCell<HashMap<SessionId, LateCaller>>,
+    /// For each session, the open requests that may still have calls to make.
+    late_callers: RefCell<HashMap<SessionId, Vec<LateCaller>>>,
     attribution: RefCell<Attribution>,
+    correlator: RefCell<Correlator>,
 }
 
 impl Environment {
@@ -133,7 +138,12 @@ impl Environment {
         context: Rc<RunContext>,
         generation: Option<&Generation>,
     ) -> Result<Rc<Self>, ReplayError> {
+        let side_count = 1 + usize::from(context.run.spec.control.is_some());
         let environment = Rc::new(Self {
+            correlator: RefCell::new(Correlator::new(
+                context.run.spec.replay.call_window,
+                side_count,
+            )),
             attribution: RefCell::new(Attribution::new(context.run.spec.replay.call_window)),
             context: context.clone(),
             instances: OnceCell::new(),

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{DropReason, Timestamp};
+use shadowtee_capture::{Capture, CaptureKind, DropReason, Timestamp};
 use shadowtee_diff::{Production, format_route};
+use shadowtee_log::TimeRange;
 
 use super::Partition;
 use crate::ReplayError;
@@ -117,6 +118,16 @@ impl Partition {
         (!has_all_calls).then_some(started_at)
     }
 
+    /// Returns the part of the request's call window whose uncorrelated calls are not in memory.
+    fn get_unavailable_range(&self, capture: &Capture) -> Option<TimeRange> {
+        let removed_through = self.context.uncorrelated_recordings.borrow().removed_through();
+        let window_end = capture.header.timestamp + self.context.run.spec.replay.call_window;
+        let after = capture.header.timestamp - capture.latency;
+        let through = removed_through.max(self.initial_cursor).min(window_end);
+        (self.context.has_uncorrelated_calls.get() && after < through)
+            .then_some(TimeRange { after, through })
+    }
+
     async fn execute_request(
         &self,
         environment: &Environment,
@@ -139,7 +150,14 @@ impl Partition {
         let is_poison = self.suspects.borrow().is_poison(request.record.header.id);
         let result = match production.filter(|_| !is_poison) {
             Some(production) => {
-                let execution = Execution::new(request, production, session.clone(), sequence);
+                let mut execution = Execution::new(request, production, session.clone(), sequence);
+                if let Some(range) = self.get_unavailable_range(&execution.production.capture) {
+                    let fetch = self.log.fetch_shared_calls(self.assignment.slots.first(), range);
+                    execution.fetched_calls = Box::pin(fetch).await?;
+                    execution
+                        .fetched_calls
+                        .retain(|call| call.header.kind == CaptureKind::UncorrelatedCall);
+                }
                 self.execute_isolated(environment, execution).await?
             }
             None => Err(DropReason::Unreplayable),

@@ -266,11 +266,12 @@ impl Partition {
                 SWEEP_SESSION_COUNT,
                 |session| *session.generation < newest_generation,
             );
-            let oldest_usable =
-                scheduler.executed_through() - call_window - SHARED_RECORDING_MARGIN;
-            self.context.remove_shared_recordings(oldest_usable);
             self.generations.remove_drained();
             let environments = self.generations.get_ready_environments();
+            let oldest_usable = (environments.iter())
+                .filter_map(|environment| environment.get_oldest_open_start())
+                .fold(scheduler.executed_through() - call_window, Timestamp::min);
+            self.context.remove_shared_recordings(oldest_usable - SHARED_RECORDING_MARGIN);
             environments.iter().for_each(|environment| environment.run_maintenance());
             let newest_databases =
                 || environments.last().into_iter().flat_map(|last| last.get_databases());

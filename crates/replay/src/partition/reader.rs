@@ -27,7 +27,9 @@ impl Partition {
         let mut intake = Intake::new(replay.call_window, self.context.host.max_clock_error * 2);
         let mut gaps = GapTable::new(replay.idle_timeout);
         while intake.released_through() < self.last_timestamp.get() {
-            while !self.scheduler.borrow().can_admit(intake.byte_count()) {
+            let get_queued_bytes =
+                || self.context.uncorrelated_recordings.borrow().queued_byte_count();
+            while !self.scheduler.borrow().can_admit(intake.byte_count() + get_queued_bytes()) {
                 self.buffer_signal.notified().await;
             }
             let chunk = retry_call(async || reader.read_chunk().await).await?;
