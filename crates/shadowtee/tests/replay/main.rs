@@ -1,5 +1,6 @@
 //! Workers as real processes, replaying what a real gateway captured.
 
+mod calls;
 mod cluster;
 mod failover;
 mod fixture;

@@ -10,6 +10,8 @@ import gzip
 import hmac
 import json
 import os
+import pathlib
+import signal
 import sys
 import threading
 import time
@@ -23,9 +25,10 @@ counters = collections.Counter()
 notes = {}
 request_times = {}
 notified_sessions = set()
+resume_event = threading.Event()
 
 
-def call_provider(path, body, baggage, idempotency_key=None):
+def call_provider(path, body, baggage, idempotency_key=None, timeout=None):
     headers = {"content-type": "application/json"}
     if baggage:
         headers["baggage"] = baggage
@@ -34,7 +37,7 @@ def call_provider(path, body, baggage, idempotency_key=None):
     url = os.environ["PROVIDER_URL"] + path
     request = urllib.request.Request(url, json.dumps(body).encode(), headers)
     try:
-        with urllib.request.urlopen(request) as response:
+        with urllib.request.urlopen(request, timeout=timeout) as response:
             return json.load(response)
     except urllib.error.HTTPError as error:
         return {"error": error.code}
@@ -43,6 +46,10 @@ def call_provider(path, body, baggage, idempotency_key=None):
 def send_message(session, body, baggage):
     call_provider("/provider/message", body, baggage)
     notified_sessions.add(session)
+
+
+def set_process_name(name):
+    pathlib.Path("/proc/self/comm").write_text(name)
 
 
 def is_valid_token(token):
@@ -111,7 +118,24 @@ class Handler(BaseHTTPRequestHandler):
             call_provider("/provider/charge", self.body, baggage, uuid.uuid4().hex)
         return answer
 
+    def handle_reserve(self):
+        """Counts the reservations. The faulty variant calls after SIGUSR1, with a short timeout."""
+        timeout = None
+        if VARIANT == "faulty":
+            set_process_name("waiting")
+            resume_event.wait()
+            resume_event.clear()
+            timeout = 0.1
+        try:
+            call_provider("/provider/charge", self.body, self.baggage, timeout=timeout)
+        except OSError:
+            set_process_name("timed-out")
+            return {}
+        return self.handle_count()
+
     def handle_notify(self):
+        if not self.body.get("has_context", True):
+            self.baggage = None
         if VARIANT != "faulty" or self.body["fault"] != "omit":
             threading.Timer(0.05, send_message, (self.session, self.body, self.baggage)).start()
         return {}
@@ -161,6 +185,7 @@ class Handler(BaseHTTPRequestHandler):
         return {}
 
 
+signal.signal(signal.SIGUSR1, lambda *_: resume_event.set())
 host, port = os.environ["LISTEN_ADDRESS"].split(":")
 ThreadingHTTPServer.request_queue_size = 128
 ThreadingHTTPServer((host, int(port)), Handler).serve_forever()

@@ -1,0 +1,99 @@
+//! Calls without context, and calls that shadowtee itself delays.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+use shadowtee_testing::processes::ProcessHandle;
+
+use crate::cluster::{find_processes, wait_until};
+use crate::fixture::Fixture;
+
+/// Returns the fixture and the worker's process ID.
+fn start_faulty_run(run_options: &[&str]) -> (Fixture, u32) {
+    let mut fixture = Fixture::start("");
+    let worker_id = fixture.cluster.start_worker("first");
+    fixture
+        .cluster
+        .read_output(&[&["run", "start", "--candidate", "faulty"], run_options].concat());
+    (fixture, worker_id)
+}
+
+fn check_process_name(process: &ProcessHandle, expected_name: &str) -> Result<(), String> {
+    let name = fs::read_to_string(format!("/proc/{}/comm", process.pid)).unwrap_or_default();
+    if name.trim() == expected_name { Ok(()) } else { Err(format!("the process is named {name}")) }
+}
+
+fn find_waiting_service(worker_id: u32) -> Result<ProcessHandle, String> {
+    let mut services = find_processes(worker_id, "service.py").into_iter();
+    let service = services.find(|process| check_process_name(process, "waiting").is_ok());
+    service.ok_or("no service is waiting".into())
+}
+
+/// Sends one customer's orders and messages, and a context-free call, none with a context.
+fn send_traffic_without_context(fixture: &mut Fixture) {
+    let mut order_numbers = (7_310_000..).step_by(1111);
+    let mut send_order = |fixture: &mut Fixture, path: &str, fault: &str| {
+        let order = order_numbers.next();
+        let body =
+            json!({ "account": 5_550_001, "order": order, "fault": fault, "has_context": false });
+        fixture.send_request(path, &[("cookie", "sid=customer"), ("x-label", fault)], body);
+    };
+    for (path, fault) in [
+        ("/pay", "none"),
+        ("/pay", "repeat"),
+        ("/pay", "retry"),
+        ("/notify", "none"),
+        ("/flags", "none"),
+    ] {
+        send_order(fixture, path, fault);
+    }
+    // This request sees what the one before its predecessor did after its response.
+    fixture.wait_for_production("customer", "/delivery", "true");
+    fixture.post("customer", "/delivery", json!({}));
+    send_order(fixture, "/notify", "omit");
+}
+
+#[test]
+fn a_repeated_and_an_omitted_call_without_context_affect_only_their_own_requests() {
+    let (mut fixture, _) = start_faulty_run(&[]);
+    send_traffic_without_context(&mut fixture);
+    assert_eq!(fixture.list_non_matches(), ["omit mismatch", "repeat mismatch"]);
+}
+
+#[test]
+fn an_omitted_call_without_context_is_no_match_in_a_run_without_a_control() {
+    let (mut fixture, _) = start_faulty_run(&["--no-control"]);
+    send_traffic_without_context(&mut fixture);
+    assert_eq!(fixture.list_non_matches(), ["omit inconclusive", "repeat mismatch"]);
+}
+
+#[test]
+fn a_call_that_times_out_while_the_interceptor_or_the_worker_is_paused_is_no_mismatch() {
+    let (mut fixture, worker_id) = start_faulty_run(&[]);
+    for (session, command) in
+        [("interceptor", "shadowtee sandbox helper interceptor"), ("worker", "")]
+    {
+        fixture.post(session, "/reserve", json!({}));
+        // The candidate's count is one too low from here on.
+        fixture.post(session, "/count", json!({}));
+        let service = wait_until(|| find_waiting_service(worker_id));
+        let get_network = |pid: u32| fs::read_link(format!("/proc/{pid}/ns/net")).ok();
+        let is_paused = |process: &ProcessHandle| match session {
+            "worker" => process.pid == worker_id,
+            _ => {
+                process.command_line.starts_with(command)
+                    && get_network(process.pid) == get_network(service.pid)
+            }
+        };
+        let paused_process = find_processes(worker_id, "").into_iter().find(is_paused).unwrap();
+        paused_process.send_signal(Signal::STOP);
+        service.send_signal(Signal::USR1);
+        wait_until(|| check_process_name(&service, "timed-out"));
+        paused_process.send_signal(Signal::CONT);
+        fixture.wait_for_report();
+    }
+    let expected = ["interceptor", "interceptor", "worker", "worker"]
+        .map(|name| format!("{name} inconclusive"));
+    assert_eq!(fixture.list_non_matches(), expected);
+}
