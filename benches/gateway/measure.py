@@ -30,6 +30,7 @@ SAMPLE_SECONDS = 0.25
 SETTLE_SECONDS = 0.7
 WARMUP_SECONDS = 1
 SAVING_STATES = ["healthy", "shared_core", "slow_candidate"]
+LOAD_KEYS = ["request_count", "error_count", "rate", "p50_ms", "p99_ms"]
 
 
 @dataclass(frozen=True)
@@ -177,7 +178,7 @@ class Bench:
         saved_count = read_settled_saved_count(cluster) - saved_count if cluster else 0
         us_per_core = 1e6 / (self.case.rate or summary["rate"])
         return Result(
-            **summary,
+            **{key: summary[key] for key in LOAD_KEYS},
             proxy_cpu_us=samples[-1].get_core_count_since(samples[0], "proxy") * us_per_core,
             agent_cpu_us=samples[-1].get_core_count_since(samples[0], "agent") * us_per_core,
             saved_ratio=saved_count / summary["request_count"] if cluster else None,
