@@ -117,7 +117,7 @@ impl ColumnMasker {
         let policy = &self.masker.policy;
         let log = self.masker.log.samples.is_some().then_some(&mut self.masker.log);
         let mut walker =
-            Walker::new(&self.masker.tokenizer, policy, log).with_cache(&mut self.masker.cache);
+            Walker::new(&self.masker.tokenizer, policy, log).with_caches(&mut self.masker.caches);
         // A value can be far larger than any body, and a snapshot cannot drop it.
         walker.nested_byte_budget += 4 * value.len();
         let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);

@@ -8,8 +8,9 @@ use std::ops::Range;
 use base64::Engine;
 use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
 
+use crate::ascii::{ALPHANUMERIC, DIGIT, IDENTIFIER, MARKER, get_byte_class};
 use crate::names::{NameClass, classify_name};
-use crate::token::{SpanKind, is_uuid, split_spans};
+use crate::token::{SpanKind, is_hex_word, is_uuid, split_spans};
 
 /// A shorter word decodes to printable text by chance.
 const MIN_ENCODED_LENGTH: usize = 12;
@@ -32,20 +33,23 @@ const PASSWORD_HASH_PREFIXES: &[&str] =
 /// or the punctuation of an email address, an escape, a label or a password hash.
 #[inline]
 pub fn may_be_sensitive(text: &str) -> bool {
-    let (mut digit_count, mut word_length, mut run_length) = (0, 0, 0);
-    for byte in text.bytes() {
-        digit_count += usize::from(byte.is_ascii_digit());
-        word_length = if byte.is_ascii_alphanumeric() { word_length + 1 } else { 0 };
-        run_length = if word_length > 0 || b"_-".contains(&byte) { run_length + 1 } else { 0 };
-        if digit_count == MIN_PHONE_DIGIT_COUNT
-            || word_length == MIN_ENCODED_LENGTH
-            || run_length == MIN_CREDENTIAL_LENGTH
-            || b"@%&\\=:$".contains(&byte)
+    if text.len() < "pin=1".len() || is_uuid(text) {
+        return false;
+    }
+    // Bit N of each history is set if the byte N positions back had that class.
+    let (mut digit_count, mut word_history, mut run_history) = (0, 0_u32, 0_u32);
+    for class in text.bytes().map(get_byte_class) {
+        digit_count += usize::from(class & DIGIT);
+        word_history = word_history << 1 | u32::from(class & ALPHANUMERIC != 0);
+        run_history = run_history << 1 | u32::from(class & IDENTIFIER != 0);
+        if (class & MARKER != 0)
+            | (word_history.trailing_ones() as usize >= MIN_ENCODED_LENGTH)
+            | (run_history.trailing_ones() as usize >= MIN_CREDENTIAL_LENGTH)
         {
-            return !is_uuid(text);
+            return true;
         }
     }
-    false
+    digit_count >= MIN_PHONE_DIGIT_COUNT
 }
 
 /// Whether a detector finds a card, email, phone, IBAN or credential in `text`.
@@ -94,7 +98,10 @@ pub fn decode_word(word: &str) -> Option<String> {
         return None;
     }
     let digits = &word.as_bytes()[..word.len().min(MAX_ENCODED_LENGTH)];
-    let bytes = hex::decode(digits).ok().or_else(|| BASE64.decode(digits).ok())?;
+    let bytes = match is_hex_word(word) {
+        true => hex::decode(digits).ok()?,
+        false => BASE64.decode(digits).ok()?,
+    };
     let is_printable = |text: &String| {
         text.chars().all(|symbol| !symbol.is_control() || symbol.is_ascii_whitespace())
             && text.bytes().filter(u8::is_ascii).count() * 4 >= text.len() * 3
@@ -163,7 +170,11 @@ fn match_labelled_value(before: &str, text: &str) -> Option<Range<usize>> {
     let label = label.strip_suffix(['\\', ']', ' ']).unwrap_or(label);
     let is_member = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
     let name_length = label.bytes().rev().take(MAX_LABEL_LENGTH).take_while(is_member).count();
-    if classify_name(&label[label.len() - name_length..]) == NameClass::Ordinary {
+    let name = &label[label.len() - name_length..];
+    // Each colon of a time has digits before it.
+    if name.bytes().rev().take(2).all(|byte| byte.is_ascii_digit())
+        || classify_name(name) == NameClass::Ordinary
+    {
         return None;
     }
     let value = text[1..].strip_prefix(' ').unwrap_or(&text[1..]);

@@ -53,12 +53,18 @@ pub struct FieldLog {
 }
 
 impl FieldLog {
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, path: &str, value: &str, action: Action, is_classified: bool) {
+        if !is_classified || self.samples.is_some() {
+            self.record_leaf(path, value, action, is_classified);
+        }
+    }
+
+    fn record_leaf(&mut self, path: &str, value: &str, action: Action, is_classified: bool) {
         if let Some(samples) = &mut self.samples {
             let keys = path.split(KEY_SEPARATOR).skip(1).map(str::to_owned).collect();
             samples.push(FieldSample { keys, value: value.into(), action, is_classified });
-        } else if !is_classified {
+        } else {
             self.count_unclassified(path);
         }
     }

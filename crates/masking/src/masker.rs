@@ -10,12 +10,13 @@ use shadowtee_capture::{
     SessionId, Slot, Timestamp,
 };
 
+use crate::cache::Caches;
 use crate::error::Result;
 use crate::fields::FieldLog;
 use crate::format::coding::decode_content;
 use crate::format::header::Message;
 use crate::policy::{Route, get_template};
-use crate::token::{TokenCache, Tokenizer};
+use crate::token::Tokenizer;
 use crate::walker::Walker;
 use crate::{
     ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
@@ -67,7 +68,7 @@ pub struct Masker {
     pub(crate) policy: Policy,
     fingerprint: Fingerprint,
     pub(crate) log: FieldLog,
-    pub(crate) cache: TokenCache,
+    pub(crate) caches: Caches,
     /// Created by the first call of [`Masker::mask_capture`].
     encoder: Option<PayloadEncoder>,
 }
@@ -81,7 +82,7 @@ impl Clone for Masker {
             policy,
             fingerprint: self.fingerprint,
             log: FieldLog::default(),
-            cache: TokenCache::default(),
+            caches: Caches::default(),
             encoder: None,
         }
     }
@@ -101,7 +102,7 @@ impl Masker {
             policy: policy.clone(),
             fingerprint,
             log: FieldLog::default(),
-            cache: TokenCache::default(),
+            caches: Caches::default(),
             encoder: None,
         }
     }
@@ -155,7 +156,7 @@ impl Masker {
             });
         }
         let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
-            .with_cache(&mut self.cache)
+            .with_caches(&mut self.caches)
             .mask_exchange(direction, route, &capture.exchange);
         let is_route_declared = route.is_some();
         let record = exchange.and_then(|exchange| {
@@ -196,7 +197,7 @@ impl Masker {
         self.log.route =
             format_route_name(&exchange.request, &get_template(route, &exchange.request));
         Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
-            .with_cache(&mut self.cache)
+            .with_caches(&mut self.caches)
             .mask_exchange(direction, route, exchange)
             .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
     }

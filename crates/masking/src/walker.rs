@@ -4,18 +4,23 @@ use std::ops::Range;
 
 use shadowtee_capture::DropReason;
 
+use crate::cache::Caches;
 use crate::detect::{
     decode_character_escapes, find_sensitive_spans, has_sensitive_value, may_be_sensitive,
 };
 use crate::error::Result;
 use crate::fields::{FieldLog, KEY_SEPARATOR};
 use crate::format::percent::{self, Dialect};
-use crate::policy::Cursor;
-use crate::token::{SpanKind, TokenCache, Tokenizer, split_spans};
+use crate::policy::{Cursor, KeyKind, Step};
+use crate::token::{
+    MIN_CARD_LENGTH, SpanKind, TokenBatch, Tokenizer, split_email, split_plain_words, split_spans,
+};
 use crate::{Action, MAX_BODY_BYTES, MaskError, Policy, redact_text};
 
 /// The most levels of objects, arrays, elements, parts and embedded documents.
 pub const MAX_DEPTH: usize = 256;
+/// Spans this short have few distinct values, so they are cached rather than batched.
+const MAX_FREQUENT_SPAN_LENGTH: usize = 2;
 
 /// The state of one pass over an exchange or a value.
 ///
@@ -25,7 +30,7 @@ pub struct Walker<'a> {
     pub tokenizer: &'a Tokenizer,
     pub policy: &'a Policy,
     pub log: Option<&'a mut FieldLog>,
-    cache: Option<&'a mut TokenCache>,
+    caches: Option<&'a mut Caches>,
     /// The keys of the current field, each after a [`KEY_SEPARATOR`].
     pub path: String,
     depth: usize,
@@ -43,15 +48,15 @@ impl<'a> Walker<'a> {
             tokenizer,
             policy,
             log,
-            cache: None,
+            caches: None,
             path: String::new(),
             depth: 0,
             nested_byte_budget: MAX_BODY_BYTES,
         }
     }
 
-    pub fn with_cache(self, cache: &'a mut TokenCache) -> Self {
-        Self { cache: Some(cache), ..self }
+    pub fn with_caches(self, caches: &'a mut Caches) -> Self {
+        Self { caches: Some(caches), ..self }
     }
 
     /// Runs `visit` one level deeper, and then restores the path.
@@ -78,12 +83,31 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    /// Appends `key` to the path, and returns the cursor of that field.
-    #[inline]
-    pub fn enter_field(&mut self, parent: Cursor<'a>, key: &str) -> Cursor<'a> {
+    #[inline(always)]
+    fn get_step(&mut self, parent: &Cursor<'a>, key: &str) -> Step {
+        match &mut self.caches {
+            Some(caches) => caches.get_step(parent, key),
+            None => parent.compute_step(key),
+        }
+    }
+
+    /// Returns how `key`, in the object at `parent`, is masked.
+    pub fn get_key_kind(&mut self, parent: Cursor<'a>, key: &str) -> KeyKind {
+        self.get_step(&parent, key).key_kind
+    }
+
+    /// Appends `key` to the path, and returns the cursor of that field and the kind of `key`.
+    #[inline(always)]
+    pub fn enter_key(&mut self, parent: Cursor<'a>, key: &str) -> (Cursor<'a>, KeyKind) {
+        let step = self.get_step(&parent, key);
         self.path.push(KEY_SEPARATOR);
-        self.path.push_str(if parent.is_data_key(key) { "*" } else { key });
-        parent.step(key)
+        self.path.push_str(if step.key_kind == KeyKind::Data { "*" } else { key });
+        (parent.apply_step(step), step.key_kind)
+    }
+
+    /// Appends `key` to the path, and returns the cursor of that field.
+    pub fn enter_field(&mut self, parent: Cursor<'a>, key: &str) -> Cursor<'a> {
+        self.enter_key(parent, key).0
     }
 
     /// Makes `root`, such as `query`, the whole path.
@@ -93,19 +117,28 @@ impl<'a> Walker<'a> {
     }
 
     /// Returns the action on the leaf `value` at `cursor`, and records the leaf.
-    #[inline]
+    #[inline(always)]
     pub fn choose_action(&mut self, cursor: Cursor<'a>, value: &str) -> Action {
         let action = cursor.get_action();
         if let Some(log) = &mut self.log {
-            log.record(&self.path, value, action, cursor.get_decision().is_some());
+            log.record(&self.path, value, action, cursor.is_classified());
         }
         action
     }
 
-    /// Masks the key of a field of the object at `parent`.
     #[inline]
-    pub fn mask_key(&mut self, parent: Cursor<'a>, key: &str, output: &mut String) -> Result<bool> {
-        self.mask_text(key, !parent.is_data_key(key), output)
+    pub fn mask_key(&mut self, kind: KeyKind, key: &str, output: &mut String) -> Result<bool> {
+        match kind {
+            KeyKind::Plain => Ok(false),
+            _ => self.mask_text(key, kind == KeyKind::Suspect, output),
+        }
+    }
+
+    pub fn write_key(&mut self, kind: KeyKind, key: &str, output: &mut String) -> Result<()> {
+        if !self.mask_key(kind, key, output)? {
+            output.push_str(key);
+        }
+        Ok(())
     }
 
     /// Masks the text leaf at `cursor`, which may hold a JSON document.
@@ -115,7 +148,7 @@ impl<'a> Walker<'a> {
         text: &str,
         output: &mut String,
     ) -> Result<bool> {
-        if text.trim_ascii_start().starts_with(['{', '[']) && !self.is_redacted(cursor) {
+        if may_be_json(text) && !self.is_redacted(cursor) {
             self.count_nested_bytes(text.len())?;
             let start = output.len();
             match self.write_json(cursor, text, output) {
@@ -152,7 +185,7 @@ impl<'a> Walker<'a> {
     pub fn mask_number(&mut self, cursor: Cursor<'a>, literal: &str, output: &mut String) -> bool {
         let is_card = || matches!(split_spans(literal).next(), Some((_, SpanKind::Card)));
         match self.choose_action(cursor, literal) {
-            Action::Keep if !may_be_sensitive(literal) || !is_card() => return false,
+            Action::Keep if literal.len() < MIN_CARD_LENGTH || !is_card() => return false,
             Action::Keep | Action::Tokenize => self.tokenizer.write_number(literal, output),
             Action::Redact => {
                 let constant = get_constant(cursor).unwrap_or(redact_text(literal));
@@ -169,9 +202,28 @@ impl<'a> Walker<'a> {
     /// Tokenizes every span of `text`, or only the sensitive ones if `is_kept`.
     #[inline]
     pub fn mask_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<bool> {
-        if is_kept && !may_be_sensitive(text) {
+        if is_kept && self.is_known_clean(text) {
             return Ok(false);
         }
+        let is_replaced = self.mask_suspect_text(text, is_kept, output)?;
+        if let (Some(caches), false, true) = (&mut self.caches, is_replaced, is_kept) {
+            caches.remember_clean_text(text);
+        }
+        Ok(is_replaced)
+    }
+
+    /// A quick test that is true only if the detectors find nothing in `text`.
+    #[inline]
+    pub fn is_known_clean(&self, text: &str) -> bool {
+        !may_be_sensitive(text) || self.caches.as_ref().is_some_and(|all| all.is_clean_text(text))
+    }
+
+    fn mask_suspect_text(
+        &mut self,
+        text: &str,
+        is_kept: bool,
+        output: &mut String,
+    ) -> Result<bool> {
         // If the decoded text has nothing to mask, an escape may have been the start of a card.
         let has_escapes = percent::has_escapes(text, is_kept);
         if has_escapes
@@ -205,15 +257,34 @@ impl<'a> Walker<'a> {
         spans: impl Iterator<Item = (Range<usize>, SpanKind)>,
         output: &mut String,
     ) -> Result<bool> {
+        let mut batch = TokenBatch::default();
+        let is_replaced = self.queue_spans(text, spans, &mut batch, output)?;
+        batch.flush(self.tokenizer, output);
+        Ok(is_replaced)
+    }
+
+    /// Appends `text` with `spans` replaced, if there are any. Some tokens are left to `batch`.
+    pub fn queue_spans(
+        &mut self,
+        text: &str,
+        spans: impl Iterator<Item = (Range<usize>, SpanKind)>,
+        batch: &mut TokenBatch,
+        output: &mut String,
+    ) -> Result<bool> {
         let mut copied_length = 0;
         for (range, kind) in spans {
             output.push_str(&text[copied_length..range.start]);
             copied_length = range.end;
-            if kind != SpanKind::Jwt || !self.mask_jwt(&text[range.clone()], output)? {
-                match &mut self.cache {
-                    Some(cache) => cache.write_span(self.tokenizer, &text[range], kind, output),
-                    None => self.tokenizer.write_span(&text[range], kind, output),
+            let span = &text[range];
+            if kind == SpanKind::Email {
+                let (name, top_level_domain) = split_email(span);
+                for (word, kind, separator) in split_plain_words(name) {
+                    self.queue_span(word, kind, batch, output);
+                    output.push_str(separator);
                 }
+                output.push_str(top_level_domain);
+            } else if kind != SpanKind::Jwt || !self.mask_jwt(span, output)? {
+                self.queue_span(span, kind, batch, output);
             }
         }
         if copied_length > 0 {
@@ -221,6 +292,31 @@ impl<'a> Walker<'a> {
         }
         Ok(copied_length > 0)
     }
+
+    /// Appends the token of `span`, or a placeholder that `batch` replaces.
+    pub fn queue_span(
+        &mut self,
+        span: &str,
+        kind: SpanKind,
+        batch: &mut TokenBatch,
+        output: &mut String,
+    ) {
+        if span.len() > MAX_FREQUENT_SPAN_LENGTH
+            && batch.try_push(self.tokenizer, span, kind, output)
+        {
+            return;
+        }
+        match &mut self.caches {
+            Some(caches) => caches.tokens.write_span(self.tokenizer, span, kind, output),
+            None => self.tokenizer.write_span(span, kind, output),
+        }
+    }
+}
+
+/// Whether `text` starts like a JSON object or array.
+#[inline]
+pub fn may_be_json(text: &str) -> bool {
+    matches!(text.as_bytes().trim_ascii_start(), [b'{' | b'[', ..])
 }
 
 /// Returns the replacement that `redact_as` gives to the field at `cursor`.

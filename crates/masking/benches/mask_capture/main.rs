@@ -1,8 +1,9 @@
 //! Times masking, compression and the checksum of synthetic 2.5 KB checkout captures.
 //!
-//! Run it with `cargo bench -p shadowtee-masking`. The last line of output is a JSON object.
+//! Run it with `cargo bench -p shadowtee-masking [-- NAME]`. The last line of output is a JSON object.
 
 mod corpus;
+mod formats;
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -43,6 +44,10 @@ fn train_dictionary(masker: &mut Masker, random: &mut StdRng) -> Vec<u8> {
 }
 
 fn main() {
+    let is_selected = |name: &str| {
+        let mut filters = std::env::args().skip(1).filter(|argument| !argument.starts_with('-'));
+        filters.next().is_none_or(|filter| name.contains(&filter))
+    };
     let mut random = StdRng::seed_from_u64(1);
     let captures: Vec<_> = (0..CAPTURE_COUNT).map(|_| generate_capture(&mut random)).collect();
     let get_size = |capture: &RawCapture| {
@@ -59,6 +64,9 @@ fn main() {
         ("12_sensitive_values", [ROUTE, RULES].concat()),
         ("every_field", ["presets = []\n", ROUTE].concat()),
     ] {
+        if !is_selected(name) {
+            continue;
+        }
         let mut masker = Masker::new(&key, &Policy::parse(&policy).unwrap());
         let record = masker.mask_capture(&captures[0], Timestamp(1)).unwrap().into_record();
         let decoded = PayloadDecoder::new().unwrap().decode(&record).unwrap();
@@ -78,14 +86,19 @@ fn main() {
         results[name] = json!({"mask_us": mask_us, "mask_compress_checksum_us": total_us});
     }
 
-    let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
-    let text_type = ColumnType::Text { max_length: None };
-    let mut column =
-        Masker::new(&key, &Policy::default()).create_column_masker("public", "t", "c", text_type);
-    let mut output = String::new();
-    results["four_word_column_us"] = json!(measure_passes(&values, |value| {
-        output.clear();
-        column.mask_value(value, &mut output).unwrap();
-    }));
+    if is_selected("formats") {
+        results["formats_megabytes_per_second"] = formats::measure_formats(&key, &mut random);
+    }
+    if is_selected("four_word_column") {
+        let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
+        let text_type = ColumnType::Text { max_length: None };
+        let mut column = Masker::new(&key, &Policy::default())
+            .create_column_masker("public", "t", "c", text_type);
+        let mut output = String::new();
+        results["four_word_column_us"] = json!(measure_passes(&values, |value| {
+            output.clear();
+            column.mask_value(value, &mut output).unwrap();
+        }));
+    }
     println!("{results}");
 }

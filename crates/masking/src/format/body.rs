@@ -35,6 +35,9 @@ enum Format {
 }
 
 fn find_format(content_type: &str) -> Option<Format> {
+    if content_type == "application/json" {
+        return Some(Format::Json);
+    }
     let media_type = get_main_value(content_type).to_ascii_lowercase();
     let (main_type, subtype) = media_type.split_once('/').unwrap_or((&media_type, ""));
     let syntax = subtype.rsplit('+').next().unwrap_or(subtype);

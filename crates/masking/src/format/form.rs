@@ -1,9 +1,8 @@
 //! Query strings and `application/x-www-form-urlencoded` bodies.
 
 use super::percent::{Dialect, write_encoded};
-use crate::detect::has_sensitive_value;
 use crate::error::Result;
-use crate::policy::Cursor;
+use crate::policy::{Cursor, KeyKind};
 use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
@@ -52,10 +51,10 @@ impl<'a> Walker<'a> {
     ) -> Result<Cursor<'a>> {
         for piece in name.split_inclusive(['[', ']']) {
             let key = piece.trim_end_matches(['[', ']']);
-            let is_data = cursor.is_data_key(key);
-            self.write_text(key, !is_data, output)?;
+            let key_kind = self.get_key_kind(cursor, key);
+            self.write_key(key_kind, key, output)?;
             output.push_str(&piece[key.len()..]);
-            if !key.is_empty() && (is_data || has_sensitive_value(key)) {
+            if !key.is_empty() && key_kind != KeyKind::Plain {
                 cursor = self.enter_field(cursor, key);
                 continue;
             }

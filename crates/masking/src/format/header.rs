@@ -44,9 +44,12 @@ impl<'a> Walker<'a> {
             output.clear();
             let utf8 = str::from_utf8(bytes).ok();
             let value = utf8.map_or_else(|| decode_latin1(bytes), Into::into);
-            let is_replaced = self.mask_header(message, parent, name, &value, &mut output)?;
+            self.path.clear();
+            self.path.push_str("\0header");
+            let (field, key_kind) = self.enter_key(parent, name);
+            let is_replaced = self.mask_header(message, field, name, &value, &mut output)?;
             let name =
-                if self.mask_key(parent, name, &mut masked_name)? { &masked_name } else { name };
+                if self.mask_key(key_kind, name, &mut masked_name)? { &masked_name } else { name };
             match utf8 {
                 _ if !is_replaced => masked.push(name, bytes),
                 None if is_str_latin1(&output) => masked.push(name, &encode_latin1_lossy(&output)),
@@ -59,15 +62,12 @@ impl<'a> Walker<'a> {
     fn mask_header(
         &mut self,
         message: Message<'a, '_>,
-        parent: Cursor<'a>,
+        field: Cursor<'a>,
         name: &str,
         value: &str,
         output: &mut String,
     ) -> Result<bool> {
-        self.path.clear();
-        self.path.push_str("\0header");
-        let field = self.enter_field(parent, name);
-        let has_rule = field.get_decision().is_some();
+        let has_rule = field.is_classified();
         match (name, message.body) {
             ("content-length", Some(body)) => output.push_str(&body.bytes.len().to_string()),
             ("content-length" | "content-encoding", _) => {
@@ -134,7 +134,8 @@ impl<'a> Walker<'a> {
                 self.write_text(pair, false, output)?;
                 continue;
             };
-            self.write_text(name, !parent.is_data_key(name.trim()), output)?;
+            let key_kind = self.get_key_kind(parent, name.trim());
+            self.write_key(key_kind, name, output)?;
             output.push('=');
             if (separator, name.trim()) == (',', "shadowtee")
                 && shadowtee_capture::CallContext::from_baggage(pair.as_bytes()).is_some()

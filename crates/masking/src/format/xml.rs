@@ -9,7 +9,7 @@ use quick_xml::events::{BytesStart, Event};
 use super::Rewriter;
 use crate::MaskError;
 use crate::error::Result;
-use crate::policy::Cursor;
+use crate::policy::{Cursor, KeyKind};
 use crate::walker::{MAX_DEPTH, Walker, create_depth_error};
 
 fn create_syntax_error(index: usize) -> Box<MaskError> {
@@ -78,10 +78,11 @@ impl<'a> Walker<'a> {
                         parents.pop().ok_or_else(|| create_syntax_error(start))?;
                     self.path.truncate(path_length);
                     cursor = parent;
+                    let key_kind = self.get_key_kind(cursor, tag.local_name().into_inner());
                     self.rewrite_xml_text(
                         &mut rewriter,
                         start + 2..start + 2 + tag.len(),
-                        !cursor.is_data_key(tag.local_name().into_inner()),
+                        key_kind != KeyKind::Data,
                     )?;
                 }
                 Event::DocType(content) if content.contains('[') => {
@@ -111,13 +112,12 @@ impl<'a> Walker<'a> {
         rewriter: &mut Rewriter,
     ) -> Result<Cursor<'a>> {
         let source = rewriter.source;
-        let name = tag.local_name().into_inner();
+        let (element, key_kind) = self.enter_key(parent, tag.local_name().into_inner());
         self.rewrite_xml_text(
             rewriter,
             get_range(source, tag.name().0),
-            !parent.is_data_key(name),
+            key_kind != KeyKind::Data,
         )?;
-        let element = self.enter_field(parent, name);
         // The check for repeated attributes takes quadratic time.
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(|_| create_syntax_error(start))?;

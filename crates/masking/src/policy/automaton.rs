@@ -7,28 +7,27 @@ use rustc_hash::FxHashMap;
 
 use super::selector::Segment;
 use super::{Action, Decision, Rule};
-use crate::names::{NameClass, classify_name, is_data_like};
 
 const MAX_STATE_COUNT: usize = 100_000;
 
 #[derive(Debug, Default)]
-struct State {
-    successors: FxHashMap<Box<str>, usize>,
-    default_successor: usize,
+pub(super) struct State {
+    pub successors: FxHashMap<Box<str>, usize>,
+    pub default_successor: usize,
     /// The strongest `keep` rule that ends here.
-    keep: Option<Decision>,
+    pub keep: Option<Decision>,
     /// The strongest `tokenize` or `redact` rule that ends here.
-    mask: Option<Decision>,
-    tokenizes_keys: bool,
+    pub mask: Option<Decision>,
+    pub tokenizes_keys: bool,
     /// Whether a `keep` rule ends here with a key, and not with `*`.
-    is_kept_by_name: bool,
+    pub is_kept_by_name: bool,
     /// Whether a `keep` rule continues from here with `*`.
-    keeps_any_key: bool,
+    pub keeps_any_key: bool,
 }
 
 /// State 0 is the start.
 #[derive(Debug)]
-pub struct Automaton(Vec<State>);
+pub struct Automaton(pub(super) Vec<State>);
 
 /// The pairs of a rule's index and the number of its segments that have matched.
 type Positions = BTreeSet<(usize, usize)>;
@@ -105,75 +104,5 @@ impl Automaton {
             }
         }
         Some(Self(states))
-    }
-}
-
-/// A position in a document, under the shared rules and those of one route or table.
-#[derive(Clone, Copy)]
-pub struct Cursor<'a> {
-    automata: [&'a Automaton; 2],
-    states: [&'a State; 2],
-    /// The strongest `tokenize` or `redact` rule on this field or an ancestor.
-    inherited: Option<&'a Decision>,
-    /// The strongest rule for a leaf at this position.
-    decision: Option<&'a Decision>,
-    action: Action,
-}
-
-impl<'a> Cursor<'a> {
-    pub fn new(shared: &'a Automaton, specific: &'a Automaton) -> Self {
-        Self {
-            automata: [shared, specific],
-            states: [&shared.0[0], &specific.0[0]],
-            inherited: None,
-            decision: None,
-            action: Action::Tokenize,
-        }
-    }
-
-    /// Moves to the field `key`.
-    #[inline]
-    pub fn step(mut self, key: &str) -> Self {
-        for (state, automaton) in self.states.iter_mut().zip(self.automata) {
-            *state = &automaton.0[*state.successors.get(key).unwrap_or(&state.default_successor)];
-            if state.mask.is_some() {
-                self.inherited = self.inherited.max(state.mask.as_ref());
-            }
-        }
-        let [shared, specific] = self.states;
-        let mut keep = shared.keep.as_ref().max(specific.keep.as_ref());
-        // A wildcard also selects fields that were added after the policy was reviewed.
-        let is_named = shared.is_kept_by_name || specific.is_kept_by_name;
-        let class = if is_named { NameClass::Ordinary } else { classify_name(key) };
-        if class != NameClass::Ordinary {
-            keep = None;
-        }
-        self.decision = keep.max(self.inherited);
-        self.action = match self.decision {
-            Some(decision) => decision.action,
-            None if class == NameClass::Secret => Action::Redact,
-            None => Action::Tokenize,
-        };
-        self
-    }
-
-    /// Returns the strongest rule for a leaf at this position.
-    #[inline]
-    pub fn get_decision(self) -> Option<&'a Decision> {
-        self.decision
-    }
-
-    /// Returns the action on a leaf at this position.
-    #[inline]
-    pub fn get_action(self) -> Action {
-        self.action
-    }
-
-    /// Whether `key`, in an object at this position, is tokenized like a value.
-    pub fn is_data_key(self, key: &str) -> bool {
-        let is_selected =
-            |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
-        self.states.iter().any(|state| state.tokenizes_keys)
-            || (is_data_like(key) && !self.states.iter().any(is_selected))
     }
 }

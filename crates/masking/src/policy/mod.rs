@@ -1,6 +1,7 @@
 //! The policy: which routes exist, and the action on each field and column.
 
 mod automaton;
+mod cursor;
 mod file;
 mod listing;
 mod route;
@@ -10,7 +11,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-pub(crate) use automaton::{Automaton, Cursor};
+pub(crate) use automaton::Automaton;
+pub(crate) use cursor::{Cursor, KeyKind, Origin, Step};
 use file::{PRESETS, PolicyFile, Scope, check_result};
 pub(crate) use route::{PathSegment, RoutePattern};
 pub use selector::format_selector;

@@ -15,7 +15,7 @@ struct Entry {
 }
 
 /// A direct-mapped cache of one [`Tokenizer`]'s results. It holds unmasked values.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct TokenCache(Vec<Entry>);
 
 impl TokenCache {

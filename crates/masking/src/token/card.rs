@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::Tokenizer;
 
+pub const MIN_CARD_LENGTH: usize = 14;
 const KEPT_SUFFIX_LENGTH: usize = 4;
 /// The digits of a keyed hash of the rest of the token, by which `scan` tells tokens from cards.
 const TAG_LENGTH: usize = 4;
@@ -34,7 +35,7 @@ const BRANDS: &[(RangeInclusive<u32>, usize)] = &[
 /// Returns the length of the brand prefix if the ASCII `digits` are a card number. Lengths other
 /// than the brand's usual one count only if `is_grouped`: bare, they are 64-bit IDs or barcodes.
 pub fn find_brand_prefix_length(digits: &str, is_grouped: bool) -> Option<usize> {
-    if !(14..=19).contains(&digits.len()) {
+    if !(MIN_CARD_LENGTH..=19).contains(&digits.len()) {
         return None;
     }
     let first_four: u32 = digits[..4].parse().ok()?;

@@ -6,6 +6,7 @@
 use aes::Aes128Enc;
 use aes::cipher::consts::U16;
 use aes::cipher::{BlockBackend, BlockClosure, BlockEncrypt, BlockSizeUser, KeyInit};
+use smallvec::SmallVec;
 
 const ROUND_COUNT: u8 = 10;
 const BLOCK_LENGTH: usize = 16;
@@ -13,6 +14,8 @@ const BLOCK_LENGTH: usize = 16;
 const TWEAK_LENGTH: usize = 7;
 /// The largest domain of [`Ff1::permute`].
 pub const MAX_DOMAIN_SIZE: u128 = 1 << 120;
+/// [`Ff1::permute_all`] does not allocate for this many permutations.
+pub const MAX_BATCH_SIZE: usize = 16;
 
 /// A keyed family of permutations.
 #[derive(Clone)]
@@ -25,86 +28,155 @@ impl Ff1 {
 
     /// Applies the permutation of `0..domain_size` that the low 56 bits of `tweak` select.
     pub fn permute(&self, value: u128, domain_size: u128, tweak: u64) -> u128 {
-        debug_assert!(value < domain_size && domain_size <= MAX_DOMAIN_SIZE);
-        if domain_size < 2 {
-            return value;
+        let mut permutation = Permutation { value, domain_size, tweak };
+        if domain_size > 1 {
+            let mut encryptions = [permutation.prepare_encryption()];
+            self.encrypt(&mut encryptions);
+            while !permutation.accept_result(&encryptions[0]) {
+                self.encrypt(&mut encryptions);
+            }
         }
-        // The smallest `radix ^ length` that covers the domain, for a length of 2, 4 or 8.
-        let (mut radix, mut length) = (compute_ceiling_root(domain_size), 2);
-        while radix > 1 << 16 {
-            (radix, length) = (compute_ceiling_root(radix.into()), length * 2);
+        permutation.value
+    }
+
+    /// Replaces the value of each of `permutations` as [`Ff1::permute`] would.
+    pub fn permute_all(&self, permutations: &mut [Permutation]) {
+        let mut encryptions = SmallVec::<[Encryption; MAX_BATCH_SIZE]>::new();
+        let mut pending = SmallVec::<[&mut Permutation; MAX_BATCH_SIZE]>::new();
+        for permutation in permutations.iter_mut().filter(|each| each.domain_size > 1) {
+            encryptions.push(permutation.prepare_encryption());
+            pending.push(permutation);
         }
-        let modulus = radix.pow(length / 2);
-        let tweak = &tweak.to_le_bytes()[..TWEAK_LENGTH];
-        let left = divide(value, modulus);
-        let mut halves = [left as u64, (value - left * u128::from(modulus)) as u64];
-        loop {
-            halves = self.encrypt(radix as u32, length, tweak, halves);
-            let result = u128::from(halves[0]) * u128::from(modulus) + u128::from(halves[1]);
-            if result < domain_size {
-                return result;
+        while !pending.is_empty() {
+            self.encrypt(&mut encryptions[..]);
+            for index in (0..pending.len()).rev() {
+                if pending[index].accept_result(&encryptions[index]) {
+                    pending.swap_remove(index);
+                    encryptions.swap_remove(index);
+                }
             }
         }
     }
 
-    /// Algorithm 7 of the standard. `halves` are `NUM(A)` and `NUM(B)`, each below 2^63.
+    /// Algorithm 7 of the standard, on each of `encryptions`.
     #[inline(always)]
-    fn encrypt(&self, radix: u32, length: u32, tweak: &[u8], mut halves: [u64; 2]) -> [u64; 2] {
-        self.0.encrypt_with_backend(Rounds { radix, length, tweak, halves: &mut halves });
-        halves
+    fn encrypt(&self, encryptions: &mut (impl AsMut<[Encryption]> + ?Sized)) {
+        self.0.encrypt_with_backend(Rounds(encryptions));
     }
 }
 
-/// One encryption. As a closure over the AES backend, it selects the CPU's instructions once, and
-/// its blocks stay in registers.
-struct Rounds<'a> {
-    radix: u32,
-    length: u32,
-    tweak: &'a [u8],
-    halves: &'a mut [u64; 2],
+/// The arguments of [`Ff1::permute`].
+pub struct Permutation {
+    pub value: u128,
+    pub domain_size: u128,
+    pub tweak: u64,
 }
 
-impl BlockSizeUser for Rounds<'_> {
-    type BlockSize = U16;
-}
-
-impl BlockClosure for Rounds<'_> {
+impl Permutation {
+    /// Chooses the smallest `radix ^ length` that covers the domain, for a length of 2, 4 or 8.
     #[inline(always)]
-    fn call<B: BlockBackend<BlockSize = U16>>(self, backend: &mut B) {
-        let Self { radix, length, tweak, halves } = self;
+    fn prepare_encryption(&self) -> Encryption {
+        debug_assert!(self.value < self.domain_size && self.domain_size <= MAX_DOMAIN_SIZE);
+        let (radix, length) = match u64::try_from(self.domain_size - 1) {
+            // IEEE 754 square roots are correctly rounded, so this is exact on every machine.
+            Ok(largest @ ..0x1_0000_0000) => ((largest as f64).sqrt() as u32 + 1, 2),
+            Ok(largest) => (correct_root((largest as f64).sqrt().sqrt(), 4, self.domain_size), 4),
+            Err(_) => {
+                let estimate = (self.domain_size as f64).sqrt().sqrt().sqrt();
+                (correct_root(estimate, 8, self.domain_size), 8)
+            }
+        };
+        let tweak = &self.tweak.to_le_bytes()[..TWEAK_LENGTH];
+        let mut encryption = Encryption::new(radix, length, tweak);
+        let modulus = encryption.moduli[1];
+        let left = divide(self.value, modulus);
+        encryption.halves = [left as u64, (self.value - left * u128::from(modulus)) as u64];
+        encryption
+    }
+
+    /// Takes the result of `encryption`, and returns whether it is in the domain.
+    #[inline(always)]
+    fn accept_result(&mut self, encryption: &Encryption) -> bool {
+        let [left, right] = encryption.halves.map(u128::from);
+        self.value = left * u128::from(encryption.moduli[1]) + right;
+        self.value < self.domain_size
+    }
+}
+
+/// The state of one encryption.
+struct Encryption {
+    /// The block that the standard calls `P`.
+    parameters: u128,
+    /// The tweak, at the start of a block.
+    tweak: u128,
+    /// Whether the round's input does not fit in that block.
+    has_tweak_block: bool,
+    /// The CBC-MAC state before the last block, which is the same in every round.
+    state: u128,
+    /// The value of the round number's lowest bit in the last block.
+    round_unit: u128,
+    moduli: [u64; 2],
+    /// `NUM(A)` and `NUM(B)`, each below 2^63.
+    halves: [u64; 2],
+}
+
+impl Encryption {
+    /// `tweak` has at most 16 bytes.
+    #[inline(always)]
+    fn new(radix: u32, length: u32, tweak: &[u8]) -> Self {
         let left_length = length / 2;
         let moduli = [left_length, length - left_length].map(|count| u64::from(radix).pow(count));
         let half_byte_count = ((moduli[1] - 1).ilog2() as usize + 1).div_ceil(8);
-        let parameters = 0x01_02_01 << 104
-            | u128::from(radix) << 80
-            | u128::from(ROUND_COUNT) << 72
-            | u128::from(left_length as u8) << 64
-            | u128::from(length) << 32
-            | tweak.len() as u128;
+        let mut block = [0; BLOCK_LENGTH];
+        block[..tweak.len()].copy_from_slice(tweak);
+        Self {
+            parameters: 0x01_02_01 << 104
+                | u128::from(radix) << 80
+                | u128::from(ROUND_COUNT) << 72
+                | u128::from(left_length as u8) << 64
+                | u128::from(length) << 32
+                | tweak.len() as u128,
+            tweak: u128::from_be_bytes(block),
+            has_tweak_block: tweak.len() + 1 + half_byte_count > BLOCK_LENGTH,
+            state: 0,
+            round_unit: 1 << (8 * half_byte_count),
+            moduli,
+            halves: [0; 2],
+        }
+    }
+}
 
-        // The CBC-MAC state up to the last block is the same in every round.
-        let mut state = encrypt_block(backend, parameters);
-        for chunk in tweak.chunks(BLOCK_LENGTH) {
-            let block = chunk.iter().fold(0, |block, &byte| block << 8 | u128::from(byte));
-            state ^= block << (8 * (BLOCK_LENGTH - chunk.len()));
-            if chunk.len() + 1 + half_byte_count > BLOCK_LENGTH {
-                state = encrypt_block(backend, state);
+/// The rounds of some encryptions. As a closure over the AES backend, it selects the CPU's
+/// instructions once. The encryptions are independent, so the CPU overlaps them within a round.
+struct Rounds<'a, E: ?Sized>(&'a mut E);
+
+impl<E: ?Sized> BlockSizeUser for Rounds<'_, E> {
+    type BlockSize = U16;
+}
+
+impl<E: AsMut<[Encryption]> + ?Sized> BlockClosure for Rounds<'_, E> {
+    #[inline(always)]
+    fn call<B: BlockBackend<BlockSize = U16>>(self, backend: &mut B) {
+        let encryptions = self.0.as_mut();
+        for encryption in encryptions.iter_mut() {
+            encryption.state = encrypt_block(backend, encryption.parameters) ^ encryption.tweak;
+            if encryption.has_tweak_block {
+                encryption.state = encrypt_block(backend, encryption.state);
             }
         }
-
-        let [mut left, mut right] = *halves;
         for round in 0..ROUND_COUNT {
-            let modulus = moduli[usize::from(round % 2)];
-            let input = u128::from(round) << (8 * half_byte_count) | u128::from(right);
-            let output = encrypt_block(backend, state ^ input);
-            let offset = match half_byte_count {
-                ..=4 => (output >> 64) as u64 % modulus,
-                _ => ((output >> 32) % u128::from(modulus)) as u64,
-            };
-            let sum = left + offset;
-            (left, right) = (right, sum.min(sum.wrapping_sub(modulus)));
+            for Encryption { state, round_unit, moduli, halves, .. } in encryptions.iter_mut() {
+                let ([left, right], modulus) = (*halves, moduli[usize::from(round % 2)]);
+                let input = (u128::from(round) * *round_unit) | u128::from(right);
+                let output = encrypt_block(backend, *state ^ input);
+                let offset = match *round_unit {
+                    ..=0x1_0000_0000 => (output >> 64) as u64 % modulus,
+                    _ => ((output >> 32) % u128::from(modulus)) as u64,
+                };
+                let sum = left + offset;
+                *halves = [right, sum.min(sum.wrapping_sub(modulus))];
+            }
         }
-        *halves = [left, right];
     }
 }
 
@@ -122,14 +194,15 @@ pub fn divide(value: u128, divisor: u64) -> u128 {
         .map_or_else(|_| value / u128::from(divisor), |value| (value / divisor).into())
 }
 
-/// Returns the smallest integer whose square is at least `value`.
-fn compute_ceiling_root(value: u128) -> u64 {
-    match u64::try_from(value - 1) {
-        // IEEE 754 square roots are correctly rounded, so this is exact on every machine.
-        Ok(predecessor @ ..0x1_0000_0000_0000) => (predecessor as f64).sqrt() as u64 + 1,
-        Ok(predecessor) => predecessor.isqrt() + 1,
-        Err(_) => (value - 1).isqrt() as u64 + 1,
+/// Returns the smallest integer whose power `exponent` is at least `value`. `estimate` is less than
+/// 1 above the exact root.
+#[inline]
+fn correct_root(estimate: f64, exponent: u32, value: u128) -> u32 {
+    let mut root = estimate as u32;
+    while u128::from(root).pow(exponent) < value {
+        root += 1;
     }
+    root
 }
 
 #[cfg(test)]
@@ -144,6 +217,12 @@ mod tests {
 
     fn get_nist_key() -> [u8; 16] {
         hex::decode(NIST_KEY).unwrap().try_into().unwrap()
+    }
+
+    fn encrypt(radix: u32, length: u32, tweak: &[u8], halves: [u64; 2]) -> [u64; 2] {
+        let mut encryptions = [Encryption { halves, ..Encryption::new(radix, length, tweak) }];
+        Ff1::new(&get_nist_key()).encrypt(&mut encryptions);
+        encryptions[0].halves
     }
 
     fn split_halves(numerals: &[u16], radix: u32) -> [u64; 2] {
@@ -167,12 +246,7 @@ mod tests {
                 split_halves(&numerals, radix)
             };
             let tweak = hex::decode(tweak).unwrap();
-            let actual = Ff1::new(&get_nist_key()).encrypt(
-                radix,
-                plaintext.len() as u32,
-                &tweak,
-                parse(plaintext),
-            );
+            let actual = encrypt(radix, plaintext.len() as u32, &tweak, parse(plaintext));
             assert_eq!(actual, parse(ciphertext));
         }
     }
@@ -180,7 +254,6 @@ mod tests {
     #[test]
     fn matches_the_fpe_crate_for_the_parameters_in_use() {
         let mut random = StdRng::seed_from_u64(1);
-        let cipher = Ff1::new(&get_nist_key());
         for _ in 0..2000 {
             let length = [2, 4, 8][random.random_range(0..3)];
             let radix =
@@ -194,7 +267,7 @@ mod tests {
                 .unwrap()
                 .into();
             assert_eq!(
-                cipher.encrypt(radix, length, &tweak, split_halves(&numerals, radix)),
+                encrypt(radix, length, &tweak, split_halves(&numerals, radix)),
                 split_halves(&expected, radix)
             );
         }

@@ -1,6 +1,7 @@
 //! The token function. A token depends on the key and the value alone.
 
 mod alphabet;
+mod batch;
 mod cache;
 mod card;
 mod datetime;
@@ -11,11 +12,14 @@ mod word;
 
 use std::net::Ipv4Addr;
 
+pub(crate) use batch::TokenBatch;
 pub(crate) use cache::TokenCache;
+pub(crate) use card::MIN_CARD_LENGTH;
 use ff1::Ff1;
 use span::split_at_digits;
 pub use span::split_words;
-pub(crate) use span::{SpanKind, is_uuid, split_spans};
+pub(crate) use span::{SpanKind, is_uuid, split_email, split_plain_words, split_spans};
+pub(crate) use word::is_hex_word;
 
 use crate::Key;
 
@@ -68,7 +72,7 @@ impl Tokenizer {
             }
             SpanKind::Decimal => self.write_number(text, output),
             SpanKind::Email => {
-                let (name, top_level_domain) = text.split_at(text.rfind('.').unwrap_or(text.len()));
+                let (name, top_level_domain) = split_email(text);
                 self.write_words(name, output);
                 output.push_str(top_level_domain);
             }
@@ -99,13 +103,9 @@ impl Tokenizer {
 
     /// Tokenizes each alphanumeric run of `text`, without the detectors.
     pub fn write_words(&self, text: &str, output: &mut String) {
-        for piece in text.split_inclusive(|character: char| !character.is_alphanumeric()) {
-            let word = piece.trim_end_matches(|character: char| !character.is_alphanumeric());
-            match word.bytes().all(|byte| byte.is_ascii_digit()) {
-                true => self.write_integer(word, output),
-                false => self.write_word(word, output),
-            }
-            output.push_str(&piece[word.len()..]);
+        for (word, kind, separator) in split_plain_words(text) {
+            self.write_span(word, kind, output);
+            output.push_str(separator);
         }
     }
 

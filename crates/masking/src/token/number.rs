@@ -107,7 +107,7 @@ impl Tokenizer {
 
 /// Returns the interval that holds `value` and its token. Numbers as long as a phone number keep
 /// their first digit; those of ten digits keep their area code and a valid exchange code.
-fn find_band(value: u128, length: u32) -> Range<u128> {
+pub fn find_band(value: u128, length: u32) -> Range<u128> {
     let keep_prefix = |free_digit_count| {
         let size = 10_u64.pow(free_digit_count);
         let start = u128::from(value as u64 / size * size);

@@ -7,6 +7,7 @@ use super::card::find_brand_prefix_length;
 use super::datetime::DateTime;
 use super::number::is_complete_mobile_number;
 use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
+use crate::ascii::{ALPHANUMERIC, get_byte_class};
 use crate::jwt;
 
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
@@ -140,6 +141,23 @@ pub fn is_uuid(text: &str) -> bool {
     text.len() == UUID_SHAPE.len() && starts_with_uuid(text)
 }
 
+/// Splits `email` before its top-level domain, which a token keeps.
+pub fn split_email(email: &str) -> (&str, &str) {
+    email.split_at(email.rfind('.').unwrap_or(email.len()))
+}
+
+/// Iterates over the words of `text` without the detectors, each with its kind and the punctuation
+/// that follows it. The first word may be empty.
+pub fn split_plain_words(mut text: &str) -> impl Iterator<Item = (&str, SpanKind, &str)> {
+    std::iter::from_fn(move || {
+        let word = get_word((!text.is_empty()).then_some(text)?);
+        let separator = get_prefix(&text[word.len()..], |symbol| !symbol.is_alphanumeric());
+        text = &text[word.len() + separator.len()..];
+        let is_integer = count_digits(word) == word.len();
+        Some((word, if is_integer { SpanKind::Integer } else { SpanKind::Word }, separator))
+    })
+}
+
 /// Splits `word` into runs of ASCII digits and runs of other characters.
 pub fn split_at_digits(mut word: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
@@ -187,16 +205,26 @@ fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
     &text[..text.find(|character| !is_member(character)).unwrap_or(text.len())]
 }
 
+/// Returns the alphanumeric characters that start `text`.
+#[inline]
+fn get_word(text: &str) -> &str {
+    let length = text.bytes().take_while(|&byte| get_byte_class(byte) & ALPHANUMERIC != 0).count();
+    match text.as_bytes().get(length) {
+        Some(0x80..) => get_prefix(text, char::is_alphanumeric),
+        _ => &text[..length],
+    }
+}
+
 /// Matches the span that starts `text`, whose first character is alphanumeric.
 fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
-    let word = get_prefix(text, char::is_alphanumeric);
+    let word = get_word(text);
     if word.len() == 8 && starts_with_uuid(text) && is_word_end(text, UUID_SHAPE.len()) {
         return (UUID_SHAPE.len(), SpanKind::Uuid);
     }
-    if count_digits(word) == word.len() {
+    if word.bytes().fold(true, |is_number, byte| is_number & byte.is_ascii_digit()) {
         return match_number(text, word, is_after_dot);
     }
-    if let Some(length) = match_secret(text) {
+    if let Some(length) = match_secret(text, word) {
         return (length, SpanKind::Secret);
     }
     if let Some(length) = match_iban(text, word) {
@@ -216,7 +244,9 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
         return (digits.len(), SpanKind::Card);
     }
     let is_whole = |length| is_word_end(text, length);
-    if text.len() > digits.len() {
+    // Every shape below has a digit within 10 bytes after its first group.
+    let rest = &text.as_bytes()[digits.len()..];
+    if rest.iter().take(10).any(u8::is_ascii_digit) {
         if let Some(date_time) = DateTime::parse(text).filter(|parsed| is_whole(parsed.length)) {
             return (date_time.length, SpanKind::DateTime);
         }
@@ -356,8 +386,8 @@ fn match_email(text: &str) -> Option<usize> {
     })
 }
 
-fn match_secret(text: &str) -> Option<usize> {
-    if !matches!(text.as_bytes(), [b's' | b'r' | b'w' | b'g' | b'x' | b'A', ..]) {
+fn match_secret(text: &str, word: &str) -> Option<usize> {
+    if !text.starts_with('A') && !matches!(text.as_bytes().get(word.len()), Some(b'_' | b'-')) {
         return None;
     }
     let prefix = SECRET_PREFIXES.iter().find(|prefix| text.starts_with(**prefix))?;

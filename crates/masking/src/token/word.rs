@@ -16,7 +16,7 @@ const HEX_LETTER_COUNT: usize = 6;
 const FIXED_WORDS: &[&str] = &["true", "false", "null", "http", "https"];
 pub const UUID_DIGIT_COUNT: usize = 32;
 /// The indexes of the version and variant digits.
-const UUID_FIXED_INDEXES: [usize; 2] = [12, 16];
+pub const UUID_FIXED_INDEXES: [usize; 2] = [12, 16];
 /// A longer word is tokenized in pieces of this many bytes, because a [`Symbol`] is large.
 const MAX_PIECE_LENGTH: usize = 4096;
 const FNV_PRIME: u64 = 0x100_0000_01b3;
@@ -88,6 +88,11 @@ impl Tokenizer {
         if is_fixed_word(word) {
             return output.push_str(word);
         }
+        self.permute_word(word, is_hex, output);
+    }
+
+    /// Permutes `word` until the result is no fixed word, and is hexadecimal only if `is_hex`.
+    pub(super) fn permute_word(&self, word: &str, is_hex: bool, output: &mut String) {
         let mut symbols: Symbols = word.chars().map(|symbol| Symbol::new(symbol, is_hex)).collect();
         keep_leading_zeros(&mut symbols);
         // Cycle walking keeps the permutation inside the class of `word`.
@@ -150,12 +155,12 @@ impl Tokenizer {
                 if domain_size >> 64 != 0 && domain_size.saturating_mul(radix) > MAX_DOMAIN_SIZE {
                     break;
                 }
-                if let Some(&first) = symbol.alphabet.first() {
+                let alphabet = symbol.alphabet.first().map(|&first| (first, radix as u64));
+                if alphabet.is_some() {
                     (value, domain_size) =
                         (value * radix + symbol.index as u128, domain_size * radix);
-                    tweak ^= u64::from(first) << 16 | radix as u64;
                 }
-                tweak = tweak.wrapping_mul(FNV_PRIME).rotate_left(23);
+                tweak = advance_tweak(tweak, alphabet);
                 symbol_count += 1;
             }
             value = self.cipher.permute(value, domain_size, tweak);
@@ -170,6 +175,13 @@ impl Tokenizer {
             symbols = rest;
         }
     }
+}
+
+/// Mixes one position into `tweak`: the first character and the size of its `alphabet`, if any.
+#[inline]
+pub fn advance_tweak(tweak: u64, alphabet: Option<(char, u64)>) -> u64 {
+    let shape = alphabet.map_or(0, |(first, radix)| u64::from(first) << 16 | radix);
+    (tweak ^ shape).wrapping_mul(FNV_PRIME).rotate_left(23)
 }
 
 /// Makes the token start with exactly as many zeros as the value.
@@ -203,9 +215,12 @@ pub fn compute_iban_remainder(iban: &str) -> u32 {
 }
 
 pub fn is_hex_word(word: &str) -> bool {
-    word.bytes().all(|byte| byte.is_ascii_hexdigit())
+    // Without a branch per byte, which would be mispredicted.
+    let is_hex_digit =
+        |byte: u8| (byte.wrapping_sub(b'0') < 10) | ((byte | 0x20).wrapping_sub(b'a') < 6);
+    word.bytes().fold(true, |is_hex, byte| is_hex & is_hex_digit(byte))
 }
 
-fn is_fixed_word(word: &str) -> bool {
+pub fn is_fixed_word(word: &str) -> bool {
     FIXED_WORDS.iter().any(|fixed| fixed.eq_ignore_ascii_case(word))
 }

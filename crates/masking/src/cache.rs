@@ -1,0 +1,107 @@
+//! What a masker remembers between values. All of it can be recomputed, and it is bounded.
+
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::policy::{Cursor, Origin, Step};
+use crate::token::TokenCache;
+
+const MAX_STEP_COUNT: usize = 3584;
+const MAX_KEY_LENGTH: usize = 64;
+const CLEAN_TEXT_COUNT: usize = 256;
+const MAX_CLEAN_TEXT_LENGTH: usize = 512;
+
+struct StepEntry {
+    origin: Origin,
+    key: SmallVec<[u8; 24]>,
+    step: Step,
+    /// The entry that was used after this one, the last time.
+    next_index: usize,
+}
+
+impl StepEntry {
+    #[inline(always)]
+    fn is_match(&self, origin: Origin, key: &str) -> bool {
+        self.origin == origin && *self.key == *key.as_bytes()
+    }
+}
+
+/// The caches of one key and policy. They hold unmasked values.
+#[derive(Default)]
+pub struct Caches {
+    pub tokens: TokenCache,
+    steps: Vec<StepEntry>,
+    /// Indexes of `steps`, by a hash of the origin and the key.
+    step_indexes: FxHashMap<u64, usize>,
+    /// The entry that was used last, and the one that is expected next.
+    last_index: usize,
+    predicted_index: usize,
+    /// Direct-mapped kept texts, such as user agents, in which the detectors found nothing.
+    clean_texts: Vec<String>,
+}
+
+impl Caches {
+    /// Does the same as [`Cursor::compute_step`].
+    #[inline(always)]
+    pub fn get_step(&mut self, parent: &Cursor, key: &str) -> Step {
+        // A route's messages have the same keys in the same order.
+        if let Some(entry) = self.steps.get(self.predicted_index)
+            && entry.is_match(parent.get_origin(), key)
+        {
+            (self.last_index, self.predicted_index) = (self.predicted_index, entry.next_index);
+            return entry.step;
+        }
+        self.find_step(*parent, key)
+    }
+
+    #[inline(never)]
+    fn find_step(&mut self, parent: Cursor, key: &str) -> Step {
+        if key.len() > MAX_KEY_LENGTH {
+            return parent.compute_step(key);
+        }
+        let origin = parent.get_origin();
+        let hash = FxBuildHasher.hash_one((origin, key));
+        let known_index = self.step_indexes.get(&hash).copied();
+        let index = known_index.filter(|&index| self.steps[index].is_match(origin, key));
+        let index = index.unwrap_or_else(|| {
+            if self.steps.len() == MAX_STEP_COUNT {
+                self.steps.clear();
+                self.step_indexes.clear();
+            }
+            let (index, step) = (self.steps.len(), parent.compute_step(key));
+            self.steps.push(StepEntry {
+                origin,
+                key: key.as_bytes().into(),
+                step,
+                next_index: index,
+            });
+            self.step_indexes.insert(hash, index);
+            index
+        });
+        if let Some(last) = self.steps.get_mut(self.last_index) {
+            last.next_index = index;
+        }
+        (self.last_index, self.predicted_index) = (index, self.steps[index].next_index);
+        self.steps[index].step
+    }
+
+    /// Whether `text` was passed to [`Self::remember_clean_text`] recently.
+    pub fn is_clean_text(&self, text: &str) -> bool {
+        text.len() <= MAX_CLEAN_TEXT_LENGTH
+            && self.clean_texts.get(get_clean_text_index(text)).is_some_and(|clean| clean == text)
+    }
+
+    pub fn remember_clean_text(&mut self, text: &str) {
+        if text.len() <= MAX_CLEAN_TEXT_LENGTH {
+            self.clean_texts.resize(CLEAN_TEXT_COUNT, String::new());
+            text.clone_into(&mut self.clean_texts[get_clean_text_index(text)]);
+        }
+    }
+}
+
+fn get_clean_text_index(text: &str) -> usize {
+    xxh3_64(text.as_bytes()) as usize % CLEAN_TEXT_COUNT
+}

@@ -1,0 +1,155 @@
+//! Follows the keys of a document through the shared rules and those of one route or table.
+
+use super::automaton::{Automaton, State};
+use super::{Action, Decision};
+use crate::detect::has_sensitive_value;
+use crate::names::{NameClass, classify_name, is_data_like};
+
+/// How a key is masked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyKind {
+    /// The name of a field, which has nothing for a detector to find.
+    Plain,
+    /// The name of a field, which must pass the detectors.
+    Suspect,
+    /// Tokenized like a value.
+    Data,
+}
+
+/// A decision of one of the two automata, as its state's index and three flags.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct DecisionId(u32);
+
+impl DecisionId {
+    const NONE: Self = Self(0);
+
+    fn new(level: usize, state_index: u32, is_keep: bool) -> Self {
+        Self(state_index << 3 | (level as u32) << 2 | u32::from(is_keep) << 1 | 1)
+    }
+}
+
+/// Where a key leads. It borrows nothing, so it can be cached under its [`Origin`] and key.
+#[derive(Clone, Copy)]
+pub struct Step {
+    state_indexes: [u32; 2],
+    /// The strongest `tokenize` or `redact` rule on this field or an ancestor.
+    inherited: DecisionId,
+    /// The strongest rule for a leaf at this position.
+    decision: DecisionId,
+    action: Action,
+    pub key_kind: KeyKind,
+}
+
+/// All that a [`Step`] depends on besides its key. It is valid for as long as the policy lives.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Origin {
+    automaton_addresses: [usize; 2],
+    state_indexes: [u32; 2],
+    inherited: u32,
+}
+
+/// A position in a document.
+#[derive(Clone, Copy)]
+pub struct Cursor<'a> {
+    automata: [&'a Automaton; 2],
+    last_step: Step,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(shared: &'a Automaton, specific: &'a Automaton) -> Self {
+        let last_step = Step {
+            state_indexes: [0; 2],
+            inherited: DecisionId::NONE,
+            decision: DecisionId::NONE,
+            action: Action::Tokenize,
+            key_kind: KeyKind::Plain,
+        };
+        Self { automata: [shared, specific], last_step }
+    }
+
+    #[inline(always)]
+    pub fn get_origin(&self) -> Origin {
+        Origin {
+            automaton_addresses: self.automata.map(|each| std::ptr::from_ref(each).addr()),
+            state_indexes: self.last_step.state_indexes,
+            inherited: self.last_step.inherited.0,
+        }
+    }
+
+    fn get_states(&self, indexes: [u32; 2]) -> [&'a State; 2] {
+        [0, 1].map(|level| &self.automata[level].0[indexes[level] as usize])
+    }
+
+    fn resolve_decision(&self, DecisionId(id): DecisionId) -> Option<&'a Decision> {
+        let state = &self.automata[(id >> 2 & 1) as usize].0[(id >> 3) as usize];
+        (if id & 2 == 0 { &state.mask } else { &state.keep }).as_ref().filter(|_| id & 1 == 1)
+    }
+
+    /// Looks `key` up in the rules, and judges its text.
+    pub fn compute_step(&self, key: &str) -> Step {
+        let parents = self.get_states(self.last_step.state_indexes);
+        let state_indexes = parents
+            .map(|state| *state.successors.get(key).unwrap_or(&state.default_successor) as u32);
+        let find_strongest = |other: DecisionId, is_keep| {
+            let own = [0, 1].map(|level| DecisionId::new(level, state_indexes[level], is_keep));
+            let candidates = own.into_iter().chain([other]);
+            candidates.max_by_key(|&id| self.resolve_decision(id)).unwrap_or(other)
+        };
+        let inherited = find_strongest(self.last_step.inherited, false);
+        // A wildcard also selects fields that were added after the policy was reviewed.
+        let is_named = self.get_states(state_indexes).iter().any(|state| state.is_kept_by_name);
+        let name_class = if is_named { NameClass::Ordinary } else { classify_name(key) };
+        let decision = match name_class {
+            NameClass::Ordinary => find_strongest(inherited, true),
+            _ => inherited,
+        };
+        let action = match self.resolve_decision(decision) {
+            Some(decision) => decision.action,
+            None if name_class == NameClass::Secret => Action::Redact,
+            None => Action::Tokenize,
+        };
+        Step { state_indexes, inherited, decision, action, key_kind: classify_key(parents, key) }
+    }
+
+    /// Moves to the field `key`.
+    pub fn step(self, key: &str) -> Self {
+        self.apply_step(self.compute_step(key))
+    }
+
+    /// Moves to the field that `step` was computed for.
+    #[inline(always)]
+    pub fn apply_step(self, step: Step) -> Self {
+        Self { automata: self.automata, last_step: step }
+    }
+
+    /// Returns the strongest rule for a leaf at this position.
+    pub fn get_decision(self) -> Option<&'a Decision> {
+        self.resolve_decision(self.last_step.decision)
+    }
+
+    /// Whether a rule selects a leaf at this position.
+    #[inline(always)]
+    pub fn is_classified(self) -> bool {
+        // `max_by_key` returns the last candidate if none has a decision, and that is `NONE`.
+        self.last_step.decision != DecisionId::NONE
+    }
+
+    /// Returns the action on a leaf at this position.
+    #[inline(always)]
+    pub fn get_action(self) -> Action {
+        self.last_step.action
+    }
+}
+
+fn classify_key(parents: [&State; 2], key: &str) -> KeyKind {
+    let is_selected = |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
+    if parents.iter().any(|state| state.tokenizes_keys)
+        || (is_data_like(key) && !parents.iter().any(is_selected))
+    {
+        KeyKind::Data
+    } else if key.contains(['%', '&', '\\']) || has_sensitive_value(key) {
+        KeyKind::Suspect
+    } else {
+        KeyKind::Plain
+    }
+}
