@@ -1,11 +1,13 @@
 //! Masks database values, in PostgreSQL's text format.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use crate::error::Result;
-use crate::policy::{ANY_TABLE, Cursor, Segment};
+use crate::fields::KEY_SEPARATOR;
+use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step};
 use crate::walker::{Walker, get_constant};
-use crate::{Action, MaskError, Masker, Policy, REDACTED_TEXT};
+use crate::{Action, MaskError, Masker, REDACTED_TEXT};
 
 /// The class of a PostgreSQL type. A domain has the class of its base type. The caller splits
 /// arrays, ranges and composites into their elements.
@@ -47,6 +49,11 @@ pub struct ColumnMasker {
     /// The key of the table's section in the policy.
     table: String,
     column: String,
+    /// The rules of every table and of this one, and the step from their start to the column.
+    automata: [Arc<Automaton>; 2],
+    step: Step,
+    /// The walker's path at the column. It is kept so that a value needs no allocation.
+    path: String,
     column_type: ColumnType,
     action: Action,
     is_classified: bool,
@@ -55,12 +62,6 @@ pub struct ColumnMasker {
 /// Returns the name of a table in the policy: `schema.table`, or `table` in the schema `public`.
 pub fn format_table_name(schema: &str, table: &str) -> String {
     if schema == "public" { table.into() } else { format!("{schema}.{table}") }
-}
-
-fn create_table_cursor<'a>(policy: &'a Policy, table: &str) -> Cursor<'a> {
-    let get_automaton =
-        |name| policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton);
-    Cursor::new(get_automaton(ANY_TABLE), get_automaton(table))
 }
 
 impl ColumnMasker {
@@ -73,7 +74,12 @@ impl ColumnMasker {
     ) -> Self {
         let table = format_table_name(schema, table);
         let policy = masker.policy();
-        let cursor = create_table_cursor(policy, &table).step(column);
+        let automata = [ANY_TABLE, &table].map(|name| {
+            policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton).clone()
+        });
+        let root = Cursor::new(&automata[0], &automata[1]);
+        let step = root.compute_step(column);
+        let cursor = root.apply_step(step);
         let decision = cursor.get_decision();
         let action = match decision {
             None if column_type == ColumnType::Boolean => Action::Tokenize,
@@ -85,7 +91,18 @@ impl ColumnMasker {
                 .filter_map(|name| policy.0.tables.get(*name))
                 .flat_map(|set| &set.rules)
                 .any(|rule| matches!(&rule.patterns[0][0], Segment::Key(key) if key == column));
-        Self { masker, table, column: column.into(), column_type, action, is_classified }
+        let path = format!("{KEY_SEPARATOR}{column}");
+        Self {
+            masker,
+            table,
+            column: column.into(),
+            automata,
+            step,
+            path,
+            column_type,
+            action,
+            is_classified,
+        }
     }
 
     /// The action on the column itself.
@@ -120,9 +137,12 @@ impl ColumnMasker {
             Walker::new(&self.masker.tokenizer, policy, log).with_caches(&mut self.masker.caches);
         // A value can be far larger than any body, and a snapshot cannot drop it.
         walker.nested_byte_budget += 4 * value.len();
-        let cursor = walker.enter_root(create_table_cursor(policy, &self.table), &self.column);
+        walker.path = std::mem::take(&mut self.path);
+        let cursor = Cursor::new(&self.automata[0], &self.automata[1]).apply_step(self.step);
         let column = Column { column_type: &self.column_type, action: self.action, cursor };
-        column.write_value(&mut walker, value, output).map_err(|error| MaskError {
+        let result = walker.descend(|walker| column.write_value(walker, value, output));
+        self.path = walker.path;
+        result.map_err(|error| MaskError {
             detail: format!("column {}.{}: {}", self.table, self.column, error.detail),
             ..*error
         })

@@ -91,7 +91,7 @@ pub(crate) struct RuleSet {
     /// The section's TOML key. Empty for a preset's route.
     pub name: String,
     pub rules: Vec<Rule>,
-    pub automaton: Automaton,
+    pub automaton: Arc<Automaton>,
 }
 
 #[derive(Debug)]
@@ -109,7 +109,7 @@ pub(crate) struct Compiled {
     pub routes: Vec<Route>,
     pub tables: BTreeMap<String, RuleSet>,
     /// Stands in for the rules of an undeclared route or table.
-    pub empty: Automaton,
+    pub empty: Arc<Automaton>,
 }
 
 /// A compiled policy. Cloning is cheap. The default has the `http` preset and no route.
@@ -290,5 +290,5 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
 fn compile_rules(name: String, rules: Vec<Rule>) -> Result<RuleSet, InvalidValue> {
     let automaton = Automaton::compile(&rules).ok_or("it has too many overlapping wildcards");
     let automaton = check_result(automaton, &name, &format!("{} rules", rules.len()))?;
-    Ok(RuleSet { name, rules, automaton })
+    Ok(RuleSet { name, rules, automaton: automaton.into() })
 }

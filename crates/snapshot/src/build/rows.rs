@@ -4,13 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shadowtee_database::{SqlContext, describe_sql_error, run_blocking};
 use shadowtee_masking::Masker;
 use shadowtee_overlay::check_free_space;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, CopyOutStream};
+use tokio_postgres::{Client, CopyInSink, CopyOutStream};
 
 use super::{SourceView, Target, begin_transaction};
 use crate::error::{Result, SnapshotError};
@@ -26,6 +27,11 @@ const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
 const BATCH_BYTES: usize = 256 << 10;
 /// Masking a row costs more than either server spends on it, so each stream masks on several cores.
 const CONCURRENT_BATCH_COUNT: usize = 6;
+/// A backend parses rows more slowly than production prints them, so each stream loads through
+/// several. See `journal/snapshots.md`.
+const LOADERS_PER_STREAM: usize = 4;
+/// The limit for all streams, unless there are more streams than this.
+const MAX_LOADER_COUNT: usize = 32;
 
 /// A range of one table's pages.
 pub(super) struct Chunk {
@@ -90,14 +96,18 @@ pub(super) async fn copy_chunks(
     chunks: Vec<Chunk>,
 ) -> Result<()> {
     let stream_count = builder.config.snapshot.stream_count.min(chunks.len());
+    let loader_count = match chunks.iter().all(Chunk::is_whole_table) {
+        true => 1,
+        false => (MAX_LOADER_COUNT / stream_count).clamp(1, LOADERS_PER_STREAM),
+    };
     let queue = Arc::new(Mutex::new(chunks));
     let mut tasks = JoinSet::new();
     for _ in 0..stream_count {
-        let (source_client, target_client) =
-            tokio::try_join!(view.source.connect(), target.connect())?;
+        let loaders = try_join_all((0..loader_count).map(|_| target.connect()));
+        let (source_client, loaders) = tokio::try_join!(view.source.connect(), loaders)?;
         let mut stream = CopyStream {
             source_client,
-            target_client,
+            loaders,
             snapshot_name: view.snapshot_name.clone(),
             masker: builder.masker.clone(),
             progress: builder.progress.clone(),
@@ -123,7 +133,7 @@ pub(super) async fn copy_chunks(
 
 struct CopyStream {
     source_client: Client,
-    target_client: Client,
+    loaders: Vec<Client>,
     snapshot_name: String,
     masker: Masker,
     progress: Progress,
@@ -135,9 +145,10 @@ impl CopyStream {
         let (source_statement, target_statement) = chunk.format_statements();
         let rows =
             self.source_client.copy_out(&source_statement).await.map_err(describe_source_error)?;
-        let sink =
-            self.target_client.copy_in(&target_statement).await.map_err(describe_target_error)?;
-        let mut sink = pin!(sink);
+        // A table that is read whole keeps the order of its rows.
+        let loaders = if chunk.is_whole_table() { &self.loaders[..1] } else { &self.loaders };
+        let sinks = try_join_all(loaders.iter().map(|loader| loader.copy_in(&target_statement)));
+        let sinks = sinks.await.map_err(describe_target_error)?;
         let idle_maskers = Arc::new(Mutex::new(Vec::new()));
         let batches = collect_batches(rows).map_ok(|rows| {
             let row_masker = idle_maskers.lock().pop();
@@ -151,14 +162,9 @@ impl CopyStream {
                 batch
             })
         });
-        let mut batches = pin!(batches.try_buffered(CONCURRENT_BATCH_COUNT));
-        while let Some(batch) = batches.try_next().await? {
-            if let Err(error) = sink.feed(batch).await {
-                // Only `finish` returns the server's reason.
-                return Err(describe_target_error(sink.finish().await.err().unwrap_or(error)));
-            }
-        }
-        sink.finish().await.map_err(describe_target_error)?;
+        let batches = pin!(batches.try_buffered(CONCURRENT_BATCH_COUNT).fuse());
+        let batches = tokio::sync::Mutex::new(batches);
+        try_join_all(sinks.into_iter().map(|sink| load_batches(&batches, sink))).await?;
         self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
         self.source_client.batch_execute("COMMIT").await.map_err(describe_source_error)
     }
@@ -183,6 +189,22 @@ impl CopyStream {
         }
         Ok(())
     }
+}
+
+/// Writes to `sink` each batch that no other loader has taken.
+async fn load_batches(
+    batches: &tokio::sync::Mutex<impl Stream<Item = Result<Bytes, String>> + Unpin>,
+    sink: CopyInSink<Bytes>,
+) -> Result<(), String> {
+    let mut sink = pin!(sink);
+    loop {
+        let Some(batch) = batches.lock().await.try_next().await? else { break };
+        if let Err(error) = sink.send(batch).await {
+            // Only `finish` returns the server's reason.
+            return Err(describe_target_error(sink.finish().await.err().unwrap_or(error)));
+        }
+    }
+    sink.finish().await.map(drop).map_err(describe_target_error)
 }
 
 /// Groups `rows`, which the server sends one to a message, into batches of about [`BATCH_BYTES`].
@@ -215,6 +237,10 @@ fn mask_batch(
 }
 
 impl Chunk {
+    fn is_whole_table(&self) -> bool {
+        self.first_page == 0 && self.end_page.is_none()
+    }
+
     fn format_statements(&self) -> (String, String) {
         let columns: Vec<_> =
             self.table.list_stored_columns().map(|column| quote_identifier(&column.name)).collect();
