@@ -7,7 +7,7 @@ use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{PidfdFlags, Resource, Rlimit, getpid, getrlimit, pidfd_open, setrlimit};
 use rustix::thread::{
     CapabilitySet, CpuSet, LinkNameSpaceType, UnshareFlags, capabilities,
-    move_into_link_name_space, sched_getaffinity, sched_setaffinity,
+    move_into_link_name_space, sched_getaffinity,
 };
 use shadowtee_config::ResourceLimits;
 
@@ -20,6 +20,9 @@ use crate::launch::LaunchRequest;
 
 /// Added to the niceness of a limited process, so that the worker gets a busy CPU first.
 const NICENESS_INCREMENT: i32 = 5;
+/// One process may map this much private memory beyond twice `limits.memory_bytes`. The kernel's
+/// limit counts pages that are never touched too, such as most of each thread's stack.
+const MAPPING_ALLOWANCE_BYTES: u64 = 1 << 30;
 
 pub(super) fn run_launcher(worker: &WorkerSocket) -> Result<ExitCode> {
     let (request, descriptors) = worker.receive_request::<LaunchRequest>()?;
@@ -84,6 +87,12 @@ fn start_process(
     apply_limits(request.limits).describe("apply the resource limits")?;
 
     let (mut command, _inherited_files) = bubblewrap.build_command(request, &bindings)?;
+    if let Some(limits) = request.limits {
+        // The supervisor keeps its priority and its CPUs, so that the command cannot starve it.
+        let cpus =
+            limits.cpu_count.map(select_cpus).transpose().describe("read the CPU affinity")?;
+        syscalls::start_with_low_priority(&mut command, NICENESS_INCREMENT, cpus);
+    }
     // bubblewrap is PID 1 of an outer namespace, so its death kills the tree at any stage of set-up.
     let own_pidfd = pidfd_open(getpid(), PidfdFlags::empty()).describe("open a pidfd")?;
     syscalls::start_as_init(command.stdin(stdin.map_or_else(Stdio::null, Stdio::from)), own_pidfd);
@@ -99,21 +108,17 @@ fn apply_limits(limits: Option<ResourceLimits>) -> rustix::io::Result<()> {
     lower_limit(Resource::Core, 1)?;
     let Some(limits) = limits else { return Ok(()) };
     lower_limit(Resource::Nproc, limits.process_count.into())?;
-    rustix::process::nice(NICENESS_INCREMENT)?;
-    if let Some(cpu_count) = limits.cpu_count {
-        let allowed_set = sched_getaffinity(None)?;
-        let allowed_cpus: Vec<_> =
-            (0..CpuSet::MAX_CPU).filter(|&cpu| allowed_set.is_set(cpu)).collect();
-        // The offset spreads sandboxes over the CPUs.
-        let offset = std::process::id() as usize % allowed_cpus.len();
-        let mut set = CpuSet::new();
-        allowed_cpus
-            .iter()
-            .cycle()
-            .skip(offset)
-            .take(cpu_count.into())
-            .for_each(|&cpu| set.set(cpu));
-        sched_setaffinity(None, &set)?;
-    }
-    Ok(())
+    let mapped_bytes = limits.memory_bytes.as_u64().saturating_mul(2);
+    lower_limit(Resource::Data, mapped_bytes.saturating_add(MAPPING_ALLOWANCE_BYTES))
+}
+
+fn select_cpus(cpu_count: u16) -> rustix::io::Result<CpuSet> {
+    let allowed_set = sched_getaffinity(None)?;
+    let allowed_cpus: Vec<_> =
+        (0..CpuSet::MAX_CPU).filter(|&cpu| allowed_set.is_set(cpu)).collect();
+    // The offset spreads sandboxes over the CPUs.
+    let offset = std::process::id() as usize % allowed_cpus.len();
+    let mut set = CpuSet::new();
+    allowed_cpus.iter().cycle().skip(offset).take(cpu_count.into()).for_each(|&cpu| set.set(cpu));
+    Ok(set)
 }

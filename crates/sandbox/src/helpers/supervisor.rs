@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::{BoxStream, SelectAll, StreamExt};
 use rustix::process::{Signal, pidfd_send_signal};
@@ -21,7 +21,12 @@ pub(crate) const FORWARDED_SIGNALS: [Signal; 4] =
     [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TERM];
 /// Makes the launcher kill the tree, and exit once it has ended.
 pub(crate) const KILL_REQUEST_SIGNAL: Signal = Signal::USR1;
-const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The next check comes before the limit can be reached at this many bytes per second.
+const MAX_ALLOCATION_RATE: f64 = 32e9;
+/// The checks take at most one part in this many of a CPU, unless they are the longest interval apart.
+const CHECK_DUTY_RATIO: u32 = 20;
 /// The command's PID in the inner namespace, where bubblewrap's reaper is 1.
 const COMMAND_PID: &str = "2";
 
@@ -52,6 +57,7 @@ impl Supervisor {
 
     pub(super) async fn run(mut self) -> Result<ExitCode> {
         let mut memory_limit = self.limits.map(|limits| limits.memory_bytes);
+        let mut check_interval = MIN_CHECK_INTERVAL;
         loop {
             let must_kill = tokio::select! {
                 status = self.child.wait() => {
@@ -60,8 +66,10 @@ impl Supervisor {
                     return Ok(ExitCode::from(code.unwrap_or(1) as u8));
                 }
                 Some(signal) = self.signals.next() => signal == KILL_REQUEST_SIGNAL || !forward_signal(signal),
-                () = tokio::time::sleep(MEMORY_CHECK_INTERVAL), if memory_limit.is_some() => {
-                    let exceeded_limit = memory_limit.take_if(|limit| exceeds_memory_limit(limit.as_u64()));
+                () = tokio::time::sleep(check_interval), if memory_limit.is_some() => {
+                    let exceeded_limit = memory_limit.take_if(|limit| {
+                        check_memory(limit.as_u64()).map(|interval| check_interval = interval).is_none()
+                    });
                     if let Some(limit) = exceeded_limit {
                         // The message comes second, because a full pipe would block it.
                         let _ = self.child.start_kill();
@@ -104,19 +112,27 @@ fn forward_signal(signal: Signal) -> bool {
     directory.is_some_and(|directory| pidfd_send_signal(directory, signal).is_ok())
 }
 
+/// Returns the time until the next check, or `None` if the tree exceeds the limit.
+///
 /// Resident sizes are cheap to read but count pages that forked processes share many times, so an
 /// excess is confirmed with proportional sizes.
-fn exceeds_memory_limit(limit_bytes: u64) -> bool {
+fn check_memory(limit_bytes: u64) -> Option<Duration> {
+    let start_time = Instant::now();
     let read_resident =
         |directory: &Path| sum_fields(&directory.join("status"), ["RssAnon", "RssShmem", "VmSwap"]);
     let read_proportional = |directory: &Path| {
         sum_fields(&directory.join("smaps_rollup"), ["Pss_Anon", "Pss_Shmem", "SwapPss"])
             .or_else(|| read_resident(directory))
     };
-    let exceeds_limit = |read_bytes: &dyn Fn(&Path) -> Option<u64>| {
-        list_processes().filter_map(|directory| read_bytes(&directory)).sum::<u64>() > limit_bytes
+    let get_free_bytes = |read_bytes: &dyn Fn(&Path) -> Option<u64>| {
+        limit_bytes
+            .checked_sub(list_processes().filter_map(|directory| read_bytes(&directory)).sum())
     };
-    exceeds_limit(&read_resident) && exceeds_limit(&read_proportional)
+    let free_bytes =
+        get_free_bytes(&read_resident).or_else(|| get_free_bytes(&read_proportional))?;
+    let interval = Duration::from_secs_f64(free_bytes as f64 / MAX_ALLOCATION_RATE);
+    let interval = interval.max(start_time.elapsed() * CHECK_DUTY_RATIO);
+    Some(interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL))
 }
 
 /// Returns the total, in bytes, of fields that are given in kB.

@@ -8,7 +8,7 @@ use std::process::Command;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{MountFlags, mount};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use rustix::thread::UnshareFlags;
+use rustix::thread::{CpuSet, UnshareFlags, sched_setaffinity};
 
 fn check_status(status: libc::c_long) -> io::Result<()> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -61,6 +61,16 @@ pub(super) fn probe_io_uring() -> io::Result<()> {
 pub(super) fn start_in_user_namespace(command: &mut Command) {
     // SAFETY: the closure makes one system call and does not allocate.
     unsafe { command.pre_exec(|| unshare_namespaces(UnshareFlags::NEWUSER)) };
+}
+
+/// Makes `command` start with its niceness raised by `increment`, and on `cpus` if given.
+pub(super) fn start_with_low_priority(command: &mut Command, increment: i32, cpus: Option<CpuSet>) {
+    let prepare = move || {
+        rustix::process::nice(increment)?;
+        Ok(cpus.map_or(Ok(()), |cpus| sched_setaffinity(None, &cpus))?)
+    };
+    // SAFETY: the closure makes only system calls and does not allocate.
+    unsafe { command.pre_exec(prepare) };
 }
 
 /// Prepares `command` to be PID 1 of a new namespace: it dies with the process that `parent_pidfd`

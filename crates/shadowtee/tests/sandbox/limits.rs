@@ -1,20 +1,78 @@
 //! A runaway process is stopped at its limits, as root and as an ordinary user.
 
-use std::process::Output;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use shadowtee_sandbox::{ProcessSpec, Sandbox};
+use shadowtee_testing::processes::{ChildGuard, list_process_tree};
 
 use crate::support::*;
 
+fn build_limited_command(workspace: &Workspace, limit: &str, script: &str) -> Command {
+    workspace.write_file("mounted/file", "");
+    let service =
+        "command = ['true']\nport = 80\nmounts = ['mounted']\nworking_directory = 'mounted'";
+    workspace.write_file("shadowtee.toml", format!("[service.v2]\n{service}\nlimits.{limit}"));
+    let mut command =
+        workspace.create_exec_command(&["--config", "shadowtee.toml", "--service", "v2"]);
+    command.args([PYTHON, "-c", script]);
+    command
+}
+
 fn run_limited(limit: &str, script: &str) -> [Output; 2] {
     USERS.map(|user| {
-        let workspace = Workspace::create(user);
-        workspace.write_file("mounted/file", "");
-        let service =
-            "command = ['true']\nport = 80\nmounts = ['mounted']\nworking_directory = 'mounted'";
-        workspace.write_file("shadowtee.toml", format!("[service.v2]\n{service}\nlimits.{limit}"));
-        let mut command =
-            workspace.create_exec_command(&["--config", "shadowtee.toml", "--service", "v2"]);
-        command.args([PYTHON, "-c", script]).output().unwrap()
+        build_limited_command(&Workspace::create(user), limit, script).output().unwrap()
     })
+}
+
+#[test]
+fn the_kernel_stops_a_runaway_process_while_every_supervisor_is_paused() {
+    // The mappings stay untouched, so that the test cannot exhaust the host's memory if it fails.
+    let script = "
+import mmap, resource
+input('ready\\n')
+chunks = []
+try:
+    while len(chunks) < 100:
+        chunks.append(mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE))
+except OSError:
+    pass
+print(len(chunks), len(set(resource.getrlimit(resource.RLIMIT_DATA))), flush=True)";
+    for user in USERS {
+        let workspace = Workspace::create(user);
+        let mut command = build_limited_command(&workspace, "memory_bytes = '100 MiB'", script);
+        let mut child =
+            ChildGuard(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(child.0.stdout.take().unwrap()).lines();
+        assert_eq!(lines.next().unwrap().unwrap(), "ready");
+        let mut launchers = list_process_tree(child.0.id());
+        launchers.retain(|process| {
+            process.command_line.starts_with("shadowtee sandbox helper launcher")
+        });
+        assert!(!launchers.is_empty());
+        launchers.iter().for_each(|launcher| launcher.send_signal(Signal::STOP));
+        writeln!(child.0.stdin.as_ref().unwrap()).unwrap();
+        // The limit is 1,224 MiB, and its soft value equals its hard one.
+        assert_eq!(lines.next().unwrap().unwrap(), "12 1");
+        launchers.iter().for_each(|launcher| launcher.send_signal(Signal::CONT));
+        assert!(child.0.wait().unwrap().success());
+    }
+}
+
+#[tokio::test]
+async fn a_sandbox_keeps_working_after_its_processes_allocate_without_end() {
+    let (sandbox, _events) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let script =
+        "import os\nos.fork(); os.fork()\nchunks = []\nwhile True: chunks.append(b'x' * (8 << 20))";
+    let limits = Some(toml::from_str("memory_bytes = '100 MiB'\ncpu_count = 1").unwrap());
+    let command = [PYTHON, "-c", script].map(String::from).into();
+    let output =
+        run_process(&sandbox, ProcessSpec { command, limits, ..ProcessSpec::default() }).await;
+    assert_contains(&get_stderr(&output), "killed for exceeding limits.memory_bytes");
+    get_successful_stdout(&run_process(&sandbox, build_shell_spec("true")).await);
+    assert!(tokio::time::timeout(Duration::ZERO, sandbox.wait_for_failure()).await.is_err());
 }
 
 #[test]
