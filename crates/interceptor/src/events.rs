@@ -31,6 +31,9 @@ pub enum InterceptorEvent {
     },
     /// An attempt that was refused.
     Refused(Refusal),
+    /// The destination of a packet that the kernel has just refused. The kernel's counters include it.
+    /// The process does not wait for this event, and gets none for a flood of packets.
+    PacketRefused(String),
 }
 
 /// A call that waits for an answer.
@@ -168,6 +171,9 @@ impl InterceptorEvents {
                     let (request, context) = call.unzip();
                     let context = to_context(context.flatten());
                     InterceptorEvent::Refused(Refusal { destination, reason, context, request })
+                }
+                ServerMessage::PacketRefused(destination) => {
+                    InterceptorEvent::PacketRefused(destination)
                 }
                 ServerMessage::Progress { running_at, delays } => {
                     self.delay_log.lock().record_progress(running_at, delays);

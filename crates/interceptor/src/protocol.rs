@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request, Slot, define_reasons};
+use shadowtee_config::Endpoint;
 
 define_reasons! {
     /// Why a call or a connection got no recorded answer.
@@ -14,7 +15,7 @@ define_reasons! {
         NoRecording = "no_recording",
         /// The client rejected the sandbox's certificate; add its CA bundle to `egress.ca_bundle_paths`.
         TlsHandshakeFailed = "tls_handshake_failed",
-        /// Only HTTP/1.1 and HTTP/2 are answered; run other servers as `[egress.service.NAME]`.
+        /// Only whole HTTP/1.1 and HTTP/2 requests are answered, not WebSocket or two-way streams; run other servers as `[egress.service.NAME]`.
         UnsupportedProtocol = "unsupported_protocol",
         /// The request body exceeds 64 MiB, or the bodies in flight exceed 256 MiB.
         BodyTooLarge = "body_too_large",
@@ -32,6 +33,11 @@ pub struct Refusal {
     pub context: Option<CallContext>,
     /// The call, if it was HTTP.
     pub request: Option<Request>,
+}
+
+/// Returns `HOST:PORT` for TCP and `HOST:PORT/udp` for UDP.
+pub fn format_packet_destination(endpoint: &Endpoint, is_udp: bool) -> String {
+    format!("{endpoint}{}", if is_udp { "/udp" } else { "" })
 }
 
 pub(crate) type WireContext = Option<(CaptureId, Slot)>;
@@ -54,6 +60,7 @@ pub(crate) enum ServerMessage {
         reason: RefusalReason,
         call: Option<(Request, WireContext)>,
     },
+    PacketRefused(String),
     NameAssigned(String),
     /// Every delay that ended before `running_at` has been sent.
     Progress {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_config::Endpoint;
+use shadowtee_interceptor::format_packet_destination;
 
 /// Attempts that the kernel refused. They carry nothing that names a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,8 +38,7 @@ impl RefusalCounters {
         for (key @ &(address, is_udp), total_count) in &self.by_destination {
             let count = total_count.saturating_sub(*previous.by_destination.get(key).unwrap_or(&0));
             if count > 0 {
-                let suffix = if is_udp { "/udp" } else { "" };
-                let destination = format!("{}{suffix}", get_endpoint(address));
+                let destination = format_packet_destination(&get_endpoint(address), is_udp);
                 refusals.push(KernelRefusal { destination, count });
             }
         }

@@ -89,8 +89,13 @@ async fn run_calls(sandbox: &Sandbox, events: &mut InterceptorEvents, scheme: &s
         ProcessSpec { command: vec!["sh".into(), "-c".into(), script], ..ProcessSpec::default() };
     let mut client = sandbox.spawn_process(spec).await.unwrap();
     for _ in 0..CALL_COUNT {
-        let Some(InterceptorEvent::Call(call)) = events.receive().await else {
-            panic!("expected a call")
+        let call = loop {
+            match events.receive().await {
+                Some(InterceptorEvent::Call(call)) => break call,
+                // The self-check sends some.
+                Some(InterceptorEvent::PacketRefused(_)) => {}
+                event => panic!("expected a call, not {event:?}"),
+            }
         };
         let index =
             find_recording(&call.request, recordings.iter().map(|recording| (recording, false)));

@@ -24,6 +24,8 @@ const MAX_REQUEST_BODY_BYTES: usize = 64 << 20;
 /// A recorded timeout stalls this much longer than in production, so that the client's own timeout
 /// expires first.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+/// An RPC client that leaves its request open for this long is waiting for a streamed response.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct CompiledStub {
     method: Option<String>,
@@ -67,7 +69,10 @@ pub(super) async fn handle_call(
     let (mut request, context) = convert_head(&head, scheme, connection);
     let origin = Origin::from_authority(request.scheme, &request.authority);
     wait.context = context;
-    let body = read_body(body, &server.worker).await;
+    let content_type = request.headers.get("content-type").unwrap_or_default();
+    let is_grpc = content_type.starts_with(b"application/grpc");
+    let can_stream = is_grpc || content_type.starts_with(b"application/connect+");
+    let body = read_body(body, can_stream, &server.worker).await;
     wait.restart();
     let body = body?;
 
@@ -85,8 +90,7 @@ pub(super) async fn handle_call(
     let refusal_reason = match &body {
         _ if !is_declared => Some(RefusalReason::UndeclaredDestination),
         _ if is_websocket => Some(RefusalReason::UnsupportedProtocol),
-        None => Some(RefusalReason::BodyTooLarge),
-        Some(_) => None,
+        body => body.as_ref().err().copied(),
     };
     let (body, body_permit) = body.unwrap_or_default();
     request.body = body;
@@ -98,7 +102,7 @@ pub(super) async fn handle_call(
             .report(ServerMessage::Refused { destination, reason, call }, body_permit)
             .await;
         wait.finish();
-        return Ok(build_refusal(reason, endpoint));
+        return Ok(build_refusal(reason, endpoint, is_grpc));
     }
     if let Some(stub) = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request)) {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
@@ -108,7 +112,7 @@ pub(super) async fn handle_call(
     let reply = server.worker.forward_call(request, context, body_permit).await;
     wait.finish();
     match reply {
-        Reply::Refused(reason) => Ok(build_refusal(reason, endpoint)),
+        Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc)),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
             convert_response(response, is_head)
         }
@@ -158,14 +162,20 @@ fn convert_head(
     (request, context.map(|context| (context.parent, context.slot)))
 }
 
-/// Returns `None` for a body that is too large, after discarding it so that the client gets to read
-/// the refusal.
+/// Refuses a body that is too large after discarding it, so that the client gets to read the refusal.
 async fn read_body(
     mut body: Incoming,
+    can_stream: bool,
     worker: &WorkerLink,
-) -> io::Result<Option<(Bytes, Option<BytePermit>)>> {
+) -> io::Result<Result<(Bytes, Option<BytePermit>), RefusalReason>> {
     let mut received = Some((BytesMut::new(), None::<BytePermit>));
-    while let Some(frame) = body.frame().await {
+    loop {
+        let frame = match can_stream {
+            true => tokio::time::timeout(STREAM_IDLE_TIMEOUT, body.frame()).await,
+            false => Ok(body.frame().await),
+        };
+        let Ok(frame) = frame else { return Ok(Err(RefusalReason::UnsupportedProtocol)) };
+        let Some(frame) = frame else { break };
         let Ok(data) = frame.map_err(io::Error::other)?.into_data() else { continue };
         received = received.and_then(|(mut bytes, previous_permit)| {
             let mut permit = worker.try_reserve_body_bytes(data.len())?;
@@ -174,5 +184,5 @@ async fn read_body(
             (bytes.len() <= MAX_REQUEST_BODY_BYTES).then_some((bytes, Some(permit)))
         });
     }
-    Ok(received.map(|(bytes, permit)| (bytes.freeze(), permit)))
+    Ok(received.map(|(bytes, permit)| (bytes.freeze(), permit)).ok_or(RefusalReason::BodyTooLarge))
 }

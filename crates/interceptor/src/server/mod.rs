@@ -4,6 +4,7 @@ mod calls;
 mod connection;
 mod delays;
 mod dns;
+mod packet_log;
 mod response;
 mod tls;
 mod worker_link;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shadowtee_config::{Endpoint, Stub};
+use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
@@ -46,6 +48,8 @@ pub struct Settings {
 pub struct Sockets {
     /// Leads to the worker's [`InterceptorEvents`](crate::InterceptorEvents).
     pub worker: UnixStream,
+    /// A netlink socket that gets the headers of the packets which the kernel refuses.
+    pub packet_log: pipe::Receiver,
     /// DNS over UDP.
     pub dns_socket: UdpSocket,
     /// DNS over TCP.
@@ -80,6 +84,7 @@ pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallibl
     });
     tokio::spawn(delays::record_ticks(server.clone()));
     tokio::spawn(delays::report_progress(server.clone()));
+    tokio::spawn(packet_log::report_refused_packets(server.clone(), sockets.packet_log));
     for listener in sockets.call_listeners {
         tokio::spawn(accept_connections(server.clone(), listener, connection::serve_connection));
     }

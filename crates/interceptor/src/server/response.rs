@@ -16,6 +16,7 @@ use crate::RefusalReason;
 /// Fields that describe production's connection, not the response.
 const CONNECTION_HEADERS: [&str; 5] =
     ["connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"];
+const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 
 #[derive(Default)]
 pub(super) struct ResponseBody {
@@ -80,18 +81,26 @@ fn convert_fields(fields: &Headers) -> HeaderMap {
     converted
 }
 
-/// The status is 501, which clients treat as a failure and most retry policies exclude.
+/// The status is 501, which clients treat as a failure and most retry policies exclude. For gRPC
+/// it is `UNIMPLEMENTED`.
 pub(super) fn build_refusal(
     reason: RefusalReason,
     destination: &Endpoint,
+    is_grpc: bool,
 ) -> http::Response<ResponseBody> {
     let message = format!("shadowtee refused the call to {destination}: {}", reason.description());
-    let body = serde_json::json!({"error": {"type": reason.as_str(), "message": message}});
-    let mut response =
-        http::Response::new(ResponseBody { data: body.to_string().into(), trailers: None });
-    *response.status_mut() = StatusCode::NOT_IMPLEMENTED;
-    let headers = response.headers_mut();
-    headers.insert(http::header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    headers.insert("shadowtee-refusal", HeaderValue::from_static(reason.as_str()));
+    let mut response = http::Response::<ResponseBody>::default();
+    let mut fields = Headers::from_iter([("shadowtee-refusal", reason.as_str())]);
+    if is_grpc {
+        fields.push("content-type", b"application/grpc");
+        fields.push("grpc-status", GRPC_UNIMPLEMENTED);
+        fields.push("grpc-message", message.as_bytes());
+    } else {
+        let body = serde_json::json!({"error": {"type": reason.as_str(), "message": message}});
+        response.body_mut().data = body.to_string().into();
+        *response.status_mut() = StatusCode::NOT_IMPLEMENTED;
+        fields.push("content-type", b"application/json");
+    }
+    *response.headers_mut() = convert_fields(&fields);
     response
 }

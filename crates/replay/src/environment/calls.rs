@@ -46,6 +46,12 @@ impl Environment {
         match event {
             InterceptorEvent::Call(call) => self.answer_call(side, call),
             InterceptorEvent::Refused(refusal) => self.record_refusal(side, refusal),
+            InterceptorEvent::PacketRefused(destination) => {
+                let instance = self.get_instances().get(side as usize);
+                if self.attribute_connection(side, &self.context.scrub_text(&destination)) {
+                    instance.inspect(|instance| instance.discount_refusal(destination));
+                }
+            }
             InterceptorEvent::Stubbed { .. } => {}
         }
     }
@@ -144,7 +150,11 @@ impl Environment {
             Some(parent) => parent.add_refusal(side, destination),
             None => {
                 drop(open_requests);
-                self.attribute_refusal(side, refusal.request, destination);
+                let is_attributed = match &refusal.request {
+                    Some(call) => self.attribute_refused_call(side, call, &destination),
+                    None => self.attribute_connection(side, &destination),
+                };
+                self.context.count_refusals(side, &destination, u64::from(!is_attributed));
             }
         }
     }

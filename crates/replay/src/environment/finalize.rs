@@ -150,6 +150,7 @@ impl Environment {
         }
         let refusals = (Side::ALL.iter().zip(open_request.effects))
             .flat_map(|(&side, effects)| effects.refusals.into_iter().map(move |to| (side, to)))
+            .chain(open_request.correlation.into_refusals())
             .collect();
         Some((sequence, Settlement::Compared(Box::new(ComparedRequest { comparison, refusals }))))
     }

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use shadowtee_capture::{Failure, Outcome};
 use shadowtee_cluster::{Generation, NamedService};
 use shadowtee_config::ServiceConfig;
@@ -26,6 +27,8 @@ use crate::http_client::{Connection, ConnectionPool, WireRequest, wrap_stream};
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// A database that needs longer to report its commits has stalled the service's requests too.
 const MIN_DATABASE_STALL: Duration = Duration::from_secs(3);
+/// The kernel records no more destinations.
+const MAX_DISCOUNTED_COUNT: usize = 8192;
 const DATABASE_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// How a side answered a request.
@@ -113,6 +116,8 @@ pub(crate) struct Instance {
     service: Service,
     service_log: RefCell<ServiceLog>,
     logged_crash_count: Cell<u64>,
+    /// By destination, the kernel's refusals that are reported with a request.
+    attributed_refusal_counts: RefCell<HashMap<String, u64>>,
     database: Option<InstanceDatabase>,
     sandbox: ServedSandbox,
 }
@@ -146,6 +151,7 @@ impl Instance {
             service,
             service_log: RefCell::new(ServiceLog::new(log_path)),
             logged_crash_count: Cell::new(0),
+            attributed_refusal_counts: RefCell::default(),
             context,
             database,
             sandbox,
@@ -266,6 +272,14 @@ impl Instance {
         }
     }
 
+    /// Keeps a packet that is reported with a request from being counted again.
+    pub(super) fn discount_refusal(&self, destination: String) {
+        let mut counts = self.attributed_refusal_counts.borrow_mut();
+        if counts.len() < MAX_DISCOUNTED_COUNT || counts.contains_key(&destination) {
+            *counts.entry(destination).or_default() += 1;
+        }
+    }
+
     /// Adds what the kernel refused and the database's connections to the summary, and measures the
     /// overlay. It takes several milliseconds.
     pub(super) async fn collect_statistics(&self) -> Result<(), ReplayError> {
@@ -273,7 +287,13 @@ impl Instance {
         let refusals = self.sandbox.sandbox.take_kernel_refusals().await;
         for refusal in refusals.map_err(|error| to_error(&error))? {
             let destination = self.context.scrub_text(&refusal.destination);
-            self.context.count_refusals(self.side, &destination, refusal.count);
+            let mut counts = self.attributed_refusal_counts.borrow_mut();
+            let attributed_count = counts.get_mut(&refusal.destination).map_or(0, |count| {
+                let attributed_count = refusal.count.min(*count);
+                *count -= attributed_count;
+                attributed_count
+            });
+            self.context.count_refusals(self.side, &destination, refusal.count - attributed_count);
         }
         if let Some(database) = &self.database {
             for connections in

@@ -13,6 +13,18 @@ use crate::correlation::{Answer, Call, Correlation, RequestIndex};
 
 const MAX_UNANSWERED_COUNT: usize = 16;
 
+/// A refused attempt that was not HTTP, and that a request may have made.
+struct RefusedConnection {
+    side: Side,
+    destination: String,
+    /// Whether no other request can have made it.
+    is_attributed: bool,
+}
+
+fn describe_connection(destination: &str) -> Request {
+    Request { authority: destination.into(), ..Request::default() }
+}
+
 /// What correlation has found out about one request.
 pub(super) struct CorrelationState {
     pub request_index: RequestIndex,
@@ -24,6 +36,7 @@ pub(super) struct CorrelationState {
     pub has_unverified_call: bool,
     /// The calls without context that it may have made, and that got no answer.
     unanswered_calls: Vec<Request>,
+    refused_connections: Vec<RefusedConnection>,
     /// Whether each side was refused an answer that may have been its own.
     has_withheld_answer: [bool; 2],
 }
@@ -36,8 +49,17 @@ impl CorrelationState {
             has_ambiguous_call: false,
             has_unverified_call: false,
             unanswered_calls: Vec::new(),
+            refused_connections: Vec::new(),
             has_withheld_answer: [false; 2],
         }
+    }
+
+    /// Iterates over the refused connections that the report lists under this request's route.
+    pub fn into_refusals(self) -> impl Iterator<Item = (Side, String)> {
+        let connections = self.refused_connections.into_iter();
+        connections
+            .filter(|refused| refused.is_attributed)
+            .map(|refused| (refused.side, refused.destination))
     }
 }
 
@@ -185,27 +207,50 @@ impl Environment {
         }
     }
 
-    /// Attributes a refusal that names no request. `request` is the call, if it was HTTP.
-    pub(super) fn attribute_refusal(
+    /// Returns whether a refused call without context has been added to one request.
+    pub(super) fn attribute_refused_call(
         &self,
         side: Side,
-        request: Option<Request>,
-        destination: String,
-    ) {
-        self.context.has_uncorrelated_calls.update(|has_calls| has_calls || request.is_some());
-        let request =
-            request.unwrap_or(Request { authority: destination.clone(), ..Request::default() });
-        let call = Call { side, request: &request, received_at: Instant::now(), parent: None };
-        let owners = self.correlator.borrow_mut().find_owners(&call);
-        let mut open_requests = self.open_requests.borrow_mut();
+        call: &Request,
+        destination: &str,
+    ) -> bool {
+        self.context.has_uncorrelated_calls.set(true);
+        let owners = self.find_owners(side, call);
         for id in &owners {
+            let mut open_requests = self.open_requests.borrow_mut();
             let Some(owner) = open_requests.get_mut(id) else { continue };
-            owner.note_unanswered_call(side, &request, owners.len());
+            owner.note_unanswered_call(side, call, owners.len());
             if owners.len() == 1 {
-                return owner.add_refusal(side, destination);
+                owner.add_refusal(side, destination.into());
             }
         }
-        self.context.count_refusals(side, &destination, 1);
+        owners.len() == 1
+    }
+
+    /// Returns whether a refused connection or datagram has been added to one request. Only its time
+    /// ties it to the request, so it never causes a mismatch.
+    pub(super) fn attribute_connection(&self, side: Side, destination: &str) -> bool {
+        let owners = self.find_owners(side, &describe_connection(destination));
+        let mut is_attributed = false;
+        for id in &owners {
+            let mut open_requests = self.open_requests.borrow_mut();
+            let Some(owner) = open_requests.get_mut(id) else { continue };
+            let connections = &mut owner.correlation.refused_connections;
+            if connections.len() < MAX_UNANSWERED_COUNT {
+                is_attributed = owners.len() == 1;
+                connections.push(RefusedConnection {
+                    side,
+                    destination: destination.into(),
+                    is_attributed,
+                });
+            }
+        }
+        is_attributed
+    }
+
+    fn find_owners(&self, side: Side, request: &Request) -> Vec<CaptureId> {
+        let call = Call { side, request, received_at: Instant::now(), parent: None };
+        self.correlator.borrow_mut().find_owners(&call)
     }
 
     /// Returns the recordings without context that appear to be the request's, and that `side` lacks.
@@ -249,6 +294,11 @@ impl Environment {
         // A later call may have shown that the destination is a background job's.
         let is_background = |call| correlator.is_background_call(call);
         state.has_ambiguous_call |= state.unanswered_calls.iter().any(is_background);
+        // Production's own version may make it too. Only a control shows that.
+        state.has_unverified_call |= self.context.run.spec.control.is_some()
+            && state.refused_connections.iter().any(|refused| {
+                !correlator.is_background_call(&describe_connection(&refused.destination))
+            });
         correlator.close_request(state.request_index);
         let session = &open_request.session;
         session.has_unequal_answers.update(|had_them| had_them || has_unequal_answers);

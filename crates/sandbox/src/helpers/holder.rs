@@ -66,6 +66,7 @@ fn create_namespaces(worker: &WorkerSocket, routes: &Routes) -> Result<Vec<Owned
     for path in ["/proc/self/ns/user", "/proc/self/ns/net"] {
         descriptors.push(File::open(path).describe(format_args!("open {path}"))?.into());
     }
+    descriptors.push(ruleset::open_packet_log()?);
     descriptors.extend(network::create_interceptor_sockets(has_ipv6)?);
     Ok(descriptors)
 }

@@ -54,6 +54,7 @@ fn register_sockets(descriptors: Vec<OwnedFd>) -> io::Result<Sockets> {
     let mut take_descriptor = || descriptors.next().ok_or(io::ErrorKind::NotFound);
     Ok(Sockets {
         worker: take_descriptor()?.into(),
+        packet_log: pipe::Receiver::from_owned_fd_unchecked(take_descriptor()?)?,
         dns_socket: UdpSocket::from_std(take_descriptor()?.into())?,
         dns_listener: TcpListener::from_std(take_descriptor()?.into())?,
         call_listeners: descriptors

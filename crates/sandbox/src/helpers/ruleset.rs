@@ -4,6 +4,7 @@
 use std::fmt::Write;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 
 use rustix::thread::{
@@ -11,6 +12,7 @@ use rustix::thread::{
 };
 use serde_json::Value;
 use shadowtee_interceptor::{DECLARED_NETWORK, UNDECLARED_NETWORK};
+use socket2::{Socket, Type};
 
 use super::bubblewrap::create_memory_file;
 use super::find_program;
@@ -20,8 +22,13 @@ use crate::network_plan::{INTERCEPTOR_PORT, Routes, Target};
 use crate::refusals::RefusalCounters;
 
 const MAX_RECORDED_DESTINATION_COUNT: usize = 4096;
+const LOG_GROUP: u16 = 1;
+/// The packets beyond this rate are counted, and not logged.
+const LOGGED_PACKETS_PER_SECOND: u32 = 1000;
+/// Enough for the IP header and the ports.
+const LOGGED_PACKET_BYTES: u32 = 64;
 const MODULE_FIX: &str = "Load the kernel modules nf_tables, nft_socket, nft_tproxy, nft_reject_inet, \
-    nft_chain_nat and nft_nat";
+    nft_limit, nft_log, nfnetlink_log, nft_chain_nat and nft_nat";
 
 pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
     let pass_capability_to_children = || {
@@ -33,6 +40,35 @@ pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
     pass_capability_to_children().describe("pass CAP_NET_ADMIN to nft")?;
     let output = run_nft(&["--file", "-"], &build_ruleset(routes, has_ipv6))?;
     output.map(drop).describe_with_fix("install the sandbox's nftables rules", MODULE_FIX)
+}
+
+/// Returns a netlink socket that gets one message for each logged packet.
+pub(super) fn open_packet_log() -> Result<OwnedFd> {
+    let message_type = (libc::NFNL_SUBSYS_ULOG << 8 | libc::NFULNL_MSG_CONFIG) as u16;
+    // `nlmsghdr`, `nfgenmsg`, and an attribute with the command.
+    let request = [
+        &28_u32.to_ne_bytes()[..],
+        &message_type.to_ne_bytes(),
+        &((libc::NLM_F_REQUEST | libc::NLM_F_ACK) as u16).to_ne_bytes(),
+        &[0; 10],
+        &LOG_GROUP.to_be_bytes(),
+        &5_u16.to_ne_bytes(),
+        &(libc::NFULA_CFG_CMD as u16).to_ne_bytes(),
+        &[libc::NFULNL_CFG_CMD_BIND as u8, 0, 0, 0],
+    ];
+    let bind_group = || {
+        let protocol = Some(libc::NETLINK_NETFILTER.into());
+        let mut socket = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM, protocol)?;
+        socket.send(&request.concat())?;
+        // `nlmsghdr`, then the negated error number. The rest of the message is discarded.
+        let mut reply = [0; 20];
+        io::Read::read_exact(&mut socket, &mut reply)?;
+        match i32::from_ne_bytes([reply[16], reply[17], reply[18], reply[19]]) {
+            0 => Ok(socket.into()),
+            status => Err(io::Error::from_raw_os_error(-status)),
+        }
+    };
+    bind_group().describe_with_fix("subscribe to the refused packets", MODULE_FIX)
 }
 
 /// The outer error means that `nft` is missing.
@@ -84,6 +120,7 @@ fn build_ruleset(routes: &Routes, has_ipv6: bool) -> String {
             set refused6 {{ type ipv6_addr . inet_proto . inet_service; {set_options} }}
             counter unrecorded {{}}
             chain reject_packet {{
+                limit rate {LOGGED_PACKETS_PER_SECOND}/second burst {LOGGED_PACKETS_PER_SECOND} packets log group {LOG_GROUP} snaplen {LOGGED_PACKET_BYTES} queue-threshold 1
                 meta l4proto tcp reject with tcp reset
                 reject
             }}

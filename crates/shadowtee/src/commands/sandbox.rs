@@ -208,7 +208,7 @@ impl RefusalCounts {
                 InterceptorEvent::Refused(refusal) => {
                     self.add(refusal.destination, refusal.reason, 1)
                 }
-                InterceptorEvent::Stubbed { .. } => {}
+                InterceptorEvent::Stubbed { .. } | InterceptorEvent::PacketRefused(_) => {}
             }
         }
         std::future::pending().await

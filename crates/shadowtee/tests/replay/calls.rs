@@ -1,4 +1,4 @@
-//! Calls without context, and calls that shadowtee itself delays.
+//! Calls without context, refused packets, and calls that shadowtee itself delays.
 
 use std::fs;
 
@@ -66,6 +66,22 @@ fn an_omitted_call_without_context_is_no_match_in_a_run_without_a_control() {
     let (mut fixture, _) = start_faulty_run(&["--no-control"]);
     send_traffic_without_context(&mut fixture);
     assert_eq!(fixture.list_non_matches(), ["omit inconclusive", "repeat mismatch"]);
+}
+
+#[test]
+fn a_packet_that_the_kernel_refuses_is_reported_once_with_its_request() {
+    let (mut fixture, _) = start_faulty_run(&[]);
+    fixture.post("leak", "/leak", json!({}));
+    assert_eq!(fixture.list_non_matches(), ["leak inconclusive"]);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    let build_refusal = |destination| {
+        json!({
+            "side": "candidate", "destination": destination, "count": 1, "routes": { "POST /{action}": 1 },
+            "accepted_reason": null, "causes": [],
+        })
+    };
+    let expected = ["192.0.2.1:8125/udp", "[2001:db8::1]:443"].map(build_refusal);
+    assert_eq!(fixture.cluster.read_json(&["report"])["refusals"], json!(expected));
 }
 
 #[test]

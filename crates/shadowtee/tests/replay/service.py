@@ -12,6 +12,7 @@ import json
 import os
 import pathlib
 import signal
+import socket
 import sys
 import threading
 import time
@@ -117,6 +118,14 @@ class Handler(BaseHTTPRequestHandler):
         if VARIANT == "faulty" and self.body["fault"] == "repeat":
             call_provider("/provider/charge", self.body, baggage, uuid.uuid4().hex)
         return answer
+
+    def handle_leak(self):
+        """The faulty variant ignores the errors of a datagram and a connection."""
+        if VARIANT == "faulty":
+            assert socket.if_nameindex() == [(1, "lo")]
+            socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", ("192.0.2.1", 8125))
+            socket.socket(socket.AF_INET6).connect_ex(("2001:db8::1", 443))
+        return self.handle_flags()
 
     def handle_reserve(self):
         """Counts the reservations. The faulty variant calls after SIGUSR1, with a short timeout."""

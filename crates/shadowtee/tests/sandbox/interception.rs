@@ -24,7 +24,7 @@ const PROXY_URL: &str = "http://user:password@proxy.test:3128";
 struct Harness {
     sandbox: Sandbox,
     events: InterceptorEvents,
-    /// Every event except calls.
+    /// Every event except calls, and packets, which the kernel's counters have.
     other_events: Vec<InterceptorEvent>,
 }
 
@@ -59,6 +59,7 @@ impl Harness {
                 biased;
                 event = self.events.receive() => match event.unwrap() {
                     InterceptorEvent::Call(call) => handle_call(call),
+                    InterceptorEvent::PacketRefused(_) => {}
                     event => self.other_events.push(event),
                 },
                 output = &mut run => return get_successful_stdout(&output),
@@ -273,6 +274,23 @@ async fn each_kind_of_failed_connection_gets_its_own_diagnosis() {
         let refusal = harness.take_refusal().await;
         assert_eq!((refusal.destination.as_str(), refusal.reason), (destination, reason));
     }
+}
+
+#[tokio::test]
+async fn a_bidirectional_grpc_stream_is_refused_and_a_unary_call_is_answered() {
+    let script = "
+const session = require('node:http2').connect('https://pay.test');
+const call = (path, isEnded) => new Promise(resolve => {
+    const stream = session.request({':method': 'POST', ':path': path, 'content-type': 'application/grpc'});
+    stream[isEnded ? 'end' : 'write'](Buffer.alloc(5));
+    stream.on('response', headers => resolve(console.log(headers[':status'], headers['grpc-status'])));
+});
+call('/Unary', true).then(() => call('/Stream', false)).then(() => process.exit());";
+    let mut harness = Harness::start().await;
+    let output = harness.run_script(&format!("NO_COLOR=1 node -e \"{script}\""), echo_call).await;
+    assert_eq!(output, "200 undefined\n200 12\n");
+    let Refusal { reason, request, .. } = harness.take_refusal().await;
+    assert_eq!((reason, request.unwrap().path()), (RefusalReason::UnsupportedProtocol, "/Stream"));
 }
 
 #[tokio::test]
