@@ -18,7 +18,7 @@ Only pull was built. The choice was made by counting messages.
 | Recordings inside the sandbox | All open requests' | One answer at a time |
 
 Most requests make no call, so pull sends fewer messages too. A stalled interceptor would make the
-candidate time out, so a heartbeat fails the sandbox after 10 s instead.
+candidate time out: see [interceptor-delays.md](interceptor-delays.md).
 
 ## Cost
 
@@ -52,6 +52,12 @@ name gets an address that leads to the interceptor, which reads the call's bagga
 A literal address is still refused by the kernel: accepting those too would make `connect` succeed
 everywhere, and a user who tests the sandbox could not tell that from an escape.
 
+The kernel's counters have no times, and reading them runs `nft`, which takes milliseconds. So the
+reject rule also logs each packet to a netlink socket that the interceptor reads. The counters stay
+authoritative, since a log can overflow. We first let such a refusal make a mismatch, and dropped that
+before running it: a metrics datagram that production sends too would fail every request of a run
+without a control.
+
 ## Rejected certificates
 
 Counting every failed handshake was wrong in both directions. A client that checks the certificate
@@ -68,5 +74,5 @@ what is not shared.
 
 The first matcher for calls without baggage compared each call with the whole pool, which was quadratic,
 and required an identifier that exactly one recording had. The busiest customers, who always have
-several recordings in the pool, got no answers. The pool now has an inverted index, and ties go to the
-oldest recording that names the same phone numbers and email addresses.
+several recordings in the pool, got no answers. Its successors are in
+[calls-without-context.md](calls-without-context.md).

@@ -55,6 +55,11 @@ things are ours:
   the tmpfs need neither. Memory has no equivalent: `RLIMIT_AS` breaks runtimes that reserve address
   space, and is per process. So the launcher samples its PID namespace, and confirms an excess with
   proportional sizes, since resident sizes count a forking server's pages once per child.
+  That sampler inherited the candidate's niceness and CPUs, and slept 100 ms. It now keeps its own, and
+  sleeps only as long as 32 GB/s would need to reach the limit. `RLIMIT_DATA` is the kernel's backstop.
+  It ignores inaccessible reservations but counts whole thread stacks, so it is twice the limit plus
+  1 GiB. A cgroup for each service would be exact. It is not built, because the development machine
+  has no delegated cgroup to test it in.
 
 The worker spawns each launcher itself and passes it the namespaces. Spawning through the holder would
 have needed a protocol for pipes, signals and exit statuses.
