@@ -148,12 +148,16 @@ impl Segment {
         self.mapping.base.wrapping_add(chunk_offset + offset)
     }
 
-    /// Writes `bytes` at `offset` in `chunk`, which the caller has taken from the pool.
+    /// Writes `parts` in sequence at `offset` in `chunk`, which the caller has taken from the pool.
     #[inline]
-    pub fn write_chunk(&self, chunk: u32, offset: usize, bytes: &[u8]) {
-        let target = self.get_chunk_address(chunk, offset, bytes.len());
-        // SAFETY: the range is inside the chunk, and no reference to a chunk ever exists.
-        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), target, bytes.len()) };
+    pub fn write_chunk<const N: usize>(&self, chunk: u32, offset: usize, parts: [&[u8]; N]) {
+        let length = parts.iter().map(|part| part.len()).sum();
+        let mut target = self.get_chunk_address(chunk, offset, length);
+        for part in parts {
+            // SAFETY: the range is inside the chunk, and no reference to a chunk ever exists.
+            unsafe { ptr::copy_nonoverlapping(part.as_ptr(), target, part.len()) };
+            target = target.wrapping_add(part.len());
+        }
     }
 
     /// Starts to move the first `length` bytes of `chunk` into this core's cache for writing.
@@ -163,6 +167,12 @@ impl Segment {
         (0..length)
             .step_by(CACHE_LINE_BYTES)
             .for_each(|offset| prefetch_for_write(start.wrapping_add(offset)));
+    }
+
+    /// Starts to move the descriptor at `position` into this core's cache for writing.
+    #[inline]
+    pub fn prefetch_descriptor(&self, position: u64) {
+        prefetch_for_write(ptr::from_ref(self.get_descriptor(position)).cast());
     }
 
     /// Appends `length` bytes at `offset` in `chunk` to `output`.

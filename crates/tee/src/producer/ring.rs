@@ -62,20 +62,14 @@ impl Ring {
             return Err(RingFull);
         }
         let prefix = Prefix { kind, name_length: name.len(), value_length: value.len() };
-        self.write(chain, &prefix.encode())?;
-        self.write(chain, name)?;
-        self.write(chain, value)
-    }
-
-    #[inline]
-    fn write(&self, chain: &mut Chain, bytes: &[u8]) -> Result<(), RingFull> {
-        if bytes.len() > CHUNK_BYTES - chain.offset {
-            return self.write_across_chunks(chain, bytes);
+        let prefix = prefix.encode();
+        let parts = [&prefix, name, value];
+        let length = prefix.len() + name.len() + value.len();
+        if length > CHUNK_BYTES - chain.offset {
+            return parts.iter().try_for_each(|part| self.write_across_chunks(chain, part));
         }
-        if !bytes.is_empty() {
-            self.segment.write_chunk(chain.last, chain.offset, bytes);
-            chain.offset += bytes.len();
-        }
+        self.segment.write_chunk(chain.last, chain.offset, parts);
+        chain.offset += length;
         Ok(())
     }
 
@@ -91,7 +85,7 @@ impl Ring {
                 chain.chunk_count += 1;
             }
             let (part, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - chain.offset));
-            self.segment.write_chunk(chain.last, chain.offset, part);
+            self.segment.write_chunk(chain.last, chain.offset, [part]);
             chain.offset += part.len();
             bytes = rest;
         }
@@ -114,6 +108,7 @@ impl Ring {
         descriptor.sequence.store(position + 1, Release);
         // Two for each one published, so that reclamation catches up after a backlog.
         let _ = self.reclaim_descriptor() && self.reclaim_descriptor();
+        self.segment.prefetch_descriptor(position + 2);
         // The agent's core read the next chunk last, so writing it would stall the next request.
         let next_chunk = self.free_top.load(Relaxed) as u32;
         if next_chunk < self.segment.chunk_count() {
