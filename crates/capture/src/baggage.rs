@@ -22,6 +22,26 @@ impl CallContext {
     /// The key of the baggage member.
     pub const MEMBER_KEY: &str = "shadowtee";
 
+    /// The length of the longest member.
+    pub const MAX_MEMBER_BYTES: usize = Self::SLOT_OFFSET + 5;
+    const PARENT_OFFSET: usize = Self::MEMBER_KEY.len() + 1;
+    const SLOT_OFFSET: usize = Self::PARENT_OFFSET + 2 * size_of::<CaptureId>() + 1;
+
+    /// Writes the member into `buffer` without `core::fmt`, since the tee does so for every request.
+    #[inline]
+    pub fn encode_member<'a>(&self, buffer: &'a mut [u8; Self::MAX_MEMBER_BYTES]) -> &'a [u8] {
+        let mut slot_buffer = itoa::Buffer::new();
+        let slot = slot_buffer.format(self.slot.index()).as_bytes();
+        let length = Self::SLOT_OFFSET + slot.len();
+        buffer[..Self::MEMBER_KEY.len()].copy_from_slice(Self::MEMBER_KEY.as_bytes());
+        buffer[Self::PARENT_OFFSET - 1] = b'=';
+        let digits = &mut buffer[Self::PARENT_OFFSET..Self::SLOT_OFFSET - 1];
+        hex::encode_to_slice(self.parent.0, digits).expect("there are two digits for each byte");
+        buffer[Self::SLOT_OFFSET - 1] = b'-';
+        buffer[Self::SLOT_OFFSET..length].copy_from_slice(slot);
+        &buffer[..length]
+    }
+
     /// Finds the value of the member with shadowtee's key in the value of a `baggage` header. For
     /// a request that is not copied, it is the name of the reason.
     pub fn find_member_value(header_value: &[u8]) -> Option<&[u8]> {
@@ -61,11 +81,9 @@ fn get_context_value(member: &[u8]) -> Option<&[u8]> {
 
 impl fmt::Display for CallContext {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // The gateway formats this for every request, so it avoids `CaptureId`'s allocation.
-        let mut digits = [0; 32];
-        hex::encode_to_slice(self.parent.0, &mut digits).map_err(|_| fmt::Error)?;
-        let parent = str::from_utf8(&digits).map_err(|_| fmt::Error)?;
-        write!(formatter, "{}={parent}-{}", Self::MEMBER_KEY, self.slot.index())
+        let mut buffer = [0; Self::MAX_MEMBER_BYTES];
+        formatter
+            .write_str(str::from_utf8(self.encode_member(&mut buffer)).map_err(|_| fmt::Error)?)
     }
 }
 

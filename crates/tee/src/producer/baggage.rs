@@ -1,7 +1,5 @@
 //! What a request's `baggage` member tells the tee that sees the request's calls.
 
-use std::io::Write;
-
 use shadowtee_capture::{CallContext, DropReason, IneligibleReason};
 
 /// Why an exchange is not copied.
@@ -33,11 +31,10 @@ pub(super) fn build_baggage<'a>(
     member: Option<Member>,
     header_values: impl Iterator<Item = &'a [u8]>,
 ) -> Vec<u8> {
-    let mut baggage = Vec::with_capacity(member.map_or(0, |_| 64));
-    let _ = match member {
-        Some(Ok(context)) => write!(baggage, "{context}"),
-        Some(Err(skip)) => write!(baggage, "{}={}", CallContext::MEMBER_KEY, skip.as_str()),
-        None => Ok(()),
+    let mut baggage = match member {
+        Some(Ok(context)) => context.encode_member(&mut [0; _]).to_vec(),
+        Some(Err(skip)) => [CallContext::MEMBER_KEY, "=", skip.as_str()].concat().into_bytes(),
+        None => Vec::new(),
     };
     for other_members in header_values.map(CallContext::strip_from_baggage) {
         if !baggage.is_empty() && !other_members.is_empty() {
