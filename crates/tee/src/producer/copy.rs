@@ -54,6 +54,8 @@ struct Writer {
     summary: Summary,
     /// The response may still create the session, so the exchange is neither sampled nor counted.
     is_provisional: bool,
+    /// Whether the session key is a cookie, which a response can set.
+    has_cookie_key: bool,
     /// Whether the session is sampled and not shed.
     admission: Result<(), Skip>,
     /// What the request body and the response body may still add.
@@ -159,7 +161,9 @@ impl ExchangeCopy {
         self.update(|writer| {
             writer.summary.responded_at = read_monotonic_clock().0;
             writer.summary.status = Ok(status);
-            writer.adopt_created_session(headers.clone());
+            if writer.has_cookie_key {
+                writer.adopt_created_session(headers.clone());
+            }
             writer.settle_provisional()?;
             writer.write_fields(FrameKind::ResponseHeader, headers)
         });
@@ -282,14 +286,14 @@ impl Writer {
         }
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
         let id = shared.allocate_id();
+        let has_cookie_key = matches!(rules.session_key, Some(SessionKey::Cookie(_)));
         let (mut is_provisional, mut admission) = (false, Ok(()));
         let origin = if direction == Direction::Outbound {
             rules.classify_call(head)?
         } else {
             rules.check_route(head)?;
             let session = rules.find_session(head.headers.clone());
-            is_provisional =
-                session.is_none() && matches!(rules.session_key, Some(SessionKey::Cookie(_)));
+            is_provisional = session.is_none() && has_cookie_key;
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
             if !is_provisional {
                 admission = rules.check_session(session, shared.get_shed_ratio());
@@ -308,6 +312,7 @@ impl Writer {
             chain: Chain::EMPTY,
             summary: Summary { id, origin, scheme, started_at, responded_at: started_at, status },
             is_provisional,
+            has_cookie_key,
             admission,
             body_budgets: [rules.max_body_bytes; 2],
             has_request_ended: false,
