@@ -1,5 +1,8 @@
 //! The steps of comparing one request, and its verdict.
 
+mod body_patch;
+mod release;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,6 +16,7 @@ use shadowtee_verdict::{
     Measurement, Side, Suspect, Verdict, VerdictKind,
 };
 
+use self::body_patch::BodyPatch;
 use crate::cause::assign_causes;
 use crate::channel::{RowComparison, compare_calls, compare_responses};
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
@@ -26,6 +30,8 @@ use crate::rules::Rules;
 use crate::timestamp::to_unix_seconds;
 
 const MAX_EXAMPLE_GROUP_COUNT: usize = 4096;
+/// How much of a side's body evidence reads.
+const MAX_RETAINED_BODY_BYTES: usize = 2 * MAX_BODY_BYTES;
 
 /// Compares the requests of one run.
 pub struct Comparator {
@@ -48,6 +54,8 @@ pub struct PendingComparison {
     candidate: SideOutcome,
     control: Option<SideOutcome>,
     list: FindingList,
+    /// The sides' bodies while the messages are released.
+    body_patches: Option<[BodyPatch; 2]>,
     /// Whether the control has a difference from production that the candidate lacks.
     is_control_deviant: bool,
 }
@@ -65,7 +73,7 @@ impl SideOutcome {
             response.body = match production.response() {
                 Some(expected) if expected.body == response.body => expected.body.clone(),
                 _ => Bytes::copy_from_slice(
-                    &response.body[..response.body.len().min(2 * MAX_BODY_BYTES)],
+                    &response.body[..response.body.len().min(MAX_RETAINED_BODY_BYTES)],
                 ),
             };
         }
@@ -110,6 +118,7 @@ impl PendingComparison {
         let captures = self.production.calls.iter().chain([&self.production.capture]);
         let sides = self.control.iter().chain([&self.candidate]);
         size_of::<Self>()
+            + self.body_patches.iter().flatten().map(BodyPatch::byte_count).sum::<usize>()
             + captures.map(count_capture).sum::<usize>()
             + sides.map(|side| count_outcome(&side.outcome)).sum::<usize>()
     }
@@ -208,6 +217,7 @@ impl Comparator {
         mark_coincidences(session, &production.capture.exchange.request, &serials);
         PendingComparison {
             list: findings.list.into_inner(),
+            body_patches: None,
             candidate: SideOutcome::new(candidate, expected),
             control: control.map(|reply| SideOutcome::new(reply, expected)),
             production,

@@ -204,3 +204,25 @@ fn evidence_is_built_only_for_the_first_examples_of_a_group() {
     });
     assert_eq!(has_evidence, [true, true, true, false, false]);
 }
+
+#[test]
+fn a_request_in_its_call_window_holds_no_body_and_its_evidence_is_still_complete() {
+    let build_response = |total: u32| {
+        let text = "word ".repeat(300);
+        respond_ok(&format!(r#"{{"first":"{text}","total":{total},"last":"{text}"}}"#))
+    };
+    for (total, has_call) in [(2, false), (1, true)] {
+        let build_sides = || {
+            let candidate = build_response(total);
+            let candidate = if has_call { candidate.with_call("POST /a", "{}") } else { candidate };
+            [build_response(1), build_response(1), candidate]
+        };
+        let (mut session, mut reference) = (Session::new(), Session::new());
+        reference.comparator = Session::new().comparator.with_full_evidence();
+        let evidence = session.compare("GET /a", build_sides()).evidence;
+        assert!(evidence.is_some());
+        assert_eq!(evidence, reference.compare("GET /a", build_sides()).evidence);
+        assert!(session.pending_byte_count < 1500, "{}", session.pending_byte_count);
+        assert!(reference.pending_byte_count > 9000, "{}", reference.pending_byte_count);
+    }
+}

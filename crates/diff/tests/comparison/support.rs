@@ -158,6 +158,8 @@ pub struct Session {
     pub masker: Option<Masker>,
     pub caveats: Caveats,
     pub has_control: bool,
+    /// What the last request held during its call window.
+    pub pending_byte_count: usize,
 }
 
 impl Session {
@@ -175,6 +177,7 @@ impl Session {
             masker: None,
             caveats: Caveats::default(),
             has_control: true,
+            pending_byte_count: 0,
         }
     }
 
@@ -247,12 +250,16 @@ impl Session {
                 calls: &effects.calls,
             });
         let control = self.has_control.then_some(control);
-        let pending = self.comparator.compare_responses(
+        let exchange = capture.exchange.clone();
+        let mut pending = self.comparator.compare_responses(
             &mut self.state,
             Production { capture, calls },
             candidate,
             control,
         );
+        self.comparator.release_messages(&mut pending);
+        self.pending_byte_count = pending.byte_count();
+        pending.restore_messages(&effects, || Ok::<_, ()>(exchange)).unwrap();
         self.comparator.finish(
             &mut self.state,
             pending,

@@ -28,6 +28,7 @@ type SideRequest = (Request, WireRequest);
 /// A request to execute.
 pub(crate) struct Execution {
     pub production: Production,
+    record: Record,
     pub session_id: SessionId,
     pub session: Rc<Session>,
     pub caveats: Caveats,
@@ -54,6 +55,7 @@ impl Execution {
         };
         Self {
             production,
+            record: request.record.clone(),
             session_id: request.session,
             session,
             caveats,
@@ -100,8 +102,9 @@ impl Environment {
         let sent_at = Instant::now();
         let window = self.open_window(&execution, &requests, sent_at);
         let request_index = self.open_correlation(&mut execution);
-        let Execution { mut production, session_id, session, mut caveats, sequence, .. } =
-            execution;
+        let Execution {
+            mut production, record, session_id, session, mut caveats, sequence, ..
+        } = execution;
         let capture_id = production.capture.header.id;
         let open_request = OpenRequest {
             session: session.clone(),
@@ -152,10 +155,15 @@ impl Environment {
             let state = &mut session.comparison_state.borrow_mut();
             Some(self.context.comparator.compare_responses(state, production, candidate?, control))
         }));
-        let pending = pending.ok().flatten().filter(|_| sequence.is_some());
-        byte_count += pending.as_ref().map_or(0, |pending| pending.byte_count());
+        let mut pending = pending.ok().flatten().filter(|_| sequence.is_some());
+        if let Some(pending) = &mut pending {
+            self.context.comparator.release_messages(pending);
+            // `AnsweredRequest` contains the value itself.
+            byte_count += pending.byte_count() - size_of_val(pending);
+        }
+        byte_count += record.payload.len();
         self.answered_requests.borrow_mut().push_back(AnsweredRequest {
-            capture_id,
+            record,
             session_id,
             sequence,
             pending,

@@ -111,8 +111,9 @@ impl Environment {
     }
 
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
-        let mut open_request = self.open_requests.borrow_mut().remove(&request.capture_id)?;
-        self.forget_late_caller(request.session_id, request.capture_id);
+        let capture_id = request.record.header.id;
+        let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
+        self.forget_late_caller(request.session_id, capture_id);
         self.collect_rows(&mut open_request, &mut request);
         self.close_correlation(&mut open_request, &mut request);
         let was_stalled = self.was_stalled(&open_request, &request);
@@ -122,7 +123,10 @@ impl Environment {
         caveats.incomplete_recording |=
             control_calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
         let [candidate, control] = &open_request.effects;
-        let comparison = request.pending.and_then(|pending| {
+        let comparison = request.pending.and_then(|mut pending| {
+            let decode_exchange =
+                || self.context.decode_record(&request.record).map(|capture| capture.exchange);
+            pending.restore_messages(&open_request.effects, decode_exchange).ok()?;
             let control = self.context.run.spec.control.is_some().then_some(control);
             let state = &mut open_request.session.comparison_state.borrow_mut();
             let finish =

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
 use foldhash::HashMap;
-use shadowtee_capture::{Capture, CaptureId, DropReason, SessionId};
+use shadowtee_capture::{Capture, CaptureId, DropReason, Record, SessionId};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
 use shadowtee_verdict::{Comparison, RunSummary, Side};
@@ -108,7 +108,8 @@ impl OpenRequest {
 
 /// A request that both sides have answered, and whose call window is still open.
 struct AnsweredRequest {
-    capture_id: CaptureId,
+    /// Decoded again if the verdict needs the messages, which `pending` has released.
+    record: Record,
     session_id: SessionId,
     /// `None` for a request that only rebuilds its session's state.
     sequence: Option<Sequence>,
