@@ -88,6 +88,10 @@ def check_peak(results: Results) -> Outcome:
 def check_checkout(results: Results) -> Outcome:
     figures = results.observer["checkout"]
     score, traffic = figures["score"], figures["traffic"]
+    topology = results.topology
+    roles = {"log": topology.checkout_logs, "worker": topology.checkout_workers}
+    costs = results.compute_costs("peak", topology.checkout_rate, roles)
+    figures["per_100000_requests_per_second"] = costs
     return figures, {
         "no user error": traffic["error_count"] == 0,
         "the ledger agrees with the generator": (
@@ -148,6 +152,9 @@ def check_loss(results: Results) -> Outcome:
     partition_count = results.topology.shard_count * results.topology.sandboxes_per_shard
     figures["leader_recovery_seconds"] = find_recovery_seconds(
         "lost_log_time", lambda name, sample: {"", name}.isdisjoint(sample["leaders"])
+    )
+    figures["election_seconds"] = max(
+        seconds for host in hosts.values() for seconds in host.get("election_seconds", [])
     )
     figures["worker_recovery_seconds"] = find_recovery_seconds(
         "lost_worker_time", lambda _, sample: bool(sample["replaying"] == partition_count)
@@ -226,7 +233,8 @@ def check_replay(results: Results) -> Outcome:
     rate = results.compute_rate("replay", "runs", figures["run"], "compared")
     figures |= {"compared_per_second": rate, "costs": results.compute_costs("replay", rate)}
     return figures, {
-        "every verdict is a match": figures["verdicts"]["match"] == figures["ledger"]["compared"],
+        "every verdict is a match": figures["verdicts"]["match"]
+        == sum(figures["verdicts"].values()),
         "the backlog outlasted the measurement": figures["ledger"]["pending"] > 0,
     }
 

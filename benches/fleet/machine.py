@@ -60,10 +60,11 @@ class Machine(Host):
             with suppress(FileNotFoundError, IndexError):
                 status = Path(f"/proc/{process.pid}/status").read_text()
                 peak_mib[name] = int(status.split("VmHWM:")[1].split()[0]) // 1024
-        user, nice, system, _, _, *interrupts = map(
-            int, Path("/proc/stat").read_text().split()[1:8]
+        user, nice, system, _, io_wait, irq, softirq, steal = map(
+            int, Path("/proc/stat").read_text().split()[1:9]
         )
-        cpu_seconds["host"] = user + nice + system + sum(interrupts)
+        cpu_seconds["hosts"] = user + nice + system + irq + softirq
+        cpu_seconds["hosts' I/O wait"], cpu_seconds["hosts' steal time"] = io_wait, steal
         devices = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         return {
             "time": time.time(),

@@ -59,10 +59,16 @@ class Results:
         times, values = zip(*points, strict=True)
         return round(statistics.linear_regression(times, values).slope)
 
-    def compute_costs(self, phase: str, rate: float) -> dict[str, Any]:
+    def compute_costs(
+        self, phase: str, rate: float, roles: dict[str, list[str]] | None = None
+    ) -> dict[str, Any]:
         """Returns cores and sent MB/s per 100,000 requests/s."""
-        roles = {"gateway": self.topology.gateways, "log": self.topology.logs}
-        roles |= {"worker": self.topology.workers, "controller": self.topology.controllers}
+        roles = roles or {
+            "gateway": self.topology.gateways,
+            "log": self.topology.logs,
+            "worker": self.topology.workers,
+            "controller": self.topology.controllers,
+        }
         cores: dict[str, float] = defaultdict(float)
         sent_mb: dict[str, float] = defaultdict(float)
         for role, names in roles.items():
@@ -71,7 +77,7 @@ class Results:
                 scale = 100_000 / rate / (after["time"] - before["time"])
                 sent_mb[role] += (after["sent_bytes"] - before["sent_bytes"]) * scale / 1e6
                 for process, seconds in after["cpu_seconds"].items():
-                    key = f"all of the {role} hosts" if process == "host" else process
+                    key = f"{role} {process}" if process.startswith("host") else process
                     cores[key] += (seconds - before["cpu_seconds"].get(process, 0)) * scale
         return {
             "cores": {key: round(value, 2) for key, value in cores.items() if value >= 0.005},

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ from fleet.schedule import (
     Phase,
     sleep_until,
 )
-from fleet.topology import ECHO_PORTS, get_listen_address
+from fleet.topology import CHECKOUT_PORTS, ECHO_PORTS, get_listen_address
 
 # At 400,000 requests/s, the busiest session then has 58 requests/s.
 FIRST_RANK = 1000
@@ -98,7 +99,16 @@ def run_log(machine: Machine, phases: Phases) -> dict[str, Any]:
             sleep_until(loss_time)
             node.send_signal(signal.SIGSTOP)
             return {"lost_log_time": time.time()}
+        sleep_until(loss_time + SEGMENT_SECONDS)
+        times = list_election_times(machine.directory / "echo-log.log")
+        return {"election_seconds": [round(t - loss_time, 2) for t in times if t > loss_time]}
     return {}
+
+
+def list_election_times(log_file: Path) -> list[float]:
+    """Returns when the node became the leader of some shard."""
+    lines = [line for line in log_file.read_text().splitlines() if "is_leader=true" in line]
+    return [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines]
 
 
 def run_worker(machine: Machine, phases: Phases) -> dict[str, Any]:
@@ -131,7 +141,11 @@ def run_production(machine: Machine, _: Phases) -> dict[str, Any]:
         command = machine.build_command("checkout", "recorder", "--name", provider)
         machine.start_process(f"{provider}-recorder", *command)
     command = [str(program), "checkout", "--version=v1"]
-    machine.start_process("checkout-service", *command, environment=CHECKOUT_ENVIRONMENT)
+    port = CHECKOUT_PORTS.service
+    machine.start_process("checkout-service", *command, port=port, environment=CHECKOUT_ENVIRONMENT)
+    # With empty order tables in the snapshot, PostgreSQL would cache plans that scan them whole.
+    options = [f"--urls=http://127.0.0.1:{port}", "--duration=8s", "--seed=2", *CHECKOUT_DATASET]
+    machine.run(program, "traffic", f"--rate={machine.topology.checkout_rate}", *options)
     snapshot_command = machine.build_command("checkout", "snapshot", "serve")
     machine.start_process("checkout-snapshot", *snapshot_command)
     return {}
