@@ -31,6 +31,12 @@ struct Arguments {
     /// The rate at which the traffic is captured.
     #[arg(long, default_value_t = 10_000)]
     request_rate: u64,
+    /// With 1, every request is in one session.
+    #[arg(long, default_value_t = 100_000)]
+    customer_count: u64,
+    /// The items in each response, of about 65 bytes each.
+    #[arg(long, default_value_t = 12)]
+    item_count: u64,
     #[arg(long, default_value_t = 3)]
     repeat_count: usize,
     /// Keeps every session live, and reports memory instead of speed.
@@ -56,6 +62,8 @@ fn main() {
         first_session: 0,
         session_count: arguments.session_count,
         request_rate: arguments.request_rate,
+        customer_count: arguments.customer_count,
+        item_count: arguments.item_count,
         is_one_request_per_session: arguments.memory,
     };
     if arguments.memory {
@@ -162,7 +170,7 @@ fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Val
         "compared_per_core_second": (compared_count / (worker_seconds + interceptor_seconds)) as u64,
         "worker_us": to_microseconds(worker_seconds),
         "interceptor_us": to_microseconds(interceptor_seconds),
-        "elapsed_seconds": elapsed.as_secs(),
+        "elapsed_seconds": (elapsed.as_secs_f64() * 10.0).round() / 10.0,
         "worker_peak_mib": peak_bytes >> 20,
         "verdicts": report["verdicts"],
     })

@@ -25,13 +25,12 @@ use tokio::time::Instant;
 
 pub const POLICY: &str = r#"
     [shared]
-    keep = ["path.cart_id", "body.cart_id", "body.seed", "body.total_cents", "body.items.*"]
+    keep = ["path.cart_id", "body.cart_id", "body.seed", "body.item_count", "body.total_cents", "body.items.*"]
     [inbound."POST /carts"]
     [inbound."POST /carts/{cart_id}/items"]
     [inbound."POST /carts/{cart_id}/checkout"]
     [outbound."POST /charges"]
 "#;
-const ITEM_COUNT: u64 = 12;
 const CLIENT_COUNT: u64 = 64;
 
 type HttpClient = Client<HttpConnector, Full<Bytes>>;
@@ -62,7 +61,7 @@ fn is_wrong_total(seed: u64) -> bool {
 
 fn describe_cart(cart_id: u64, request: &Value, is_faulty: bool) -> Json<Value> {
     let seed = request["seed"].as_u64().unwrap_or_default();
-    let items = (0..ITEM_COUNT).map(|index| {
+    let items = (0..request["item_count"].as_u64().unwrap_or_default()).map(|index| {
         let sku = (seed + index * 7919) % 100_000;
         json!({ "sku": sku, "title": format!("Dish number {sku}"), "cents": sku % 2000, "stock": true })
     });
@@ -112,6 +111,8 @@ pub struct Traffic {
     pub first_session: u64,
     pub session_count: u64,
     pub request_rate: u64,
+    pub customer_count: u64,
+    pub item_count: u64,
     /// If set, each session has a customer of its own and only creates its cart.
     pub is_one_request_per_session: bool,
 }
@@ -146,7 +147,7 @@ impl Traffic {
     async fn send_session(self, client: &HttpClient, gateway: SocketAddr, index: u64) -> u64 {
         let mut rng = StdRng::seed_from_u64(index);
         // The fourth power skews the customers: the busiest of 100,000 has 5.6% of the sessions.
-        let skewed_customer = (rng.random::<f64>().powi(4) * 100_000.0) as u64;
+        let skewed_customer = (rng.random::<f64>().powi(4) * self.customer_count as f64) as u64;
         let customer = if self.is_one_request_per_session { index } else { skewed_customer };
         let headers = [
             ("cookie", &*format!("sid=customer{customer}; theme=dark; region=north")),
@@ -164,6 +165,7 @@ impl Traffic {
             let seed = rng.random_range(0..1_000_000);
             let body = json!({
                 "seed": seed,
+                "item_count": self.item_count,
                 "customer": { "name": "Maria Keller", "email": format!("user{customer}@example.com") },
                 "note": "Please ring twice and leave the bag at the door",
             });
