@@ -35,11 +35,11 @@ impl Partition {
         loop {
             let step = self.scheduler.borrow_mut().poll(Instant::now());
             match step {
-                Step::Start { sequence, job, trailing_time } => {
+                Step::Start { sequence, job, is_bottleneck } => {
                     if self.scheduler.borrow().has_ready_request() {
                         self.dispatch_signal.notify_one();
                     }
-                    let result = match self.find_drop_reason(&job, trailing_time) {
+                    let result = match self.find_drop_reason(&job, is_bottleneck) {
                         Some(reason) => Err(reason),
                         None => self.run_job(sequence, job).await?,
                     };
@@ -54,13 +54,13 @@ impl Partition {
     }
 
     /// Sheds the job's session if the run is too far behind.
-    fn find_drop_reason(&self, job: &Job, trailing_time: Duration) -> Option<DropReason> {
+    fn find_drop_reason(&self, job: &Job, is_bottleneck: bool) -> Option<DropReason> {
         let timestamp = job.request.timestamp();
         self.context.replay_position.update(|position| position.max(timestamp));
         if self.context.run.is_live {
             let is_first_of_session = job.is_first_of_session;
             let backlog =
-                Backlog { lag: self.get_lag(timestamp), trailing_time, is_first_of_session };
+                Backlog { lag: self.get_lag(timestamp), is_bottleneck, is_first_of_session };
             if self.lag_limit.borrow_mut().should_shed(&backlog) {
                 job.session.drop_reason.update(|reason| reason.or(Some(DropReason::ShadowLag)));
             }

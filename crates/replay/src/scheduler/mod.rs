@@ -18,6 +18,11 @@ use shadowtee_capture::{SessionId, Timestamp};
 pub(crate) use self::order::OrderGate;
 pub(crate) use self::shedding::{Backlog, LagLimit};
 
+/// A session that is this far behind the other sessions is the cause of its own lag.
+const MAX_TRAILING_TIME: Duration = Duration::from_secs(2);
+/// A shorter queue can fill the buffer by the size of its requests alone.
+const MIN_BOTTLENECK_QUEUE_LENGTH: usize = 16;
+
 /// The index of a request among those that one scheduler has admitted.
 pub(crate) type Sequence = u64;
 
@@ -50,12 +55,18 @@ struct Entry<Job, Outcome> {
     stage: Stage<Job, Outcome>,
 }
 
+/// The unexecuted requests of one session.
+struct SessionQueue {
+    last_sequence: Sequence,
+    length: usize,
+}
+
 /// What the driver does next.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step<Job> {
-    /// Execute this job, then call `finish_execution`. `trailing_time` is how far it is behind the
-    /// newest request that has started.
-    Start { sequence: Sequence, job: Job, trailing_time: Duration },
+    /// Execute this job, then call `finish_execution`. `is_bottleneck` tells whether its session,
+    /// which runs serially, is too slow for its own traffic and holds the others back.
+    Start { sequence: Sequence, job: Job, is_bottleneck: bool },
     /// Poll again at this time, or after any other change.
     WaitUntil(Instant),
     /// Poll again after any change.
@@ -70,8 +81,8 @@ pub(crate) struct Scheduler<Job, Outcome> {
     first_sequence: Sequence,
     /// The waiting requests whose session has no earlier unexecuted request.
     ready: BinaryHeap<Reverse<Sequence>>,
-    /// The last request of each session that has an unexecuted one.
-    session_tails: HashMap<SessionId, Sequence>,
+    session_queues: HashMap<SessionId, SessionQueue>,
+    unexecuted_count: usize,
     oldest_unexecuted: Sequence,
     executing_count: usize,
     newest_started: Timestamp,
@@ -92,7 +103,8 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             entries: VecDeque::new(),
             first_sequence: 0,
             ready: BinaryHeap::new(),
-            session_tails: HashMap::default(),
+            session_queues: HashMap::default(),
+            unexecuted_count: 0,
             oldest_unexecuted: 0,
             executing_count: 0,
             newest_started: cursor,
@@ -110,17 +122,23 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
     /// holds. Those alone never block it, because only reading further can release them.
     pub fn can_admit(&self, other_byte_count: usize) -> bool {
         self.entries.is_empty()
-            || self.byte_counts[Stage::<Job, Outcome>::WAITING_INDEX] < self.byte_limit / 8
+            || self.byte_counts[Stage::<Job, Outcome>::WAITING_INDEX]
+                < self.get_waiting_byte_limit()
                 && self.byte_count() + other_byte_count < self.byte_limit
     }
 
     /// Adds a request. Requests must be admitted in `(timestamp, id)` order.
     pub fn admit(&mut self, timestamp: Timestamp, session: SessionId, byte_count: usize, job: Job) {
         let sequence = self.first_sequence + self.entries.len() as Sequence;
-        match self.session_tails.insert(session, sequence) {
-            Some(previous) => self.get_entry_mut(previous).next_in_session = Some(sequence),
-            None => self.ready.push(Reverse(sequence)),
+        let empty_queue = SessionQueue { last_sequence: sequence, length: 0 };
+        let queue = self.session_queues.entry(session).or_insert(empty_queue);
+        let previous = std::mem::replace(&mut queue.last_sequence, sequence);
+        queue.length += 1;
+        match queue.length {
+            1 => self.ready.push(Reverse(sequence)),
+            _ => self.get_entry_mut(previous).next_in_session = Some(sequence),
         }
+        self.unexecuted_count += 1;
         let stage = Stage::Waiting(job);
         let byte_count = Self::ENTRY_SIZE + byte_count;
         self.byte_counts[stage.index()] += byte_count;
@@ -162,7 +180,26 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         let Stage::Waiting(job) = self.replace_stage(sequence, Stage::Executing, 0) else {
             unreachable!("ready request {sequence} is not waiting")
         };
-        Step::Start { sequence, job, trailing_time: self.newest_started.duration_since(timestamp) }
+        let is_bottleneck = self.newest_started.duration_since(timestamp) > MAX_TRAILING_TIME
+            || self.is_filling_buffer(sequence);
+        Step::Start { sequence, job, is_bottleneck }
+    }
+
+    /// Whether the reader waits for a few sessions' queues, and this request's is a long one of
+    /// them. The other sessions then cannot get far enough ahead to show that it trails.
+    fn is_filling_buffer(&mut self, sequence: Sequence) -> bool {
+        let session = self.get_entry_mut(sequence).session;
+        self.ready.is_empty()
+            && self.byte_counts[Stage::<Job, Outcome>::WAITING_INDEX]
+                >= self.get_waiting_byte_limit() / 2
+            && self.session_queues[&session].length * self.session_queues.len()
+                >= self
+                    .unexecuted_count
+                    .max(MIN_BOTTLENECK_QUEUE_LENGTH * self.session_queues.len())
+    }
+
+    fn get_waiting_byte_limit(&self) -> usize {
+        self.byte_limit / 8
     }
 
     /// Lets the request's session proceed. The request holds `byte_count` bytes until it settles.
@@ -171,9 +208,13 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         let entry = self.get_entry_mut(sequence);
         let (session, next_in_session) = (entry.session, entry.next_in_session);
         match next_in_session {
-            Some(next) => self.ready.push(Reverse(next)),
-            None => _ = self.session_tails.remove(&session),
+            Some(next) => {
+                self.ready.push(Reverse(next));
+                self.session_queues.entry(session).and_modify(|queue| queue.length -= 1);
+            }
+            None => _ = self.session_queues.remove(&session),
         }
+        self.unexecuted_count -= 1;
         self.executing_count -= 1;
         let start_index = (self.oldest_unexecuted - self.first_sequence) as usize;
         let executed_entries = self

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-/// A session that is this far behind the other sessions is the cause of its own lag.
-const MAX_TRAILING_TIME: Duration = Duration::from_secs(2);
-
 /// How far behind a request is when it is about to start.
 pub(crate) struct Backlog {
     /// The time since the request could first have been replayed.
     pub lag: Duration,
-    /// How far the request is behind the newest one that has started.
-    pub trailing_time: Duration,
+    /// Whether its session holds the others back.
+    pub is_bottleneck: bool,
     pub is_first_of_session: bool,
 }
 
@@ -28,14 +25,17 @@ impl LagLimit {
 
     /// Whether to shed the request and the rest of its session.
     ///
-    /// New sessions are shed first, so that the sessions that are compared stay whole.
+    /// A bottleneck is shed before it costs any other session. New sessions are next, so that the
+    /// sessions that are compared stay whole.
     pub fn should_shed(&mut self, backlog: &Backlog) -> bool {
         self.initial_lag = self.initial_lag.min(backlog.lag);
         if self.initial_lag <= self.max_lag {
             self.initial_lag = Duration::ZERO;
         }
         let lag = backlog.lag - self.initial_lag;
-        if backlog.is_first_of_session || backlog.trailing_time > MAX_TRAILING_TIME {
+        if backlog.is_bottleneck {
+            lag > self.max_lag / 4 * 3
+        } else if backlog.is_first_of_session {
             lag > self.max_lag
         } else {
             lag > self.max_lag.saturating_add(self.max_lag / 2)
@@ -47,29 +47,26 @@ impl LagLimit {
 mod tests {
     use super::*;
 
-    fn build_backlog(lag: u64, trailing_time: u64, is_first_of_session: bool) -> Backlog {
-        Backlog {
-            lag: Duration::from_secs(lag),
-            trailing_time: Duration::from_secs(trailing_time),
-            is_first_of_session,
-        }
+    fn build_backlog(lag: u64, is_bottleneck: bool, is_first_of_session: bool) -> Backlog {
+        Backlog { lag: Duration::from_secs(lag), is_bottleneck, is_first_of_session }
     }
 
     #[test]
-    fn sheds_new_and_trailing_sessions_before_the_others() {
+    fn sheds_bottlenecks_and_then_new_sessions_before_the_others() {
         let mut limit = LagLimit::new(Duration::from_secs(100));
-        assert!(!limit.should_shed(&build_backlog(100, 0, true)));
-        assert!(limit.should_shed(&build_backlog(101, 0, true)));
-        assert!(limit.should_shed(&build_backlog(101, 10, false)));
-        assert!(!limit.should_shed(&build_backlog(150, 0, false)));
-        assert!(limit.should_shed(&build_backlog(151, 0, false)));
+        assert!(!limit.should_shed(&build_backlog(100, false, true)));
+        assert!(limit.should_shed(&build_backlog(101, false, true)));
+        assert!(!limit.should_shed(&build_backlog(75, true, false)));
+        assert!(limit.should_shed(&build_backlog(76, true, false)));
+        assert!(!limit.should_shed(&build_backlog(150, false, false)));
+        assert!(limit.should_shed(&build_backlog(151, false, false)));
     }
 
     #[test]
     fn sheds_during_catch_up_only_if_the_lag_grows() {
         let mut limit = LagLimit::new(Duration::from_secs(100));
-        assert!(!limit.should_shed(&build_backlog(5000, 0, true)));
-        assert!(!limit.should_shed(&build_backlog(4000, 0, true)));
-        assert!(limit.should_shed(&build_backlog(4101, 0, true)));
+        assert!(!limit.should_shed(&build_backlog(5000, false, true)));
+        assert!(!limit.should_shed(&build_backlog(4000, false, true)));
+        assert!(limit.should_shed(&build_backlog(4101, false, true)));
     }
 }

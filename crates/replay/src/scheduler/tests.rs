@@ -108,6 +108,41 @@ fn memory_blocks_admission_and_starts_until_results_are_taken() {
     assert!(scheduler.can_admit(0));
 }
 
+/// Starts every request that can start. Returns those whose session is a bottleneck.
+fn find_bottlenecks(scheduler: &mut TestScheduler, now: Instant) -> Vec<Sequence> {
+    let steps = std::iter::from_fn(|| match scheduler.poll(now) {
+        Step::Start { job, is_bottleneck, .. } => Some(is_bottleneck.then_some(job)),
+        Step::Wait | Step::WaitUntil(_) => None,
+    });
+    steps.flatten().collect()
+}
+
+#[test]
+fn a_session_that_trails_the_others_is_a_bottleneck() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1001, 1), (4000, 2)]);
+    assert_eq!(find_bottlenecks(&mut scheduler, now), [0; 0]);
+    assert_eq!(start_all(&mut scheduler, now + Duration::from_secs(3)), [2]);
+    scheduler.finish_execution(0, 0);
+    assert_eq!(find_bottlenecks(&mut scheduler, now + Duration::from_secs(3)), [1]);
+}
+
+#[test]
+fn a_session_whose_queue_blocks_the_reader_is_a_bottleneck() {
+    let now = Instant::now();
+    let hot_requests = std::iter::repeat_n((1, 1), 100);
+    let requests: Vec<_> = hot_requests.chain([(2, 2), (3, 2)]).collect();
+    for (byte_limit, expected) in [(usize::MAX, &[][..]), (100_000, &[1])] {
+        let mut scheduler = build_scheduler(8, None, &requests);
+        scheduler.set_byte_limit(byte_limit);
+        assert_eq!(start_all(&mut scheduler, now), [0, 100]);
+        scheduler.finish_execution(100, 0);
+        assert_eq!(find_bottlenecks(&mut scheduler, now), [0; 0]);
+        scheduler.finish_execution(0, 0);
+        assert_eq!(find_bottlenecks(&mut scheduler, now), expected);
+    }
+}
+
 /// Completes requests in a random order, and checks session order and the cursor at every step.
 #[test]
 fn every_request_is_committed_once_and_in_session_order() {
