@@ -30,6 +30,7 @@ const HEADER_NAMES: &[&str] = &[
 /// One valid input for each decoder and detector.
 pub const SEEDS: &[&str] = &[
     r#"{"id":[1.5e3,"+44 (0)7700 900123"],"m":{"é":true},"r":-1,"s":"{\"a\":\"\u00e9%41\"}"}"#,
+    "{\"m\" :\t{\"a\\\"\":null, \"a\":[ ],\"id\":{}},\r\n\"id\":0, \"id\":-0.5E+2,\"ids\":[10,false,NaN], \"id\": \"12345678\"} ",
     "a%5B0%5D[id]=7+%C3%A9&m[k]=%FC&r=1&flag",
     "--B\r\nContent-Disposition: form-data; name=\"a\"; filename=\"é.txt\"\r\n\r\nAnn\r\n--B--\r\n",
     "<?xml version='1.0' encoding='latin1'?><m x:a='&amp;'><id>1<![CDATA[<]]>&#65;</id><!--c--><e/></m>",
@@ -53,7 +54,13 @@ pub fn check_input(masker: &mut Masker, input: &[u8]) {
     for content_type in CONTENT_TYPES {
         let headers = Headers::from_iter([("content-type", content_type)]);
         let request = Request { headers, body: input.to_vec().into(), ..Request::default() };
-        let Some(masked) = mask_request(masker, request) else { continue };
+        let masked = mask_request(masker, request);
+        if content_type.ends_with("/json") && input.first().is_some_and(u8::is_ascii) {
+            let is_valid = jiter::JsonValue::parse(input, true).is_ok();
+            let is_within_limits = input.len() < 200;
+            assert!(!is_within_limits || masked.is_some() == is_valid, "jiter disagrees");
+        }
+        let Some(masked) = masked else { continue };
         if content_type.ends_with("/json")
             && serde_json::from_slice::<serde::de::IgnoredAny>(input).is_ok()
         {

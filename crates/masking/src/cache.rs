@@ -6,23 +6,42 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::format::json_reader::needs_escape;
 use crate::policy::{Cursor, Origin, Step};
 use crate::token::TokenCache;
 
 const MAX_STEP_COUNT: usize = 3584;
 const MAX_KEY_LENGTH: usize = 64;
+const PATTERN_LENGTH: usize = 32;
 const CLEAN_TEXT_COUNT: usize = 256;
 const MAX_CLEAN_TEXT_LENGTH: usize = 512;
 
 struct StepEntry {
     origin: Origin,
     key: SmallVec<[u8; 24]>,
+    /// The key and its closing quote as JSON has them, and the bits of those bytes. If the key is
+    /// too long or needs escapes, no text matches.
+    json_pattern: [u64; PATTERN_LENGTH / 8],
+    json_mask: [u64; PATTERN_LENGTH / 8],
     step: Step,
     /// The entry that was used after this one, the last time.
     next_index: usize,
 }
 
 impl StepEntry {
+    fn new(origin: Origin, key: &[u8], step: Step, next_index: usize) -> Self {
+        let (mut pattern, mut mask) = ([0; PATTERN_LENGTH], [0; PATTERN_LENGTH]);
+        if key.len() < PATTERN_LENGTH && !key.iter().copied().any(needs_escape) {
+            pattern[..key.len()].copy_from_slice(key);
+            pattern[key.len()] = b'"';
+            mask[..=key.len()].fill(0xff);
+        } else {
+            pattern[0] = 1;
+        }
+        let [json_pattern, json_mask] = [&pattern, &mask].map(convert_to_words);
+        Self { origin, key: key.into(), json_pattern, json_mask, step, next_index }
+    }
+
     #[inline(always)]
     fn is_match(&self, origin: Origin, key: &str) -> bool {
         self.origin == origin && *self.key == *key.as_bytes()
@@ -57,6 +76,21 @@ impl Caches {
         self.find_step(*parent, key)
     }
 
+    /// Returns the expected step and the length of its key, if `json` starts with that key and a quote.
+    #[inline(always)]
+    pub fn take_predicted_step(&mut self, origin: Origin, json: &[u8]) -> Option<(Step, usize)> {
+        let (entry, words) =
+            (self.steps.get(self.predicted_index)?, convert_to_words(json.first_chunk()?));
+        let difference = (0..words.len()).fold(0, |difference, index| {
+            difference | ((words[index] & entry.json_mask[index]) ^ entry.json_pattern[index])
+        });
+        if difference != 0 || entry.origin != origin {
+            return None;
+        }
+        (self.last_index, self.predicted_index) = (self.predicted_index, entry.next_index);
+        Some((entry.step, entry.key.len()))
+    }
+
     #[inline(never)]
     fn find_step(&mut self, parent: Cursor, key: &str) -> Step {
         if key.len() > MAX_KEY_LENGTH {
@@ -72,12 +106,7 @@ impl Caches {
                 self.step_indexes.clear();
             }
             let (index, step) = (self.steps.len(), parent.compute_step(key));
-            self.steps.push(StepEntry {
-                origin,
-                key: key.as_bytes().into(),
-                step,
-                next_index: index,
-            });
+            self.steps.push(StepEntry::new(origin, key.as_bytes(), step, index));
             self.step_indexes.insert(hash, index);
             index
         });
@@ -104,4 +133,9 @@ impl Caches {
 
 fn get_clean_text_index(text: &str) -> usize {
     xxh3_64(text.as_bytes()) as usize % CLEAN_TEXT_COUNT
+}
+
+#[inline(always)]
+fn convert_to_words(bytes: &[u8; PATTERN_LENGTH]) -> [u64; PATTERN_LENGTH / 8] {
+    std::array::from_fn(|index| u64::from_ne_bytes(bytes.as_chunks().0[index]))
 }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use base64::Engine;
 use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
 
-use crate::ascii::{ALPHANUMERIC, DIGIT, IDENTIFIER, MARKER, get_byte_class};
 use crate::names::{NameClass, classify_name};
 use crate::token::{SpanKind, is_hex_word, is_uuid, split_spans};
 
@@ -29,6 +28,29 @@ const MAX_USER_INFO_LENGTH: usize = 256;
 const PASSWORD_HASH_PREFIXES: &[&str] =
     &["$2a$", "$2b$", "$2y$", "$5$", "$6$", "$argon2", "$pbkdf2", "$scrypt$"];
 
+/// What one byte contributes to [`may_be_sensitive`].
+#[derive(Clone, Copy)]
+struct ByteClass {
+    weight: u8,
+    /// All ones for a letter, digit, `_` or `-`, and otherwise zero.
+    run_mask: u8,
+}
+
+static BYTE_CLASSES: [ByteClass; 256] = {
+    let (mut classes, mut byte) = ([ByteClass { weight: 0, run_mask: 0 }; 256], 0_u8);
+    while byte < 0x80 {
+        let (weight, run_mask) = match byte {
+            b'0'..=b'9' => (1, 0xff),
+            b'a'..=b'z' | b'A'..=b'Z' | b'_' | b'-' => (0, 0xff),
+            b'@' | b'%' | b'&' | b'\\' | b'=' | b':' | b'$' => (MIN_PHONE_DIGIT_COUNT as u8, 0),
+            _ => (0, 0),
+        };
+        classes[byte as usize] = ByteClass { weight, run_mask };
+        byte += 1;
+    }
+    classes
+};
+
 /// A quick test that is true for every text with a sensitive span: it has 7 digits, a long word,
 /// or the punctuation of an email address, an escape, a label or a password hash.
 #[inline]
@@ -36,20 +58,15 @@ pub fn may_be_sensitive(text: &str) -> bool {
     if text.len() < "pin=1".len() || is_uuid(text) {
         return false;
     }
-    // Bit N of each history is set if the byte N positions back had that class.
-    let (mut digit_count, mut word_history, mut run_history) = (0, 0_u32, 0_u32);
-    for class in text.bytes().map(get_byte_class) {
-        digit_count += usize::from(class & DIGIT);
-        word_history = word_history << 1 | u32::from(class & ALPHANUMERIC != 0);
-        run_history = run_history << 1 | u32::from(class & IDENTIFIER != 0);
-        if (class & MARKER != 0)
-            | (word_history.trailing_ones() as usize >= MIN_ENCODED_LENGTH)
-            | (run_history.trailing_ones() as usize >= MIN_CREDENTIAL_LENGTH)
-        {
-            return true;
-        }
+    // It has no branch per byte. `long_run_flags` gets bit 4 once a run reaches its threshold.
+    let (mut weight, mut run_length, mut long_run_flags) = (0, 0_usize, 0);
+    for byte in text.bytes() {
+        let class = BYTE_CLASSES[usize::from(byte)];
+        weight += usize::from(class.weight);
+        run_length = (run_length + 1) & usize::from(class.run_mask);
+        long_run_flags |= run_length + 16 - MIN_ENCODED_LENGTH;
     }
-    digit_count >= MIN_PHONE_DIGIT_COUNT
+    weight >= MIN_PHONE_DIGIT_COUNT || long_run_flags >= 16
 }
 
 /// Whether a detector finds a card, email, phone, IBAN or credential in `text`.

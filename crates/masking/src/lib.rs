@@ -3,7 +3,6 @@
 //! `token` maps a value to its token, `policy` maps a field to its action, and `format` finds the
 //! fields of a message. `docs/masking.md` describes all three.
 
-mod ascii;
 mod cache;
 mod column;
 mod detect;

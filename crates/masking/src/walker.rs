@@ -30,7 +30,7 @@ pub struct Walker<'a> {
     pub tokenizer: &'a Tokenizer,
     pub policy: &'a Policy,
     pub log: Option<&'a mut FieldLog>,
-    caches: Option<&'a mut Caches>,
+    pub caches: Option<&'a mut Caches>,
     /// The keys of the current field, each after a [`KEY_SEPARATOR`].
     pub path: String,
     depth: usize,
@@ -84,7 +84,7 @@ impl<'a> Walker<'a> {
     }
 
     #[inline(always)]
-    fn get_step(&mut self, parent: &Cursor<'a>, key: &str) -> Step {
+    pub fn get_step(&mut self, parent: &Cursor<'a>, key: &str) -> Step {
         match &mut self.caches {
             Some(caches) => caches.get_step(parent, key),
             None => parent.compute_step(key),
@@ -96,12 +96,18 @@ impl<'a> Walker<'a> {
         self.get_step(&parent, key).key_kind
     }
 
+    /// Appends `key`, which led to `step`, to the path.
+    #[inline(always)]
+    pub fn extend_path(&mut self, step: Step, key: &str) {
+        self.path.push(KEY_SEPARATOR);
+        self.path.push_str(if step.key_kind == KeyKind::Data { "*" } else { key });
+    }
+
     /// Appends `key` to the path, and returns the cursor of that field and the kind of `key`.
     #[inline(always)]
     pub fn enter_key(&mut self, parent: Cursor<'a>, key: &str) -> (Cursor<'a>, KeyKind) {
         let step = self.get_step(&parent, key);
-        self.path.push(KEY_SEPARATOR);
-        self.path.push_str(if step.key_kind == KeyKind::Data { "*" } else { key });
+        self.extend_path(step, key);
         (parent.apply_step(step), step.key_kind)
     }
 

@@ -1,19 +1,21 @@
 //! JSON. White space, key order, repeated keys and the text of kept values pass unchanged.
 
-use jiter::{Jiter, JiterError, Peek};
+use std::borrow::Cow;
 
 use super::Rewriter;
+use super::json_reader::{JsonReader, needs_escape};
+use crate::Action;
 use crate::error::Result;
-use crate::policy::Cursor;
+use crate::policy::{Cursor, KeyKind};
 use crate::token::{MIN_CARD_LENGTH, SpanKind, TokenBatch, split_spans};
 use crate::walker::{Walker, may_be_json};
-use crate::{Action, MaskError};
 
-impl From<JiterError> for Box<MaskError> {
-    #[cold]
-    fn from(error: JiterError) -> Self {
-        MaskError::undecodable(format!("invalid JSON at byte {}", error.index))
-    }
+/// The state of one pass over one document.
+struct Document<'s> {
+    reader: JsonReader<'s>,
+    rewriter: Rewriter<'s>,
+    /// Has placeholders in the rewriter's output.
+    batch: TokenBatch,
 }
 
 impl<'a> Walker<'a> {
@@ -24,14 +26,17 @@ impl<'a> Walker<'a> {
         text: &str,
         output: &mut String,
     ) -> Result<()> {
-        let mut parser = Jiter::new(text.as_bytes()).with_allow_inf_nan();
-        let mut rewriter = Rewriter::new(text, output);
-        let peek = parser.peek()?;
-        let mut batch = TokenBatch::default();
-        self.visit_json(cursor, peek, &mut parser, &mut rewriter, &mut batch)?;
-        parser.finish()?;
-        rewriter.finish();
-        batch.flush(self.tokenizer, output);
+        let mut document = Document {
+            reader: JsonReader::new(text),
+            rewriter: Rewriter::new(text, output),
+            batch: TokenBatch::default(),
+        };
+        self.visit_json(cursor, &mut document)?;
+        if document.reader.peek_byte().is_some() {
+            return Err(document.reader.create_error());
+        }
+        document.batch.flush(self.tokenizer, document.rewriter.output);
+        document.rewriter.finish();
         Ok(())
     }
 
@@ -52,143 +57,149 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    #[inline(always)]
-    fn visit_json(
-        &mut self,
-        cursor: Cursor<'a>,
-        peek: Peek,
-        parser: &mut Jiter,
-        rewriter: &mut Rewriter,
-        batch: &mut TokenBatch,
-    ) -> Result<()> {
-        let start = parser.current_index();
-        let is_replaced = match peek {
-            Peek::Object => {
-                return self.descend(|walker| walker.visit_object(cursor, parser, rewriter, batch));
-            }
-            Peek::Array => {
-                return self.descend(|walker| walker.visit_array(cursor, parser, rewriter, batch));
-            }
-            Peek::Null => return Ok(parser.known_null()?),
-            Peek::True | Peek::False => {
-                let literal = if parser.known_bool(peek)? { "true" } else { "false" };
-                let is_redacted =
-                    self.choose_action(cursor, literal) == Action::Redact && cursor.is_classified();
+    fn visit_json(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
+        let first_byte = document.reader.peek_byte();
+        let start = document.reader.index;
+        let is_replaced = match first_byte {
+            Some(b'{') => return self.descend(|walker| walker.visit_object(cursor, document)),
+            Some(b'[') => return self.descend(|walker| walker.visit_array(cursor, document)),
+            Some(b'n') => return document.reader.expect_literal("null").map(drop),
+            Some(byte @ (b't' | b'f')) => {
+                let literal = if byte == b't' { "true" } else { "false" };
+                let action = self.choose_action(cursor, document.reader.expect_literal(literal)?);
+                let is_redacted = action == Action::Redact && cursor.is_classified();
                 if is_redacted {
-                    rewriter.copy_until(start).push_str("false");
+                    document.rewriter.copy_until(start).push_str("false");
                 }
                 is_redacted
             }
-            Peek::String => {
-                let text = parser.known_str()?;
-                let is_leaf = !may_be_json(text);
-                if is_leaf && cursor.get_action() == Action::Keep && self.is_known_clean(text) {
-                    self.choose_action(cursor, text);
-                    return Ok(());
-                }
-                // The parser returns a slice of the source if the string has no escapes.
-                let is_verbatim =
-                    std::ptr::eq(text.as_ptr(), rewriter.source[start + 1..].as_ptr());
-                let output = rewriter.copy_until(start + 1);
-                let output_start = output.len();
-                if is_leaf
-                    && is_verbatim
-                    && cursor.get_action() == Action::Tokenize
-                    && !text.as_bytes().contains(&b'%')
-                {
-                    self.choose_action(cursor, text);
-                    let is_replaced = self.queue_spans(text, split_spans(text), batch, output)?;
-                    output.extend(is_replaced.then_some('"'));
-                    is_replaced
-                } else {
-                    let is_replaced = self.mask_value(cursor, text, output)?;
-                    if is_replaced {
-                        close_string(output, output_start);
-                    }
-                    is_replaced
-                }
-            }
+            Some(b'"') => self.visit_string(cursor, document)?,
             _ => {
-                parser.known_number_bytes(peek)?;
-                let literal = &rewriter.source[start..parser.current_index()];
-                match cursor.get_action() {
-                    Action::Keep if literal.len() < MIN_CARD_LENGTH => {
-                        self.choose_action(cursor, literal);
-                        false
-                    }
-                    Action::Tokenize if literal.bytes().all(|byte| byte.is_ascii_digit()) => {
-                        self.choose_action(cursor, literal);
-                        self.queue_span(
-                            literal,
-                            SpanKind::Integer,
-                            batch,
-                            rewriter.copy_until(start),
-                        );
-                        true
-                    }
-                    _ => self.mask_number(cursor, literal, rewriter.copy_until(start)),
+                let literal = document.reader.read_number()?;
+                let output = document.rewriter.copy_until(start);
+                if cursor.get_action() == Action::Tokenize
+                    && literal.bytes().all(|byte| byte.is_ascii_digit())
+                {
+                    self.choose_action(cursor, literal);
+                    self.queue_span(literal, SpanKind::Integer, &mut document.batch, output);
+                    true
+                } else {
+                    self.mask_number(cursor, literal, output)
                 }
             }
         };
         if is_replaced {
-            rewriter.skip_until(parser.current_index());
+            document.rewriter.skip_until(document.reader.index);
         }
         Ok(())
     }
 
-    #[inline(never)]
-    fn visit_array(
-        &mut self,
-        cursor: Cursor<'a>,
-        parser: &mut Jiter,
-        rewriter: &mut Rewriter,
-        batch: &mut TokenBatch,
-    ) -> Result<()> {
-        let mut element = parser.known_array()?;
-        while let Some(peek) = element {
-            self.visit_json(cursor, peek, parser, rewriter, batch)?;
-            element = parser.array_step()?;
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn visit_object(
-        &mut self,
-        cursor: Cursor<'a>,
-        parser: &mut Jiter,
-        rewriter: &mut Rewriter,
-        batch: &mut TokenBatch,
-    ) -> Result<()> {
-        let (path_length, source) = (self.path.len(), rewriter.source);
-        let mut masked_key = String::new();
-        let mut previous_end = parser.current_index();
-        let mut next_key = parser.known_object()?;
-        while let Some(key) = next_key {
-            let (field, key_kind) = self.enter_key(cursor, key);
-            if self.mask_key(key_kind, key, &mut masked_key)? {
-                // Only punctuation and white space surround the key in this range.
-                let text = &source[previous_end..parser.current_index()];
-                let [open, close] = [text.find('"'), text.rfind('"')]
-                    .map(|index| previous_end + index.unwrap_or(0));
-                close_string(&mut masked_key, 0);
-                rewriter.copy_until(open + 1).push_str(&masked_key);
-                rewriter.skip_until(close + 1);
-                masked_key.clear();
+    /// Returns whether the string was replaced.
+    fn visit_string(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<bool> {
+        let output = document.rewriter.copy_until(document.reader.index + 1);
+        let (text, output_start) = (document.reader.read_string()?, output.len());
+        // Tokens of text without escapes need none, so the output does not move under the batch.
+        if let (Cow::Borrowed(text), Action::Tokenize) = (&text, cursor.get_action())
+            && !may_be_json(text)
+            && !text.as_bytes().contains(&b'%')
+        {
+            self.choose_action(cursor, text);
+            let is_replaced =
+                self.queue_spans(text, split_spans(text), &mut document.batch, output)?;
+            if is_replaced {
+                output.push('"');
             }
-            let peek = parser.peek()?;
-            self.visit_json(field, peek, parser, rewriter, batch)?;
-            self.path.truncate(path_length);
-            previous_end = parser.current_index();
-            next_key = parser.next_key()?;
+            return Ok(is_replaced);
         }
-        Ok(())
+        let is_replaced = self.mask_value(cursor, &text, output)?;
+        if is_replaced {
+            close_string(output, output_start);
+        }
+        Ok(is_replaced)
+    }
+
+    /// Reads the next value if `keep` leaves it unchanged, as far as a quick test can tell.
+    #[inline(always)]
+    fn skip_kept_value(&self, reader: &mut JsonReader) -> Result<bool> {
+        let (first_byte, start) = (reader.peek_byte(), reader.index);
+        let is_unchanged = match first_byte {
+            Some(b'"') => {
+                let text = reader.read_string()?;
+                !may_be_json(&text) && self.is_known_clean(&text)
+            }
+            Some(b'0'..=b'9') => reader.read_number()?.len() < MIN_CARD_LENGTH,
+            _ => false,
+        };
+        if !is_unchanged {
+            reader.index = start;
+        }
+        Ok(is_unchanged)
+    }
+
+    fn visit_array(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
+        document.reader.expect_byte(b'[')?;
+        if document.reader.take_byte(b']') {
+            return Ok(());
+        }
+        loop {
+            self.visit_json(cursor, document)?;
+            if !document.reader.take_byte(b',') {
+                return document.reader.expect_byte(b']');
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn visit_object(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
+        let (path_length, origin) = (self.path.len(), cursor.get_origin());
+        let is_sampling = self.log.as_ref().is_some_and(|log| log.samples.is_some());
+        document.reader.expect_byte(b'{')?;
+        if document.reader.take_byte(b'}') {
+            return Ok(());
+        }
+        loop {
+            let reader = &mut document.reader;
+            if reader.peek_byte() != Some(b'"') {
+                return Err(reader.create_error());
+            }
+            let key_start = reader.index + 1;
+            let predicted = (self.caches.as_mut())
+                .and_then(|caches| caches.take_predicted_step(origin, &reader.get_rest()[1..]));
+            let decoded_key;
+            let (step, key) = match predicted {
+                Some((step, key_length)) => {
+                    reader.index = key_start + key_length + 1;
+                    (step, &document.rewriter.source[key_start..key_start + key_length])
+                }
+                None => {
+                    decoded_key = reader.read_string()?;
+                    (self.get_step(&cursor, &decoded_key), &*decoded_key)
+                }
+            };
+            if step.key_kind != KeyKind::Plain {
+                let output = document.rewriter.copy_until(key_start);
+                let output_start = output.len();
+                if self.mask_key(step.key_kind, key, output)? {
+                    close_string(output, output_start);
+                    document.rewriter.skip_until(reader.index);
+                }
+            }
+            reader.expect_byte(b':')?;
+            let field = cursor.apply_step(step);
+            if field.get_action() != Action::Keep || is_sampling || !self.skip_kept_value(reader)? {
+                self.extend_path(step, key);
+                self.visit_json(field, document)?;
+                self.path.truncate(path_length);
+            }
+            if !document.reader.take_byte(b',') {
+                return document.reader.expect_byte(b'}');
+            }
+        }
     }
 }
 
 /// Escapes `output[start..]` as the content of a JSON string, and appends the closing quote.
 fn close_string(output: &mut String, start: usize) {
-    let needs_escape = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
     if output.as_bytes()[start..].iter().fold(false, |found, &byte| found | needs_escape(byte)) {
         let quoted = serde_json::Value::String(output.split_off(start)).to_string();
         output.push_str(&quoted[1..]);

@@ -5,6 +5,7 @@ pub mod coding;
 mod form;
 pub mod header;
 mod json;
+pub mod json_reader;
 mod multipart;
 pub mod parameters;
 pub mod percent;

@@ -57,7 +57,10 @@ pub fn mask_encoded(
     if !raw.contains(['%', '+']) {
         let start = output.len();
         let is_replaced = mask(raw, output)?;
-        if is_replaced && !output[start..].chars().all(allow_literals_of(raw)) {
+        if is_replaced
+            && !output[start..].bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && !output[start..].chars().all(allow_literals_of(raw))
+        {
             let masked = output.split_off(start);
             write_escaped(&masked, raw, dialect, output);
         }

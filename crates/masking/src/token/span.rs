@@ -7,7 +7,6 @@ use super::card::find_brand_prefix_length;
 use super::datetime::DateTime;
 use super::number::is_complete_mobile_number;
 use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
-use crate::ascii::{ALPHANUMERIC, get_byte_class};
 use crate::jwt;
 
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
@@ -208,7 +207,10 @@ fn get_prefix(text: &str, is_member: impl Fn(char) -> bool) -> &str {
 /// Returns the alphanumeric characters that start `text`.
 #[inline]
 fn get_word(text: &str) -> &str {
-    let length = text.bytes().take_while(|&byte| get_byte_class(byte) & ALPHANUMERIC != 0).count();
+    // Without a branch per range, which would be mispredicted.
+    let is_alphanumeric =
+        |byte: u8| (byte.wrapping_sub(b'0') < 10) | ((byte | 0x20).wrapping_sub(b'a') < 26);
+    let length = text.bytes().take_while(|&byte| is_alphanumeric(byte)).count();
     match text.as_bytes().get(length) {
         Some(0x80..) => get_prefix(text, char::is_alphanumeric),
         _ => &text[..length],

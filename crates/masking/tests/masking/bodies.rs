@@ -41,6 +41,17 @@ fn json_keeps_layout_and_the_text_of_kept_values() {
 }
 
 #[test]
+fn a_key_that_resembles_the_expected_one_gets_its_own_rule() {
+    let expected_keys = r#"{"id":1,"id":2,"id":3},"#.repeat(3);
+    let others = r#"{"id":4,"ids":«55555»,"id":6,"i":«77777»,"id":8,"id\"":«99999»}"#;
+    let padding = " ".repeat(40);
+    assert_body(KEEP, JSON, &format!("[{expected_keys}{others}{padding}]"));
+    let template =
+        format!(r#"[{{"note":"a"}},{{"note":"b"}},{{"x":{{"note":"«Ann»"}}}}{padding}]"#);
+    assert_body(KEEP, JSON, &template);
+}
+
+#[test]
 fn json_escapes_do_not_hide_a_value() {
     let masked =
         mask_body(KEEP, JSON, r#"{"a":"\u004dargaret\n\"x\"","note":"ann\u0040example.test"}"#);
