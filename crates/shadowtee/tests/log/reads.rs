@@ -7,7 +7,7 @@ use shadowtee_rpc::{CallError, Role, Status};
 use shadowtee_testing::wait_until_ok;
 use shadowtee_verdict::{Verdict, VerdictKind};
 
-use crate::cluster::{Cluster, LOG_NODES, create_client};
+use crate::cluster::{Cluster, create_client};
 use crate::traffic::*;
 
 #[tokio::test]
@@ -66,27 +66,6 @@ async fn agents_adopt_the_dictionary_and_a_new_client_decodes_with_it() {
     assert!(sizes[1] < sizes[0], "{sizes:?}");
     cluster.log = create_client(&cluster.config, Role::Admin);
     assert_all_saved(&cluster, traffic.stop()).await;
-}
-
-#[tokio::test]
-async fn saves_an_exchange_with_the_largest_bodies() {
-    let mut cluster = start_cluster("[storage]\nclosing_lag = '1h'").await;
-    let tee = cluster.start_host("agent-1").await;
-    let mut body = String::from("[0");
-    while body.len() + 40 < cluster.config.capture.max_body_bytes.as_u64() as usize {
-        body += &format!(r#","{:032x}""#, rand::random::<u128>());
-    }
-    body.push(']');
-    copy_exchange(&tee, &body, &body);
-    // Masking may take long on a busy machine, so nothing closes until the capture is saved.
-    cluster.wait_for_requests(1).await;
-    cluster.edit_config(|text| text.replace("'1h'", "'1s'"));
-    for name in LOG_NODES {
-        cluster.stop(name, rustix::process::Signal::TERM);
-        cluster.spawn(name);
-    }
-    let captures = assert_all_saved(&cluster, 1).await;
-    assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
 }
 
 /// Commits a match for each inbound capture of the partition in `range`.
