@@ -10,7 +10,7 @@ use shadowtee_capture::{Capture, CaptureId, Record, Request, Timestamp};
 use shadowtee_interceptor::{has_same_route, select_route};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::tokens::{TokenHash, Tokens, hash_content, hash_destination};
+use super::tokens::{TokenHash, Tokens, hash_content};
 
 /// The oldest decoded recordings are evicted above this size.
 pub(super) const MAX_DECODED_BYTES: usize = 64 << 20;
@@ -54,7 +54,8 @@ impl Entry {
     /// Returns a digest of the origin, the method and the route.
     pub fn get_shape(&self) -> u64 {
         let Capture { route, exchange, .. } = &*self.recording;
-        xxh3_64_with_seed(route.as_bytes(), hash_destination(&exchange.request))
+        let parts = [route, &exchange.request.method, &exchange.request.authority];
+        parts.iter().fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed))
     }
 
     pub fn get_key(&self) -> EntryKey {

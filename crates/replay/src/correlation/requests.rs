@@ -146,7 +146,9 @@ impl OpenRequests {
         let request = self.entries.remove(&index)?;
         self.in_flight.iter_mut().for_each(|indexes| _ = indexes.remove(&index));
         if let Some(indexes) = self.sessions.get_mut(&request.session) {
-            indexes.retain(|&other| other != index);
+            if let Ok(position) = indexes.binary_search(&index) {
+                indexes.remove(position);
+            }
             if indexes.is_empty() {
                 self.sessions.remove(&request.session);
             }

@@ -229,6 +229,9 @@ fn a_call_without_a_recording_belongs_to_every_request_that_may_have_made_it() {
     assert_eq!(fixture.call_as_candidate("ping=1"), "Missing []");
     fixture.open_request(4, (1000, 1020), "POST x ok");
     assert_eq!(fixture.call_as_candidate("ping=1"), "Missing []");
+    let request = &Request { target: "/charge".into(), ..build_request("POST", "") };
+    let call = Call { side: Side::Candidate, request, received_at: fixture.now, parent: None };
+    assert_eq!(fixture.correlator.find_owners(&call), [CaptureId([3; 16])]);
 }
 
 #[test]

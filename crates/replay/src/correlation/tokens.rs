@@ -145,9 +145,12 @@ pub(super) fn hash_content(call: &Request) -> u64 {
     xxh3_64_with_seed(&call.body, seed)
 }
 
-/// Hashes the method and the authority.
+/// Hashes the method, the authority, and the path segments that have no digit.
 pub(super) fn hash_destination(call: &Request) -> u64 {
-    xxh3_64_with_seed(call.authority.as_bytes(), xxh3_64(call.method.as_bytes()))
+    let segments =
+        call.path().split('/').filter(|part| !part.bytes().any(|byte| byte.is_ascii_digit()));
+    let parts = [&*call.method, &call.authority].into_iter().chain(segments);
+    parts.fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed))
 }
 
 fn truncate(text: &[u8]) -> &[u8] {

@@ -73,8 +73,8 @@ impl OpenRequest {
             Side::Control => state.has_ambiguous_call |= owner_count > 1,
         }
         if state.unanswered_calls.len() < MAX_UNANSWERED_COUNT {
-            let (method, authority) = (call.method.clone(), call.authority.clone());
-            state.unanswered_calls.push(Request { method, authority, ..Request::default() });
+            let (headers, body) = Default::default();
+            state.unanswered_calls.push(Request { headers, body, ..call.clone() });
         }
     }
 
