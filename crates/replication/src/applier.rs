@@ -121,7 +121,10 @@ impl RaftStateMachine<Types> for Applier {
                 replica.state_changed.notify_one();
             }
             // Published before the reply, so that a proposer can read its own entry.
-            machine.applied_end_index.send_replace(entry.id.index + 1);
+            machine.applied_end_index.send_if_modified(|end_index| {
+                *end_index = entry.id.index + 1;
+                machine.applied_end_index.receiver_count() > 0
+            });
             if let Some(responder) = responder {
                 responder.send(reply);
             }

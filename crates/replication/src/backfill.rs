@@ -61,7 +61,7 @@ impl Replica {
                 scrub_index = self.scrub_segment(scrub_index).await;
                 scrub_time = Instant::now() + self.options.scrub_interval;
             }
-            sleep(POLL_INTERVAL).await;
+            self.schedule.create_timer(POLL_INTERVAL).await;
         }
     }
 

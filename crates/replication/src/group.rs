@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use parking_lot::RwLock;
+use shadowtee_rpc::Schedule;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
@@ -166,6 +167,11 @@ impl<S: StateMachine> Group<S> {
     pub fn find_retention_index(&self, max_bytes: u64) -> u64 {
         let store = &self.replica.store;
         store.archive.find_retention_index(max_bytes).unwrap_or_else(|| store.first_index())
+    }
+
+    /// The schedule of the node's periodic work.
+    pub fn schedule(&self) -> Schedule {
+        self.replica.schedule
     }
 
     /// Returns this replica's state and counters.

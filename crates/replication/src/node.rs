@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join_all, ready};
 use parking_lot::{Mutex, RwLock};
-use shadowtee_rpc::{Message, Method, Router, Status, Transport};
+use shadowtee_rpc::{Message, Method, Router, Schedule, Status, Transport};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -32,7 +32,7 @@ pub struct Node(Arc<NodeState>);
 struct NodeState {
     name: String,
     node_id: u64,
-    start_time: Instant,
+    schedule: Schedule,
     directory: PathBuf,
     disk: Arc<dyn Disk>,
     transport: Transport,
@@ -58,7 +58,7 @@ impl Node {
         Self(Arc::new(NodeState {
             name: name.into(),
             node_id: get_node_id(name),
-            start_time: Instant::now(),
+            schedule: Schedule::start(),
             directory: directory.into(),
             disk,
             transport: transport.clone(),
@@ -149,6 +149,7 @@ impl Node {
         let replica = Arc::new(Replica {
             is_preferred_leader: options.preferred_leader.as_ref() == Some(&node.name),
             options,
+            schedule: node.schedule,
             node_id: node.node_id,
             transport: node.transport.clone(),
             methods: Methods::new(node.transport.role()),
@@ -170,7 +171,7 @@ impl Node {
         let span = tracing::info_span!("replica", group = name);
         node.writers.lock().spawn(writer.instrument(span.clone()));
         let mut tasks = node.tasks.lock();
-        tasks.spawn(replica.clone().run(is_current, node.start_time).instrument(span.clone()));
+        tasks.spawn(replica.clone().run(is_current).instrument(span.clone()));
         tasks.spawn(replica.clone().maintain_storage().instrument(span.clone()));
         tasks.spawn(replica.clone().repair_segments().instrument(span));
         node.replicas.write().insert(name, replica.clone());

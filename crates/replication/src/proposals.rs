@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::raft::ClientWriteResult;
 use parking_lot::Mutex;
+use shadowtee_rpc::Schedule;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, sleep};
 
 use crate::replica::Replica;
 use crate::types::{Command, Raft, Types};
@@ -46,17 +46,17 @@ impl ProposalQueue {
         Self { writes: Mutex::default(), write_queued: Notify::new(), free_bytes }
     }
 
-    /// Hands the queued writes to Raft, at most once per `interval`, until Raft stops. Intervals
-    /// count from `origin`, so the groups of a node share their wake-ups and file system commits.
-    pub async fn forward_writes(&self, raft: &Raft, origin: Instant, interval: Duration) {
+    /// Hands the queued writes to Raft, at most once per `interval`, until Raft stops. The groups
+    /// of one `schedule` share their wake-ups and file system commits.
+    pub async fn forward_writes(&self, raft: &Raft, schedule: Schedule, interval: Duration) {
         loop {
             self.write_queued.notified().await;
             let writes = std::mem::take(&mut *self.writes.lock());
             if !writes.is_empty() && raft.write_many(writes).await.is_err() {
                 return;
             }
-            if let Some(phase) = origin.elapsed().as_nanos().checked_rem(interval.as_nanos()) {
-                sleep(interval - Duration::from_nanos(phase as u64)).await;
+            if !interval.is_zero() {
+                schedule.create_timer(interval).await;
             }
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use shadowtee_rpc::{CallError, Message, Method, Status, Transport, WithPayloads};
+use shadowtee_rpc::{CallError, Message, Method, Schedule, Status, Transport, WithPayloads};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Replica {
     pub options: GroupOptions,
+    /// Shared by the replicas of the node.
+    pub schedule: Schedule,
     pub node_id: u64,
     pub is_preferred_leader: bool,
     pub transport: Transport,

@@ -20,6 +20,9 @@ use crate::{Member, ReplicaPhase};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 
+/// A follower that has acknowledged a request this recently needs no heartbeat.
+const HEARTBEAT_SUPPRESSION_MS: u64 = 190;
+
 /// A follower campaigns after the leader's lease, which equals the maximum, plus a random time in
 /// this range: 0.9 to 1.2 s after the last heartbeat.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..600;
@@ -47,6 +50,7 @@ impl Replica {
         let config = openraft::Config {
             cluster_name: self.options.name.clone(),
             heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            heartbeat_min_interval: Some(HEARTBEAT_SUPPRESSION_MS),
             election_timeout_min: ELECTION_TIMEOUT_MS.start,
             election_timeout_max: ELECTION_TIMEOUT_MS.end,
             install_snapshot_timeout: 60_000,

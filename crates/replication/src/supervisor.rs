@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
+use shadowtee_rpc::Schedule;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::replica::Replica;
@@ -14,7 +15,7 @@ use crate::types::Raft;
 use crate::{Leadership, ReplicaPhase};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-const PANIC_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PANIC_CHECK_INTERVAL: Duration = Duration::from_millis(600);
 const STORAGE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A follower stops redirecting clients to a leader that has been silent for this long.
@@ -28,24 +29,24 @@ const BALANCE_DELAY: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Runs the replica until Raft fails, and then aborts the node.
-    pub async fn run(self: Arc<Self>, is_current: bool, node_start_time: Instant) {
+    pub async fn run(self: Arc<Self>, is_current: bool) {
         let reason = match self.start_raft(is_current).await {
             Ok(raft) => {
                 let background_work = async {
                     tokio::join!(
                         biased;
                         self.catch_up(raft),
-                        self.proposals.forward_writes(raft, node_start_time, self.options.commit_interval),
+                        self.proposals.forward_writes(raft, self.schedule, self.options.commit_interval),
                         self.place_leader(raft), self.detect_removal(),
                     );
                     std::future::pending().await
                 };
                 tokio::select! {
-                                    biased;
-                                    reason = self.publish_leadership(raft) => reason,
-                                    reason = wait_for_panic(raft) => reason,
-                reason = background_work => reason,
-                                }
+                    biased;
+                    reason = self.publish_leadership(raft) => reason,
+                    reason = wait_for_panic(raft, self.schedule) => reason,
+                    reason = background_work => reason,
+                }
             }
             Err(reason) => reason,
         };
@@ -81,9 +82,11 @@ impl Replica {
                 tracing::info!(term, leader, is_leader, "the leadership changed");
                 self.leadership.send_replace(leadership);
             }
-            if timeout(TICK_INTERVAL, self.state_changed.notified()).await.is_ok() {
+            tokio::select! {
+                biased;
                 // Lets Raft publish the metrics that go with the change.
-                sleep(Duration::from_millis(1)).await;
+                () = self.state_changed.notified() => sleep(Duration::from_millis(1)).await,
+                () = self.schedule.create_timer(TICK_INTERVAL) => {}
             }
         }
     }
@@ -116,7 +119,7 @@ impl Replica {
                 Some(_) => {}
                 None => unready_time = Instant::now(),
             }
-            sleep(TICK_INTERVAL).await;
+            self.schedule.create_timer(TICK_INTERVAL).await;
         }
     }
 
@@ -142,7 +145,7 @@ impl Replica {
             if let Err(error) = self.store.purge_before(purge_index).await {
                 tracing::error!(%error, purge_index, "cannot purge segments");
             }
-            sleep(STORAGE_INTERVAL).await;
+            self.schedule.create_timer(STORAGE_INTERVAL).await;
         }
     }
 
@@ -171,9 +174,9 @@ impl Replica {
 }
 
 /// A panic in one of Raft's tasks leaves its metrics unchanged; only a request reveals it.
-async fn wait_for_panic(raft: &Raft) -> String {
+async fn wait_for_panic(raft: &Raft, schedule: Schedule) -> String {
     loop {
-        sleep(PANIC_CHECK_INTERVAL).await;
+        schedule.create_timer(PANIC_CHECK_INTERVAL).await;
         if let Err(error) = raft.with_state_machine(|_| Box::pin(async {})).await {
             return error.to_string();
         }

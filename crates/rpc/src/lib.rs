@@ -33,6 +33,7 @@ mod method;
 mod network;
 mod outbox;
 mod role;
+mod schedule;
 mod server;
 mod transport;
 
@@ -45,5 +46,6 @@ pub use crate::message::{CodecError, Message, WithPayloads};
 pub use crate::method::Method;
 pub use crate::network::{Acceptor, Network, Stream, TcpNetwork};
 pub use crate::role::Role;
+pub use crate::schedule::Schedule;
 pub use crate::server::{Caller, Listener, Router, Server};
 pub use crate::transport::Transport;

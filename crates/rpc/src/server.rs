@@ -17,7 +17,7 @@ use crate::frame::{Body, Header, KIND_KEEPALIVE, KIND_RESPONSE, KIND_STATUS, rea
 use crate::handshake::{HANDSHAKE_TIMEOUT, Identity};
 use crate::method::Descriptor;
 use crate::outbox::Outbox;
-use crate::{Acceptor, MAX_MESSAGE_BYTES, Message, Method, Role, Status, Stream};
+use crate::{Acceptor, MAX_MESSAGE_BYTES, Message, Method, Role, Schedule, Status, Stream};
 
 /// A server sends a frame this often, so that a client can tell a slow handler from a dead peer.
 pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -140,7 +140,8 @@ impl Listener {
     pub fn serve(self, router: Router) -> Server {
         let Self { identity, acceptor, local_address } = self;
         let role_budgets = Role::ALL.map(|_| Arc::new(Semaphore::new(MAX_ROLE_BYTES)));
-        let service = Arc::new(Service { identity, router, role_budgets });
+        let service =
+            Arc::new(Service { identity, router, role_budgets, schedule: Schedule::start() });
         Server { local_address, task: tokio::spawn(service.accept_connections(acceptor)) }
     }
 }
@@ -175,6 +176,7 @@ struct Service {
     identity: Identity,
     router: Router,
     role_budgets: [Arc<Semaphore>; Role::ALL.len()],
+    schedule: Schedule,
 }
 
 impl Service {
@@ -206,7 +208,7 @@ impl Service {
         let outbox = CloseOnDrop(Arc::new(Outbox::new()));
         let send_keepalives = async {
             while outbox.0.push_frame(KIND_KEEPALIVE, 0, Body::default()).await.is_ok() {
-                sleep(KEEPALIVE_INTERVAL).await;
+                self.schedule.create_timer(KEEPALIVE_INTERVAL).await;
             }
         };
         let error = tokio::select! {

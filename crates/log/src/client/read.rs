@@ -56,7 +56,7 @@ pub struct Lookup {
 
 impl Reader {
     /// Returns the next chunk. It waits up to a second for the closed timestamp to advance, which
-    /// it does every 100 ms, so a chunk may be empty. After an error or a cancellation, the next
+    /// it does every 200 ms, so a chunk may be empty. After an error or a cancellation, the next
     /// call continues from the same position.
     pub async fn read_chunk(&mut self) -> Result<Chunk, LogError> {
         let shard = self.client.find_shard(self.request.slots)?;

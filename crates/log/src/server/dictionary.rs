@@ -14,6 +14,7 @@ use shadowtee_rpc::Status;
 use tokio::time::sleep;
 
 use super::RETENTION_STEP_COUNT;
+use super::read::Access;
 use super::shard::Shard;
 use crate::command::Command;
 use crate::{ActiveDictionary, ShardStatus, TimeRange};
@@ -88,7 +89,7 @@ impl Shard {
         if rows.len() < MIN_SAMPLE_COUNT || known.len() >= MAX_DICTIONARY_COUNT {
             return Ok(None);
         }
-        let (records, _) = self.read_rows(rows, |_| true).await?;
+        let (records, _) = self.read_rows(rows, Access::Random, |_| true).await?;
         let renewal_end = now + lifetime * 2 / TRAININGS_PER_LIFETIME;
         let is_expiring = known.last().is_some_and(|(newest, _)| newest.expires_at < renewal_end);
         let result =

@@ -40,7 +40,11 @@ impl Shard {
                 tracing::warn!(shard = %self.id, %error, "indexing is stalled; retrying");
             }
             has_failed = result.is_err();
-            let _ = timeout(INDEX_INTERVAL, self.index_demand.notified()).await;
+            self.read_cache.expire_entries();
+            tokio::select! {
+                () = self.index_demand.notified() => {}
+                () = self.group.schedule().create_timer(INDEX_INTERVAL) => {}
+            }
         }
     }
 

@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shadowtee_rpc::Status;
-use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::shard::Shard;
 use crate::command::Command;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
-const RETENTION_INTERVAL: Duration = Duration::from_millis(500);
+/// A tick costs a round of messages and fsyncs on an idle shard, and a read for each partition.
+const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// A closing lag below `SHORT_CLOSING_LAG` needs finer steps.
+const SHORT_TICK_INTERVAL: Duration = Duration::from_millis(100);
+const SHORT_CLOSING_LAG: Duration = Duration::from_secs(4);
+const RETENTION_INTERVAL: Duration = Duration::from_millis(600);
 
 impl Shard {
     pub async fn wait_for_leadership(&self) {
@@ -21,14 +24,15 @@ impl Shard {
     }
 
     pub async fn run_ticks(self: Arc<Self>) {
-        let mut ticks = interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let is_short = self.storage.closing_lag < SHORT_CLOSING_LAG;
+        let interval = if is_short { SHORT_TICK_INTERVAL } else { TICK_INTERVAL };
         loop {
             self.wait_for_leadership().await;
-            ticks.tick().await;
+            let next_tick = self.group.schedule().create_timer(interval);
             if let Err(error) = self.propose_tick().await {
                 tracing::debug!(shard = %self.id, %error, "skipped a tick");
             }
+            next_tick.await;
         }
     }
 
@@ -47,7 +51,7 @@ impl Shard {
     pub async fn run_retention(self: Arc<Self>) {
         loop {
             self.wait_for_leadership().await;
-            sleep(RETENTION_INTERVAL).await;
+            self.group.schedule().create_timer(RETENTION_INTERVAL).await;
             if let Err(error) = self.propose_purge().await {
                 tracing::debug!(shard = %self.id, %error, "postponed a purge");
             }

@@ -5,6 +5,7 @@ mod indexer;
 mod leader;
 mod node_clock;
 mod read;
+mod read_cache;
 mod retirement;
 mod shard;
 mod verdicts;
@@ -35,7 +36,7 @@ use crate::state::ShardState;
 
 const REPLICA_COUNT: usize = 3;
 /// No user waits for an append, so latency is traded for fewer rounds of messages and fsyncs.
-const COMMIT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(20);
+const COMMIT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 /// Retention frees whole segments and whole index spans, so each is at most this share of it.
 const RETENTION_STEP_COUNT: u32 = 16;
 

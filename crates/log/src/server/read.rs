@@ -25,6 +25,13 @@ pub(super) fn report_damage(entry_index: u64) -> Status {
     Status::Unavailable(format!("entry {entry_index} does not match the index"))
 }
 
+/// Whether other reads are about to need the same entries.
+#[derive(Clone, Copy)]
+pub(super) enum Access {
+    Sequential,
+    Random,
+}
+
 impl Shard {
     pub async fn read(self: Arc<Self>, request: ReadRequest) -> Result<RecordPage, Status> {
         let ReadRequest { slots, range } = request;
@@ -33,6 +40,7 @@ impl Shard {
         let selection = Selection::Slots(slots);
         self.read_page(
             range,
+            Access::Sequential,
             |_| true,
             move |index, range| index.select(&selection, range, PAGE_BYTES),
         )
@@ -46,7 +54,7 @@ impl Shard {
         let keys: HashSet<_> = keys.into_iter().collect();
         let is_match =
             |item: &BatchItem| LookupKey::from_item(item).is_some_and(|key| keys.contains(&key));
-        self.read_page(range, is_match, move |index, range| match newest_count {
+        self.read_page(range, Access::Random, is_match, move |index, range| match newest_count {
             None => index.select(&Selection::Keys(key_set), range, PAGE_BYTES),
             Some(_) if index.closed() < range.through => Ok((Vec::new(), range.after)),
             Some(count) => {
@@ -75,6 +83,7 @@ impl Shard {
     async fn read_page(
         &self,
         range: TimeRange,
+        access: Access,
         is_match: impl Fn(&BatchItem) -> bool,
         select: impl FnOnce(&Index, TimeRange) -> Result<(Vec<Row>, Timestamp), SpanError>
         + Send
@@ -84,7 +93,7 @@ impl Shard {
         let retained = TimeRange { after: range.after.max(purged_through), ..range };
         let (rows, through) =
             self.query_index(purged_through, move |index| select(index, retained)).await?;
-        let (mut records, mut session_gaps) = self.read_rows(rows, is_match).await?;
+        let (mut records, mut session_gaps) = self.read_rows(rows, access, is_match).await?;
         session_gaps.sort_unstable_by_key(|gap| gap.timestamp);
         records.sort_unstable_by_key(|record| (record.header.timestamp, record.header.id));
         let (closed, now, shard_gaps) =
@@ -101,6 +110,7 @@ impl Shard {
     pub async fn read_rows(
         &self,
         mut rows: Vec<Row>,
+        access: Access,
         is_match: impl Fn(&BatchItem) -> bool,
     ) -> Result<(Vec<Record>, Vec<SessionGap>), Status> {
         rows.sort_unstable_by_key(|row| (row.entry_index, row.offset));
@@ -109,7 +119,13 @@ impl Shard {
         for mut group in rows.chunk_by(|a, b| b.entry_index - a.entry_index <= MAX_ENTRY_GAP) {
             while let [first, ..] = group {
                 let last_index = group[group.len() - 1].entry_index;
-                for entry in self.read_entries(first.entry_index, last_index).await? {
+                let entries = match access {
+                    Access::Sequential => {
+                        self.read_through_cache(first.entry_index, last_index).await?
+                    }
+                    Access::Random => self.read_entries(first.entry_index, last_index).await?,
+                };
+                for entry in entries {
                     let row_count = group.partition_point(|row| row.entry_index <= entry.index);
                     for row in group.split_off(..row_count).unwrap_or_default() {
                         let item = row.decode_item(&entry.command);
@@ -126,6 +142,21 @@ impl Shard {
             }
         }
         Ok((records, gaps))
+    }
+
+    async fn read_through_cache(
+        &self,
+        first_index: u64,
+        last_index: u64,
+    ) -> Result<Vec<LogEntry>, Status> {
+        let mut cache = self.read_cache.lock().await;
+        let mut entries = cache.get_run(first_index, last_index);
+        if entries.is_empty() {
+            let last_index = cache.find_last_absent(first_index, last_index);
+            entries = self.read_entries(first_index, last_index).await?;
+            cache.insert(&entries);
+        }
+        Ok(entries)
     }
 
     /// Reads the entry at `first_index`, and some of those through `last_index`.

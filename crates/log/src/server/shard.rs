@@ -13,6 +13,7 @@ use tokio::sync::{Notify, RwLock, watch};
 
 use super::indexer::IndexProgress;
 use super::node_clock::NodeClock;
+use super::read_cache::ReadCache;
 use crate::command::Command;
 use crate::index::Index;
 use crate::protocol::{EncodedCommit, Management};
@@ -30,6 +31,7 @@ pub(super) struct Shard {
     pub index_progress: watch::Sender<IndexProgress>,
     /// Makes the indexer run before its next interval.
     pub index_demand: Notify,
+    pub read_cache: ReadCache,
 }
 
 impl StateMachine for ShardState {
@@ -79,6 +81,7 @@ impl Shard {
             index: Arc::new(RwLock::new(index)),
             index_progress: watch::Sender::default(),
             index_demand: Notify::new(),
+            read_cache: ReadCache::default(),
         }
     }
 

@@ -2,6 +2,8 @@
 //! shard, every 500 ms, with a report every second. Every capture starts a new session.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
@@ -9,7 +11,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use shadowtee_capture::{
-    CaptureId, CaptureKind, ProducerId, RecordHeader, SessionId, ShardId, Slot, Timestamp,
+    CaptureId, CaptureKind, ProducerId, RecordHeader, SessionId, ShardId, Slot, SlotRange,
+    Timestamp,
 };
 use shadowtee_log::{
     AppendHeader, ClockEstimate, LogClient, ProducerReport, Stamp, TimeRange, encode_record,
@@ -110,6 +113,19 @@ async fn send_records(
     latencies
 }
 
+/// Reads `slots` until all partitions together have read `total_count` records.
+async fn follow_partition(
+    log: LogClient,
+    slots: SlotRange,
+    total_count: u64,
+    count: Arc<AtomicU64>,
+) {
+    let mut reader = log.create_reader(slots, TimeRange::ALL);
+    while count.load(Relaxed) < total_count {
+        count.fetch_add(reader.read_chunk().await.unwrap().records.len() as u64, Relaxed);
+    }
+}
+
 pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let stream_count = options.producer_count * u64::from(options.shard_count);
     let record_count = options.rate.unwrap_or(300_000) * options.seconds / stream_count;
@@ -137,12 +153,25 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let process_ids = LOG_NODES.map(|name| cluster.get_process_id(name));
     let read_total_cpu_us = || process_ids.map(read_cpu_us).iter().sum::<f64>();
     let start_cpu_us = read_total_cpu_us();
-    let mut tasks = Vec::new();
+    let (mut tasks, followed_count) = (Vec::new(), Arc::new(AtomicU64::new(0)));
     for (producer_index, log) in (1..).zip(&clients) {
         let spawn =
             |shard| tokio::spawn(send_records(load.clone(), log.clone(), producer_index, shard));
         tasks.extend(log.shard_map().shards().map(spawn));
     }
+    let shard_map = cluster.log.shard_map();
+    let partitions = shard_map
+        .shards()
+        .flat_map(|shard| shard_map.get_slots(shard).split(options.partition_count));
+    let follow = |slots| {
+        tokio::spawn(follow_partition(
+            cluster.log.clone(),
+            slots,
+            record_count * stream_count,
+            followed_count.clone(),
+        ))
+    };
+    let followers: Vec<_> = partitions.map(follow).collect();
     let sample_memory = async {
         let mut samples = Vec::new();
         for index in 1..=MEMORY_SAMPLE_COUNT {
@@ -168,6 +197,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     for shard in cluster.log.shard_map().shards() {
         cluster.log.get_context_free_calls(shard, through, 1).await.unwrap();
     }
+    join_all(followers).await.into_iter().for_each(Result::unwrap);
     let append_cpu_us = read_total_cpu_us() - start_cpu_us;
     let peak_resident_mib = process_ids.map(|id| read_memory_mib(id, "VmHWM")).into_iter().max();
 

@@ -60,6 +60,9 @@ struct Options {
     /// How often each of them appends to each shard, in milliseconds.
     #[arg(long, default_value_t = 500)]
     flush_ms: u64,
+    /// The partitions per shard that follow the log during the load, as a live run does.
+    #[arg(long, default_value_t = 0)]
+    partition_count: u16,
     /// The CPU lists of the three log nodes, separated by slashes.
     #[arg(long, value_delimiter = '/')]
     cpus: Vec<String>,
