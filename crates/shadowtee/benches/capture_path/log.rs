@@ -7,12 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use shadowtee_capture::{
-    CaptureId, CaptureKind, ProducerId, RecordHeader, SessionId, ShardId, Slot, SlotRange,
-    Timestamp,
+    CaptureId, CaptureKind, Headers, Outcome, ProducerId, RecordHeader, Response, SessionId,
+    ShardId, Slot, SlotRange, Timestamp,
 };
 use shadowtee_log::{
     AppendHeader, ClockEstimate, LogClient, ProducerReport, Stamp, TimeRange, encode_record,
@@ -28,8 +29,9 @@ use crate::process::{read_cpu_us, read_memory_mib, round};
 use crate::{Options, create_trained_masker};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_BATCH_RECORD_COUNT: u64 = 1500;
+const MAX_BATCH_BYTES: usize = 1 << 20;
 const PAYLOAD_COUNT: usize = 4096;
+const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 const LOOKUP_COUNT: usize = 2048;
 const MEMORY_SAMPLE_COUNT: u32 = 10;
 
@@ -44,10 +46,32 @@ struct Load {
     record_count: u64,
 }
 
-fn build_payloads(cluster: &Cluster) -> Vec<MaskedCapture> {
+/// With `body_bytes`, each capture is a request with a random body, of about that size when stored.
+fn build_payloads(cluster: &Cluster, body_bytes: Option<usize>) -> Vec<MaskedCapture> {
     let (mut masker, mut random) = (create_trained_masker(cluster), StdRng::seed_from_u64(4));
-    let build_payload = |_| masker.mask_capture(&generate_capture(&mut random), Timestamp(0));
-    (0..PAYLOAD_COUNT).map(build_payload).map(Result::unwrap).collect()
+    let build_payload = |_| {
+        let mut capture = generate_capture(&mut random);
+        if let Some(body_bytes) = body_bytes {
+            // A letter or digit has three quarters of a byte of entropy.
+            let mut build_word = |_| Alphanumeric.sample_string(&mut random, 32);
+            let words: Vec<_> = (0..body_bytes.div_ceil(24)).map(&mut build_word).collect();
+            let (request_words, response_words) = words.split_at(words.len() / 2);
+            let [request_body, response_body] = [request_words, response_words]
+                .map(|words| json!(words.join(" ")).to_string().into());
+            let headers = Headers::from_iter([("content-type", "application/json")]);
+            capture.exchange.request.headers = headers.clone();
+            capture.exchange.request.body = request_body;
+            capture.exchange.outcome = Outcome::Response(Response {
+                status: 200,
+                headers,
+                body: response_body,
+                ..Response::default()
+            });
+        }
+        masker.mask_capture(&capture, Timestamp(0)).unwrap()
+    };
+    let count = (MAX_PAYLOAD_BYTES / body_bytes.unwrap_or(1)).clamp(1, PAYLOAD_COUNT);
+    (0..count).map(build_payload).collect()
 }
 
 /// Sends one producer's records for one shard. Returns each append's latency from its due time.
@@ -71,12 +95,12 @@ async fn send_records(
         sleep_until(due_at).await;
         let progress = start.elapsed().div_duration_f64(load.duration).min(1.0);
         let copied_count = (progress * load.record_count as f64) as u64;
-        let end_sequence = copied_count.min(sent_count + MAX_BATCH_RECORD_COUNT);
+        let mut end_sequence = copied_count;
         let (now, mut batch) = (load.clock.convert(read_monotonic_clock()), Vec::new());
-        for sequence in sent_count..end_sequence {
+        for sequence in sent_count..copied_count {
             let offset = load.duration.mul_f64(sequence as f64 / load.record_count as f64);
             let slot = Slot::from_hash(random.random_range(slots.start..slots.end).into());
-            let mut capture = load.payloads[random.random_range(0..PAYLOAD_COUNT)].clone();
+            let mut capture = load.payloads[random.random_range(0..load.payloads.len())].clone();
             capture.set_header(RecordHeader {
                 timestamp: now - (start + offset).elapsed(),
                 clock_error_us: 100,
@@ -85,6 +109,10 @@ async fn send_records(
                 kind: CaptureKind::Inbound { session: SessionId(random.random()), call_slot: slot },
             });
             encode_record(&capture, &mut batch);
+            if batch.len() >= MAX_BATCH_BYTES {
+                end_sequence = sequence + 1;
+                break;
+            }
         }
         let is_report_due = reported_at.is_none_or(|at| due_at - at >= REPORT_INTERVAL);
         let report = (is_report_due || end_sequence == load.record_count).then(|| {
@@ -132,18 +160,17 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let create_agent_client =
         |_| create_client(&cluster.config, Role::Agent).with_timeout(Duration::from_secs(60));
     let clients: Vec<_> = (0..options.producer_count).map(create_agent_client).collect();
-    let mut clock = None;
-    for log in &clients {
-        // Also opens the connections, and finds the leaders.
-        clock = Some(log.measure_clock(clock).await.unwrap());
+    let clock = clients[0].measure_clock(None).await.unwrap();
+    // Opens the connections, and finds the leaders.
+    join_all(clients.iter().map(async |log| {
         for shard in log.shard_map().shards() {
-            let header = AppendHeader::default();
-            log.append(shard, header, Default::default()).await.unwrap();
+            log.append(shard, AppendHeader::default(), Default::default()).await.unwrap();
         }
-    }
+    }))
+    .await;
     let load = Arc::new(Load {
-        payloads: build_payloads(cluster),
-        clock: clock.unwrap(),
+        payloads: build_payloads(cluster, options.capture_bytes),
+        clock,
         start: Instant::now(),
         duration: Duration::from_secs(options.seconds),
         flush_interval: Duration::from_millis(options.flush_ms),
@@ -214,6 +241,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
         "log_read_cpu_us_per_capture": round(read_cpu_us / read_count as f64),
         "session_lookups_per_second": (sessions.len() as f64 / lookup_start.elapsed().as_secs_f64()) as u64,
         "append_latency_ms": {"p50": get_latency_ms(0.5), "p99": get_latency_ms(0.99), "max": get_latency_ms(1.0)},
+        "payload_bytes": load.payloads[0].record().payload.len(),
         "captures_per_append": capture_count / latencies.len() as u64,
         "log_peak_resident_mib": peak_resident_mib,
         "log_heap_mib_over_time": heap_mib,

@@ -60,6 +60,9 @@ struct Options {
     /// How often each of them appends to each shard, in milliseconds.
     #[arg(long, default_value_t = 500)]
     flush_ms: u64,
+    /// The stored size of a capture in the log benchmark. Default: that of a checkout request.
+    #[arg(long)]
+    capture_bytes: Option<usize>,
     /// The partitions per shard that follow the log during the load, as a live run does.
     #[arg(long, default_value_t = 0)]
     partition_count: u16,
