@@ -42,6 +42,6 @@ has moved into those ranges meanwhile.
   far less than that, so the suspect was glibc, which raises its mmap threshold after the first large
   `free` and then keeps each span's write buffers in whichever thread's arena ran the write. With the
   thresholds fixed at 2 and 8 MiB, through `GLIBC_TUNABLES`, it went from 109 to 143 MiB (one run each).
-  The node now sets them itself. The remaining growth, about 20 MiB in the last 100 s, is not explained.
+  The node now sets them itself. The remaining growth, about 20 MiB in the last 100 s, is explained in [log-memory.md](log-memory.md).
   At 300,000 captures/s the thresholds cost no measurable CPU (12.3 and 12.5 µs against 12.0 and 12.7,
   alternated). Append p99 was 130 and 1,734 ms against 67 and 81 ms, on a machine too noisy to attribute it.
