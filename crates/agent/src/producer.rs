@@ -297,12 +297,12 @@ impl Producer {
             self.outbox.state.known_timeline = Some(reply.timeline);
             self.outbox.commit();
         }
-        let mut delay = Duration::ZERO;
+        let (mut delay, queued_bytes) = (Duration::ZERO, self.outbox.get_queued_bytes(shard_index));
         if let Some(enqueued_at) = self.outbox.acknowledge(shard_index, reply.next_sequence) {
             self.outbox.commit();
             delay = Duration::from_nanos(read_monotonic_clock().0.saturating_sub(enqueued_at.0));
         }
-        sender.record_success(now, delay);
+        sender.record_success(now, delay, queued_bytes - self.outbox.get_queued_bytes(shard_index));
         sender.max_batch_bytes = Some(reply.max_batch_bytes);
         if reply.is_fenced {
             sender.reported_version = 0;
@@ -318,7 +318,9 @@ impl Producer {
     pub fn get_pressure(&self, now: Instant, closing_lag: Duration) -> f64 {
         let (mut delay, mut queued_bytes) = (Duration::ZERO, 0);
         for (shard_index, sender) in self.senders.iter().enumerate() {
-            if let Some(standing_delay) = sender.get_standing_delay(now) {
+            if let Some(standing_delay) =
+                sender.get_standing_delay(now, self.outbox.get_queued_bytes(shard_index))
+            {
                 delay = delay.max(standing_delay);
                 queued_bytes += self.outbox.get_queued_bytes(shard_index);
             }

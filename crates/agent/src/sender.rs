@@ -27,7 +27,11 @@ pub(crate) struct Sender {
     acknowledged_at: Option<Instant>,
     /// The start of the current window, and the lowest delay in it.
     window: Option<(Instant, Duration)>,
+    /// The bytes that were acknowledged in the current window.
+    window_bytes: usize,
     standing_delay: Duration,
+    /// The acknowledged bytes per second, if a standing queue grew in the last window.
+    overloaded_rate: Option<f64>,
 }
 
 impl Sender {
@@ -40,11 +44,16 @@ impl Sender {
     }
 
     /// `delay` is how long the oldest acknowledged record was queued.
-    pub fn record_success(&mut self, now: Instant, delay: Duration) {
+    pub fn record_success(&mut self, now: Instant, delay: Duration, byte_count: usize) {
         (self.is_in_flight, self.error, self.acknowledged_at) = (false, None, Some(now));
         let (start, lowest_delay) = self.window.get_or_insert((now, delay));
         *lowest_delay = delay.min(*lowest_delay);
-        if now.duration_since(*start) >= DELAY_WINDOW {
+        self.window_bytes += byte_count;
+        let elapsed = now.duration_since(*start);
+        if elapsed >= DELAY_WINDOW {
+            let is_growing = (DELAY_WINDOW..*lowest_delay).contains(&self.standing_delay);
+            let rate = std::mem::take(&mut self.window_bytes) as f64 / elapsed.as_secs_f64();
+            self.overloaded_rate = (is_growing && rate > 0.0).then_some(rate);
             self.standing_delay = *lowest_delay;
             self.window = Some((now, delay));
         }
@@ -57,16 +66,22 @@ impl Sender {
         self.retry_at = Some(now + delay);
     }
 
-    /// Returns the delay that every recent record had, or `None` if the shard is down.
-    pub fn get_standing_delay(&self, now: Instant) -> Option<Duration> {
+    /// Returns the delay that every recent record had, or `None` if the shard is down. In a growing
+    /// queue the newest record will wait longer than the oldest did, and its delay is returned.
+    pub fn get_standing_delay(&self, now: Instant, queued_bytes: usize) -> Option<Duration> {
         let is_up =
             self.acknowledged_at.is_some_and(|at| now.duration_since(at) < RESPONSE_TIMEOUT);
-        is_up.then_some(self.standing_delay)
+        let drain_seconds = self.overloaded_rate.map_or(0.0, |rate| queued_bytes as f64 / rate);
+        is_up.then_some(self.standing_delay.max(Duration::from_secs_f64(drain_seconds)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
+    use shadowtee_tee::ShedController;
+
     use super::*;
 
     /// Returns the highest standing delay after acknowledgements at `(time, delay)` milliseconds.
@@ -74,10 +89,30 @@ mod tests {
         let (mut sender, start) = (Sender::default(), Instant::now());
         let delays = acknowledgements.map(|(time, delay)| {
             let now = start + Duration::from_millis(time);
-            sender.record_success(now, Duration::from_millis(delay));
-            sender.get_standing_delay(now).unwrap()
+            sender.record_success(now, Duration::from_millis(delay), 0);
+            sender.get_standing_delay(now, 0).unwrap()
         });
         delays.max().unwrap()
+    }
+
+    #[test]
+    fn shedding_starts_before_a_growing_queue_makes_records_late() {
+        const STEP: Duration = Duration::from_millis(100);
+        const CLOSING_LAG: Duration = Duration::from_secs(10);
+        for offered_count in [160.0, 200.0, 250.0] {
+            let (mut sender, mut controller) = (Sender::default(), ShedController::default());
+            let (mut queue, mut now, mut keep_ratio) = (VecDeque::new(), Instant::now(), 1.0);
+            for _ in 0..1200 {
+                queue.extend(std::iter::repeat_n(now, (offered_count * keep_ratio) as usize));
+                now += STEP;
+                // The shard saves 100 records of one byte per step, and is never idle.
+                let delay = now - queue.drain(..100).next().unwrap();
+                assert!(delay < CLOSING_LAG, "late with {offered_count} records per step");
+                sender.record_success(now, delay, 100);
+                let delay = sender.get_standing_delay(now, queue.len()).unwrap();
+                keep_ratio = controller.update(now, delay.div_duration_f64(CLOSING_LAG).min(1.0));
+            }
+        }
     }
 
     #[test]
