@@ -1,7 +1,7 @@
 //! Starts requests as the scheduler allows, and rebuilds the sessions that predate this attempt.
 
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use shadowtee_capture::{Capture, CaptureKind, DropReason, Timestamp};
 use shadowtee_diff::{Production, format_route};
@@ -13,9 +13,6 @@ use crate::environment::{Environment, Execution, Settlement};
 use crate::intake::{CALL_RETENTION, RecordedRequest};
 use crate::scheduler::{Backlog, Sequence, Step};
 use crate::session::Session;
-
-/// How long a failure that a request has caused may take to be noticed.
-const FAILURE_DETECTION_TIME: Duration = Duration::from_millis(250);
 
 /// An admitted request.
 pub(super) struct Job {
@@ -199,7 +196,8 @@ impl Partition {
         self.suspects.borrow_mut().record_start(id);
         self.suspects.borrow_mut().running_alone = Some(id);
         let result = environment.execute(execution).await?;
-        tokio::time::sleep(FAILURE_DETECTION_TIME).await;
+        let detection_time = self.suspects.borrow().get_detection_time();
+        tokio::time::sleep(detection_time).await;
         environment.read_rows().await?;
         self.suspects.borrow_mut().running_alone = None;
         self.suspects.borrow_mut().record_end(id);

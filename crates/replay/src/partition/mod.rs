@@ -163,7 +163,7 @@ impl Partition {
 
     async fn finalize_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
-            let ended_requests = self.suspects.borrow().get_ended();
+            let ended_requests = self.suspects.borrow().get_ended(Instant::now());
             sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
                 for (sequence, settlement) in environment.finalize_requests().await? {

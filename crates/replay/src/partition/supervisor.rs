@@ -123,6 +123,7 @@ impl Supervisor {
             }
             attempt_count = if last_cursor == Some(state.cursor) { attempt_count + 1 } else { 1 };
             last_cursor = Some(state.cursor);
+            suspects.borrow_mut().begin_attempt(attempt_count);
             tracing::info!("replaying from {}", state.cursor);
             let name = format!("run-{run}-slot-{}", slots.start);
             let context = RunContext::create(self.host.clone(), self.run.clone(), &name, false)?;

@@ -6,14 +6,24 @@
 //! poison request, and is skipped.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shadowtee_capture::CaptureId;
 
+/// How long a failure that a request has caused usually takes to be noticed, at most.
+const USUAL_DETECTION_TIME: Duration = Duration::from_millis(250);
+/// The same on a host that is slow to end a process, as when its disk is busy.
+const SLOW_DETECTION_TIME: Duration = Duration::from_secs(2);
+/// By this attempt at one cursor, a failure that is noticed in the usual time has a suspect.
+const FIRST_ISOLATING_ATTEMPT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Suspects {
-    /// The requests that no health check has followed yet, each with whether it has ended.
-    unchecked: HashMap<CaptureId, bool>,
+    /// The requests that no health check has followed yet, each with the time of its end.
+    unchecked: HashMap<CaptureId, Option<Instant>>,
+    /// How long after its end a request stays unchecked.
+    check_delay: Duration,
     /// The requests that were unchecked at the last failure.
     previously_unchecked: BTreeSet<CaptureId>,
     suspects: BTreeSet<CaptureId>,
@@ -22,18 +32,38 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
+    /// `attempt_count` counts the attempts at one cursor. If their failures had no request in
+    /// common, they were noticed too late, so requests now stay unchecked for longer.
+    pub fn begin_attempt(&mut self, attempt_count: u32) {
+        if attempt_count < FIRST_ISOLATING_ATTEMPT {
+            self.check_delay = Duration::ZERO;
+        } else if self.suspects.is_empty() {
+            self.check_delay = SLOW_DETECTION_TIME;
+        }
+    }
+
+    /// Returns how long to wait for a failure after a suspect has run alone.
+    pub fn get_detection_time(&self) -> Duration {
+        self.check_delay.max(USUAL_DETECTION_TIME)
+    }
+
     pub fn record_start(&mut self, id: CaptureId) {
-        self.unchecked.insert(id, false);
+        self.unchecked.insert(id, None);
     }
 
     pub fn record_end(&mut self, id: CaptureId) {
-        self.unchecked.insert(id, true);
+        self.unchecked.insert(id, Some(Instant::now()));
         self.suspects.remove(&id);
     }
 
     /// Returns the requests that a later successful health check clears.
-    pub fn get_ended(&self) -> Vec<CaptureId> {
-        self.unchecked.iter().filter(|entry| *entry.1).map(|entry| *entry.0).collect()
+    pub fn get_ended(&self, now: Instant) -> Vec<CaptureId> {
+        let is_due = |ended_at: Instant| ended_at + self.check_delay <= now;
+        self.unchecked
+            .iter()
+            .filter(|entry| entry.1.is_some_and(is_due))
+            .map(|entry| *entry.0)
+            .collect()
     }
 
     pub fn clear(&mut self, ids: &[CaptureId]) {
@@ -62,5 +92,26 @@ impl Suspects {
 
     pub fn is_poison(&self, id: CaptureId) -> bool {
         self.poison_requests.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_a_request_whose_failure_is_noticed_after_a_health_check() {
+        let (mut suspects, id) = (Suspects::default(), CaptureId([1; 16]));
+        for attempt_count in 1..=4 {
+            suspects.begin_attempt(attempt_count);
+            suspects.record_start(id);
+            suspects.record_end(id);
+            let checked = suspects.get_ended(Instant::now() + Duration::from_millis(600));
+            suspects.clear(&checked);
+            suspects.end_attempt(true);
+        }
+        suspects.begin_attempt(5);
+        assert!(suspects.is_suspect(id));
+        assert_eq!(suspects.get_detection_time(), SLOW_DETECTION_TIME);
     }
 }
