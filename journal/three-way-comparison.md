@@ -42,6 +42,8 @@ and multipart, and changes no formatting.
 | Two random tokens had `_` at the same index, and were split into words | 4 false mismatches in 5,856 | A term is split only if some word is shared. |
 | The drafted policy tokenized enums (`slot`, `packing`), so neither side took their branches | 89 regressions were a `match` in 3,845 | `policy suggest` keeps fields with few values, and the report lists tokenized inputs as untested. |
 | Without context, the sender's phone number is a literal in the sandbox and a token in the recording | 40% correct | Identifiers are also looked up in masked form. |
+| The token of order 816 in a provider's metadata was 365, an earlier order of that session, and the recorded answer was rewritten to that order | 6 `control_differs` in 23,519, from one request | Values that the call echoes are replaced first, and mapped ones afterwards. |
+| 101 and 1070 had one hash, since XXH3 combines a short input with its seed by XOR | Found by the benchmark of unordered arrays | The seed is hashed first. |
 | Swapping two array elements gave one group for each of their fields | 3 groups for 1 bug | The kind `reordered` |
 
 The fourth is the most dangerous, because the control cannot reveal it: a branch that masking disables
@@ -83,8 +85,8 @@ Each has the same 23,518 requests (seed 1), so the last is not a result on new d
 
 The 403s were taken to be 8-second tokens that expired while a stalled production was answering. They
 did not recur, but no run isolated that cause. Nearly all remaining misses come from attributing rows to
-concurrent requests, and one ambiguous row makes all of a request's row differences inconclusive.
-Marking single rows would raise recall.
+concurrent requests. One ambiguous row then made all of a request's row differences inconclusive. It now
+affects only its table and the columns that can refer to it, and a serial replay settles the rest.
 
 Without context, 84.0% of 5,854 requests were correct, with 97 false mismatches, measured before the last
 change. A code sent by text message is attributed too late to rewrite the request that uses it. The false

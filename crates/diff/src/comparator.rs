@@ -21,7 +21,9 @@ use crate::cause::assign_causes;
 use crate::channel::{RowComparison, compare_calls, compare_responses};
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
 use crate::findings::{Finding, FindingList, Findings};
-use crate::identifier::{AliasStatistics, Rewriter, SessionState, mark_coincidences};
+use crate::identifier::{
+    AliasStatistics, Rewriter, SessionState, echo_generated_values, mark_coincidences,
+};
 use crate::input::{
     Caveats, Effects, Production, Reply, Sides, TextMasker, format_route, is_safe_method,
 };
@@ -169,18 +171,24 @@ impl Comparator {
         requests
     }
 
-    /// Puts the identifiers of `side` into a recorded call. `Content-Length` is not updated.
-    pub fn rewrite_recording(&self, session: &SessionState, side: Side, recording: &mut Exchange) {
-        if session.mapping_count() == 0 {
-            return;
+    /// Returns the answer of `recording` to `call`, with the identifiers of `side`. `Content-Length`
+    /// is not updated.
+    pub fn rewrite_answer(
+        &self,
+        session: &SessionState,
+        side: Side,
+        recording: &Exchange,
+        call: &Request,
+    ) -> Outcome {
+        let mut outcome = recording.outcome.clone();
+        if let Outcome::Response(response) = &mut outcome {
+            // An echoed value comes first, because its token may equal a mapped value by chance.
+            echo_generated_values(&recording.request, call, response);
+            if session.mapping_count() > 0 {
+                Rewriter::new(session, None).rewrite_response(response, side);
+            }
         }
-        let mut rewriter = Rewriter::new(session, None);
-        let requests = rewriter.rewrite_request(&recording.request);
-        recording.request =
-            if side == Side::Candidate { requests.candidate } else { requests.control };
-        if let Outcome::Response(response) = &mut recording.outcome {
-            rewriter.rewrite_response(response, side);
-        }
+        outcome
     }
 
     /// Compares the responses, and learns the identifiers in them and in the calls so far.
@@ -242,7 +250,7 @@ impl Comparator {
         apply_caveats(&mut list.findings, &pending, caveats);
         assign_causes(session, &pending.route, &mut list.findings);
         let differences: Vec<_> = list.findings.into_iter().map(|found| found.difference).collect();
-        let kind = match decide_verdict(&differences, &pending, caveats) {
+        let kind = match decide_verdict(&differences, &pending, candidate, caveats) {
             VerdictKind::Match if has_unverified_rows => {
                 VerdictKind::Inconclusive(InconclusiveReason::UnverifiedRows)
             }
@@ -313,8 +321,15 @@ impl Comparator {
                 false => Disposition::Regression,
             };
             let lowest_serial = &self.lowest_serial;
-            RowComparison { findings: &findings, production, session, disposition, lowest_serial }
-                .compare(control_rows, candidate_rows);
+            RowComparison {
+                findings: &findings,
+                production,
+                session,
+                disposition,
+                ambiguous_tables: &candidate.ambiguous_tables,
+                lowest_serial,
+            }
+            .compare(control_rows, candidate_rows);
             let control_status =
                 pending.control.as_ref().and_then(|side| get_status(&side.outcome));
             if control_status != Some(expected_status)
@@ -386,7 +401,6 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
             _ if caveats.unequal_answers => true,
-            Channel::Rows if caveats.ambiguous_rows => true,
             Channel::Calls if caveats.ambiguous_calls => true,
             // A control would have suffered in the same way as the candidate.
             _ => {
@@ -405,6 +419,7 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
 fn decide_verdict(
     differences: &[Difference],
     pending: &PendingComparison,
+    candidate: &Effects,
     caveats: Caveats,
 ) -> VerdictKind {
     if pending.production.capture.exchange.outcome.response().is_none() {
@@ -423,7 +438,7 @@ fn decide_verdict(
     let reasons = [
         (has_control_failed, InconclusiveReason::ControlFailed),
         (
-            caveats.ambiguous_rows && first.channel == Channel::Rows,
+            !candidate.ambiguous_tables.is_empty() && first.channel == Channel::Rows,
             InconclusiveReason::AmbiguousRows,
         ),
         (caveats.ambiguous_calls || caveats.unequal_answers, InconclusiveReason::AmbiguousCall),

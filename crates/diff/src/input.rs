@@ -1,8 +1,9 @@
 //! What the caller observed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use shadowtee_capture::{Capture, Outcome, Request, RowChange};
+use shadowtee_capture::{Capture, Outcome, Request, RowChange, TableSchema};
 use shadowtee_masking::{Direction, Masker, REDACTED_TEXT};
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
@@ -109,6 +110,9 @@ pub struct Effects {
     pub refusals: Vec<String>,
     /// The committed row changes, in order, or `None` if rows are not observed.
     pub rows: Option<Vec<RowChange>>,
+    /// The tables in which a change, on either side, could belong to this request or to another.
+    /// Only the candidate's list is read.
+    pub ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
 /// An outbound call of the candidate or the control.
@@ -150,8 +154,6 @@ pub struct Caveats {
     /// Production refused a request of the session that had a JSON Web Token, and the replay had to
     /// assume whether its signature was the reason.
     pub assumed_signature: bool,
-    /// A row change could belong to another request.
-    pub ambiguous_rows: bool,
 }
 
 /// Returns `METHOD template`, the route of a verdict.

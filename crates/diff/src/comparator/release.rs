@@ -48,7 +48,7 @@ impl PendingComparison {
         effects: impl IntoIterator<Item = &'a Effects>,
         decode_exchange: impl FnOnce() -> Result<Exchange, Error>,
     ) -> Result<(), Error> {
-        let has_effect = |Effects { calls, refusals, rows }: &Effects| {
+        let has_effect = |Effects { calls, refusals, rows, .. }: &Effects| {
             !(calls.is_empty() && refusals.is_empty() && rows.as_ref().is_none_or(Vec::is_empty))
         };
         let is_needed = !self.list.findings.is_empty()

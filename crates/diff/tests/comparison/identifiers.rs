@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use shadowtee_capture::{Headers, Request};
+use shadowtee_capture::{Exchange, Headers, Request};
 use shadowtee_diff::echo_generated_values;
+use shadowtee_verdict::Side;
 
 use crate::support::*;
 
@@ -165,6 +166,23 @@ fn a_recorded_answer_echoes_the_identifiers_of_the_shadow_call_but_not_its_amoun
     let mut response = outcome.response().unwrap().clone();
     echo_generated_values(&recorded, &shadow, &mut response);
     assert_eq!(response.body, r#"{"amount":7,"metadata":{"order_id":"1000000002"}}"#);
+}
+
+#[test]
+fn an_echoed_token_that_equals_an_earlier_serial_is_not_mapped_to_that_serial() {
+    let session = create_cart();
+    // 7 is the token of production's second cart, and also its first cart.
+    let request = build_request("POST /charges", "cart_id=7");
+    let outcome = respond_ok(r#"{"cart_id":"7"}"#).outcome;
+    let call = build_request("POST /charges", "cart_id=1000000009");
+    let rewrite = |request| {
+        let recording = Exchange { request, outcome: outcome.clone() };
+        let answer =
+            session.comparator.rewrite_answer(&session.state, Side::Candidate, &recording, &call);
+        answer.response().unwrap().body.clone()
+    };
+    assert_eq!(rewrite(request), r#"{"cart_id":"1000000009"}"#);
+    assert_eq!(rewrite(call.clone()), r#"{"cart_id":"1000000002"}"#);
 }
 
 #[test]

@@ -109,15 +109,35 @@ fn nothing_is_blamed_on_the_candidate_after_the_sides_got_different_answers() {
 fn rows_are_not_blamed_on_the_candidate_if_they_are_ambiguous_or_the_control_failed() {
     let row = || write(&[("orders", "", "id=1")]);
     let mut session = Session::new();
-    session.caveats.ambiguous_rows = true;
-    assert_eq!(session.describe("POST /a", [write(&[]), row(), row()]), "match");
     assert_eq!(
-        session.describe("POST /a", [write(&[]), write(&[]), row()]),
+        session.describe("POST /a", [write(&[]), row(), row().with_ambiguous_row()]),
+        "match"
+    );
+    assert_eq!(
+        session.describe("POST /a", [write(&[]), write(&[]), row().with_ambiguous_row()]),
         "ambiguous_rows; orders insert extra (unattributed)"
     );
     assert_eq!(
         Session::new().describe("POST /a", [write(&[]), respond(500, "{}"), row()]),
         "control_differs; orders insert extra (unattributed)"
+    );
+}
+
+#[test]
+fn an_ambiguous_row_excuses_only_its_table_and_references() {
+    let describe = |order| {
+        let control = write(&[("orders", "", "id=1,login_id=7,total=5")]);
+        let candidate =
+            write(&[("orders", "", order), ("logins", "", "id=8")]).with_ambiguous_row();
+        Session::new().describe("POST /a", [write(&[]), control, candidate])
+    };
+    assert_eq!(
+        describe("id=1,login_id=7,total=6"),
+        "mismatch; orders.total changed; logins insert extra (unattributed)"
+    );
+    assert_eq!(
+        describe("id=1,login_id=8,total=5"),
+        "ambiguous_rows; logins insert extra (unattributed); orders.login_id changed (unattributed)"
     );
 }
 

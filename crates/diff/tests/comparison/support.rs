@@ -20,6 +20,7 @@ pub struct Behavior {
     calls: Vec<(Request, u16)>,
     refusals: Vec<String>,
     rows: Vec<RowChange>,
+    ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
 pub fn respond(status: u16, body: &str) -> Behavior {
@@ -34,7 +35,13 @@ pub fn respond_with_type(content_type: &str, body: &str) -> Behavior {
 fn build_behavior(status: u16, content_type: &str, body: &str) -> Behavior {
     let response = Response { status, body: body.to_owned().into(), ..Response::default() };
     let outcome = Outcome::Response(response);
-    let behavior = Behavior { outcome, calls: Vec::new(), refusals: Vec::new(), rows: Vec::new() };
+    let behavior = Behavior {
+        outcome,
+        calls: Vec::new(),
+        refusals: Vec::new(),
+        rows: Vec::new(),
+        ambiguous_tables: Vec::new(),
+    };
     behavior.with_header("content-type", content_type)
 }
 
@@ -132,6 +139,12 @@ impl Behavior {
         self
     }
 
+    /// Marks the change that was added last as one that may be another request's.
+    pub fn with_ambiguous_row(mut self) -> Self {
+        self.ambiguous_tables.extend(self.rows.last().map(|row| row.table.clone()));
+        self
+    }
+
     /// Answers each call with the next unused recording whose path has the same first segment.
     fn observe(&self, recordings: &[Capture]) -> Effects {
         let mut unused: Vec<_> = recordings.iter().enumerate().collect();
@@ -148,6 +161,7 @@ impl Behavior {
             calls: calls.collect(),
             refusals: self.refusals.clone(),
             rows: Some(self.rows.clone()),
+            ambiguous_tables: self.ambiguous_tables.clone(),
         }
     }
 }

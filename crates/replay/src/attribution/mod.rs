@@ -11,10 +11,11 @@ mod tokens;
 mod window;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{Request, Response, RowChange};
+use shadowtee_capture::{Request, Response, RowChange, TableSchema};
 use shadowtee_verdict::Side;
 
 use self::scoring::Choice;
@@ -33,8 +34,8 @@ const MAX_LEARNED_COUNT: usize = 1 << 16;
 pub(crate) struct AttributedEffects {
     /// Indexed by side, each in order.
     pub rows: [Vec<RowChange>; 2],
-    /// Whether a transaction may be wrongly included or missing.
-    pub has_ambiguous_rows: bool,
+    /// The tables of the transactions that may be wrongly included or missing.
+    pub ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
 #[derive(Default)]
@@ -145,7 +146,7 @@ impl Attribution {
         AttributedEffects {
             rows: (window.sides)
                 .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
-            has_ambiguous_rows: window.has_ambiguous_rows,
+            ambiguous_tables: window.ambiguous_tables,
         }
     }
 
@@ -195,7 +196,7 @@ impl Attribution {
             Choice::Late(id) => (id, Some(&mut state.late_shapes)),
             Choice::Ambiguous(ids) => {
                 for &id in &ids {
-                    self.windows.get_mut(id)?.has_ambiguous_rows = true;
+                    self.windows.get_mut(id)?.mark_ambiguous(&effect.changes);
                 }
                 (ids[0], None)
             }

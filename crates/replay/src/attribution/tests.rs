@@ -68,7 +68,7 @@ impl Fixture {
         let get_key = |row: &RowChange| row.new_values[0].clone().unwrap();
         let keys =
             attributed.rows.map(|rows| rows.iter().map(get_key).collect::<Vec<_>>().join(","));
-        keys.join("|") + if attributed.has_ambiguous_rows { "?" } else { "" }
+        keys.join("|") + if attributed.ambiguous_tables.is_empty() { "" } else { "?" }
     }
 }
 

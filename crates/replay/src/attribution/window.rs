@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Instant;
 
-use shadowtee_capture::RowChange;
+use shadowtee_capture::{RowChange, TableSchema};
 
 use super::tokens::{RequestTokens, Shape, WriteHistory, get_row_shape};
 
@@ -53,10 +54,19 @@ pub(super) struct Window {
     /// The next request of the same session.
     pub successor: Option<WindowId>,
     pub sides: [WindowSide; 2],
-    pub has_ambiguous_rows: bool,
+    pub ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
 impl Window {
+    /// Records that the transaction with `changes` may or may not be this request's.
+    pub fn mark_ambiguous(&mut self, changes: &[RowChange]) {
+        for RowChange { table, .. } in changes {
+            if !self.ambiguous_tables.iter().any(|known| Arc::ptr_eq(known, table)) {
+                self.ambiguous_tables.push(table.clone());
+            }
+        }
+    }
+
     /// Returns how many more effects of `shape` the side at `index` has than the other side.
     pub fn get_surplus(&self, index: usize, shape: Shape) -> isize {
         self.sides[index].count_effects(shape) as isize
@@ -82,7 +92,7 @@ impl Windows {
             spec,
             successor: None,
             sides: Default::default(),
-            has_ambiguous_rows: false,
+            ambiguous_tables: Vec::new(),
         }));
         id
     }

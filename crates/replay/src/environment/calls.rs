@@ -114,19 +114,15 @@ impl Environment {
         responder: Responder,
     ) {
         let recording = &parent.recordings[index];
-        let mut exchange = recording.exchange.clone();
-        // An echoed value comes first, because it may equal a mapped one by chance.
-        if let Outcome::Response(response) = &mut exchange.outcome {
-            echo_generated_values(&exchange.request, call, response);
-        }
         let state = parent.session.comparison_state.borrow();
-        self.context.comparator.rewrite_recording(&state, side, &mut exchange);
-        self.sign_answer(&mut exchange.outcome, recording);
-        responder.answer(&exchange.outcome, recording.latency);
+        let mut outcome =
+            self.context.comparator.rewrite_answer(&state, side, &recording.exchange, call);
+        self.sign_answer(&mut outcome, recording);
+        responder.answer(&outcome, recording.latency);
         if let Some(window) = parent.window {
             let mut attribution = self.attribution.borrow_mut();
             attribution.add_request(window, side, call);
-            if let Some(response) = exchange.outcome.response() {
+            if let Some(response) = outcome.response() {
                 attribution.add_answer(window, side, response);
             }
         }

@@ -101,10 +101,11 @@ impl Environment {
     }
 
     /// Moves the rows that attribution found for the request into `open_request.effects`.
-    fn collect_rows(&self, open_request: &mut OpenRequest, request: &mut AnsweredRequest) {
+    fn collect_rows(&self, open_request: &mut OpenRequest) {
         let Some(window) = open_request.window else { return };
         let attributed = self.attribution.borrow_mut().close_window(window);
-        request.caveats.ambiguous_rows = attributed.has_ambiguous_rows;
+        open_request.effects[Side::Candidate as usize].ambiguous_tables =
+            attributed.ambiguous_tables;
         for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
             effects.rows = Some(rows);
         }
@@ -114,7 +115,7 @@ impl Environment {
         let capture_id = request.record.header.id;
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
         self.forget_late_caller(request.session_id, capture_id);
-        self.collect_rows(&mut open_request, &mut request);
+        self.collect_rows(&mut open_request);
         self.close_correlation(&mut open_request, &mut request);
         let was_stalled = self.was_stalled(&open_request, &request);
         let (sequence, mut caveats) = (request.sequence?, request.caveats);

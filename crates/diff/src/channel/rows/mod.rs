@@ -6,6 +6,7 @@
 mod fold;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
@@ -66,6 +67,8 @@ pub(crate) struct RowComparison<'a> {
     pub(crate) session: &'a mut SessionState,
     /// What a difference means. It is not a regression if the control cannot be trusted.
     pub(crate) disposition: Disposition,
+    /// The tables whose changes may be those of another request.
+    pub(crate) ambiguous_tables: &'a [Arc<TableSchema>],
     /// The lowest key that a shadow sequence has produced in this run.
     pub(crate) lowest_serial: &'a AtomicU64,
 }
@@ -170,9 +173,24 @@ impl RowComparison<'_> {
         let field = format!("{} {operation}", format_table_name(row.table));
         self.report(
             &Delta { position: Vec::new(), field, kind, reference, actual },
-            self.disposition.clone(),
+            self.get_disposition(row.table, None),
             None,
         );
+    }
+
+    /// Returns what a difference in `column` of `table`, or in a whole row, means.
+    fn get_disposition(&self, table: &TableSchema, column: Option<&ColumnSchema>) -> Disposition {
+        // A reference may lead to a row that was paired with another request's.
+        let is_reference = column.is_some_and(|column| {
+            column.is_foreign_key || FieldName::from_word(&column.name).is_identifier()
+        });
+        let is_ambiguous = |other: &Arc<TableSchema>| {
+            is_reference || (&other.schema, &other.name) == (&table.schema, &table.name)
+        };
+        match self.ambiguous_tables.iter().any(is_ambiguous) {
+            true => Disposition::Unattributed(Suspect::Replay),
+            false => self.disposition.clone(),
+        }
     }
 
     fn report(&self, delta: &Delta, disposition: Disposition, terms: Option<(&str, &str)>) {
@@ -267,21 +285,21 @@ impl RowComparison<'_> {
             walker.descend(0, &field, |walker| walker.compare(&trees.0, &trees.1));
             // A value that is computed from an old value that already differed proves nothing.
             let was_different = is_counter && increments.is_none() && old_values.0 != old_values.1;
+            let disposition = match self.get_disposition(control.table, Some(column)) {
+                Disposition::Regression
+                    if was_different && column.type_name.starts_with("json") =>
+                {
+                    Disposition::Unattributed(Suspect::State)
+                }
+                disposition => disposition,
+            };
             for delta in walker.finish() {
-                self.judge_delta(
-                    column,
-                    &delta,
-                    was_different && column.type_name.starts_with("json"),
-                );
+                self.judge_delta(column, &delta, disposition.clone());
             }
         }
     }
 
-    fn judge_delta(&mut self, column: &ColumnSchema, delta: &Delta, was_different: bool) {
-        let disposition = match &self.disposition {
-            Disposition::Regression if was_different => Disposition::Unattributed(Suspect::State),
-            disposition => disposition.clone(),
-        };
+    fn judge_delta(&mut self, column: &ColumnSchema, delta: &Delta, disposition: Disposition) {
         let Some((control, candidate)) = delta.as_texts() else {
             return self.report(delta, disposition, None);
         };
