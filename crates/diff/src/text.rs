@@ -32,6 +32,19 @@ impl<'t> Term<'t> {
     }
 }
 
+/// Returns the length of the longest prefix that `left` and `right` share.
+pub(crate) fn get_common_length(left: &[u8], right: &[u8]) -> usize {
+    let (left_blocks, right_blocks) = (left.as_chunks::<16>().0, right.as_chunks::<16>().0);
+    let start =
+        16 * left_blocks.iter().zip(right_blocks).take_while(|(left, right)| left == right).count();
+    start
+        + left[start..]
+            .iter()
+            .zip(&right[start..])
+            .take_while(|(left, right)| left == right)
+            .count()
+}
+
 /// Returns the length of the term at the start of `text`, which is 0 at a separator.
 fn get_term_length(text: &str) -> usize {
     let bytes = text.as_bytes();

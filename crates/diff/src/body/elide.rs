@@ -6,6 +6,11 @@
 
 use std::ops::Range;
 
+use crate::text::get_common_length;
+
+/// The bodies are compared in blocks, so that one that differs early ends the scan of the others.
+const BLOCK_LENGTH: usize = 256;
+
 /// Returns `bodies` without the containers that all of them share, or `None` if they differ in a
 /// key, in their structure or in whitespace. It does not validate them.
 pub(crate) fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
@@ -14,8 +19,15 @@ pub(crate) fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> 
     let mut containers = Vec::new();
     loop {
         let first = *remainders.first()?;
-        let common_length =
-            remainders[1..].iter().map(|other| get_common_length(first, other)).min()?;
+        let mut common_length = 0;
+        for block in first.chunks(BLOCK_LENGTH) {
+            let others = remainders[1..].iter().map(|other| &other[common_length..]);
+            let length = others.map(|other| get_common_length(block, other)).min()?;
+            common_length += length;
+            if length < BLOCK_LENGTH {
+                break;
+            }
+        }
         let shared_length = find_containers(&first[..common_length], &mut containers);
         let is_finished = remainders.iter().all(|remainder| remainder.len() == shared_length);
         for (remainder, output) in remainders.iter_mut().zip(&mut outputs) {
@@ -38,18 +50,6 @@ pub(crate) fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> 
             return Some(outputs);
         }
     }
-}
-
-fn get_common_length(left: &[u8], right: &[u8]) -> usize {
-    let (left_blocks, right_blocks) = (left.as_chunks::<16>().0, right.as_chunks::<16>().0);
-    let start =
-        16 * left_blocks.iter().zip(right_blocks).take_while(|(left, right)| left == right).count();
-    start
-        + left[start..]
-            .iter()
-            .zip(&right[start..])
-            .take_while(|(left, right)| left == right)
-            .count()
 }
 
 fn is_delimiter(byte: u8) -> bool {
