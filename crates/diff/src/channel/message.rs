@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
+use shadowtee_verdict::Side;
 
+use crate::identifier::SessionState;
 use crate::value::{Member, Value};
 
 /// Whether a header describes the transport, the client library or one execution, and so is not
@@ -63,9 +65,24 @@ fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])
     headers.iter().filter(|(name, _)| !is_incidental(name))
 }
 
-/// Whether the compared fields are equal and in the same order.
-pub(super) fn are_headers_identical(left: &Headers, right: &Headers) -> bool {
-    left == right || list_compared_fields(left).eq(list_compared_fields(right))
+/// Whether the compared fields are in the same order, and equal modulo the identifiers of `side`.
+pub(super) fn are_headers_equal(
+    session: &SessionState,
+    side: Side,
+    reference: &Headers,
+    actual: &Headers,
+) -> bool {
+    let mut actual_fields = list_compared_fields(actual);
+    let is_equal = |(name, value)| {
+        actual_fields.next().is_some_and(|field: (&str, &[u8])| {
+            // A cookie that is set again is learned again.
+            field == (name, value)
+                || (field.0 == name
+                    && name != "set-cookie"
+                    && session.is_equal_modulo_identifiers(side, value, field.1))
+        })
+    };
+    list_compared_fields(reference).all(is_equal) && actual_fields.next().is_none()
 }
 
 /// Returns the compared fields other than `Set-Cookie`, sorted by name.

@@ -3,7 +3,7 @@
 use shadowtee_capture::{Failure, Outcome, Response};
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
-use super::message::{are_headers_identical, build_cookies, build_headers};
+use super::message::{are_headers_equal, build_cookies, build_headers};
 use super::walk_side;
 use crate::body::{
     Format, decode, decode_message_body, elide_shared_containers, get_message_format,
@@ -35,17 +35,31 @@ pub(crate) fn compare_responses(
         control_response.is_none() && describe_status(control) != describe_status(candidate)
     });
 
-    let responses: Vec<_> =
-        [Some(expected), candidate_response, control_response].into_iter().flatten().collect();
-    let has_other_head = responses[1..].iter().any(|response| {
-        !are_headers_identical(&response.headers, &expected.headers)
-            || response.trailers != expected.trailers
+    let sides = [(Side::Candidate, candidate_response), (Side::Control, control_response)];
+    let differs = |is_equal: &dyn Fn(Side, &Response) -> bool| {
+        sides.iter().any(|&(side, response)| response.is_some_and(|own| !is_equal(side, own)))
+    };
+    let has_other_head = differs(&|side, response| {
+        are_headers_equal(session, side, &expected.headers, &response.headers)
+            && are_headers_equal(session, side, &expected.trailers, &response.trailers)
     });
-    let has_other_body = responses[1..].iter().any(|response| response.body != expected.body);
+    let has_other_body = differs(&|side, response| {
+        session.is_equal_modulo_identifiers(side, &expected.body, &response.body)
+    });
     if !has_other_head && !has_other_body {
         return has_other_status;
     }
     // Only the parts that are not identical on all sides are decoded.
+    let mut responses = vec![expected];
+    let tree_indexes = sides.map(|(_, response)| {
+        let is_identical = |other: &&Response| {
+            !has_other_head && response.is_some_and(|response| other.body == response.body)
+        };
+        responses.iter().position(is_identical).or_else(|| {
+            responses.push(response?);
+            Some(responses.len() - 1)
+        })
+    });
     // Elision assumes that elements correspond by index.
     let can_elide = has_other_body && !findings.rules.has_unordered_array(findings.route);
     let elided_bodies = can_elide.then(|| elide_bodies(&responses)).flatten();
@@ -57,14 +71,14 @@ pub(crate) fn compare_responses(
         .iter()
         .map(|response| build_tree(bodies.next(), has_other_head.then_some(response)))
         .collect();
-    let mut side_trees = trees[1..].iter();
-    let [candidate_deltas, control_deltas] =
-        [(Side::Candidate, candidate_response), (Side::Control, control_response)].map(
-            |(side, response)| {
-                let tree = response.and_then(|_| side_trees.next())?;
-                Some(walk_side(findings, session, side, |walker| walker.compare(&trees[0], tree)))
-            },
-        );
+    let [candidate_deltas, control_deltas] = [0, 1].map(|side_index| {
+        Some(match tree_indexes[side_index]? {
+            0 => Vec::new(),
+            index => walk_side(findings, session, sides[side_index].0, |walker| {
+                walker.compare(&trees[0], &trees[index]);
+            }),
+        })
+    });
     let control = match (&control_deltas, control) {
         (Some(deltas), _) => Control::Deltas(deltas),
         (None, Some(_)) => Control::Unusable,

@@ -1,5 +1,6 @@
 //! Generated identifiers: how they are recognized, remembered and rewritten.
 
+mod equality;
 mod name;
 mod rewrite;
 mod session;

@@ -86,6 +86,22 @@ fn a_known_identifier_must_come_back_unchanged() {
 }
 
 #[test]
+fn a_known_identifier_excuses_only_a_whole_term_of_its_own_side() {
+    for (values, expected) in [
+        (["[7,7]", "[1000000001,7]", "[1000000002,1000000002]"], "match"),
+        (["[7,5]", "[1000000001,5]", "[1000000002,6]"], "mismatch; body[] changed"),
+        (["[7]", "[1000000001]", "[1000000002,123]"], "mismatch; body[] extra"),
+        (["[7]", "[1000000001]", "[1000000001]"], "mismatch; body[] changed"),
+        (["[7.5]", "[7.5]", "[1000000002.5]"], "mismatch; body[] changed"),
+        (["[0.7]", "[0.7]", "[0.1000000002]"], "mismatch; body[] changed"),
+        (["[57]", "[57]", "[51000000002]"], "mismatch; body[] changed"),
+        ([r#"["7"]"#, r#"["7"]"#, "[1000000002]"], "mismatch; body[] type_changed"),
+    ] {
+        assert_eq!(create_cart().describe("GET /a", fill("$", values)), expected, "{values:?}");
+    }
+}
+
+#[test]
 fn a_reused_identifier_is_a_mismatch() {
     let sides = fill(r#"{"id":$}"#, ["8", "1000000005", "1000000002"]);
     assert_eq!(create_cart().describe("POST /carts", sides), "mismatch; body.id changed");
