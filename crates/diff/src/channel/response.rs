@@ -11,7 +11,7 @@ use crate::body::{
 use crate::findings::{Findings, Judgement};
 use crate::identifier::SessionState;
 use crate::input::Production;
-use crate::judge::{Control, Judge};
+use crate::judge::{Control, Judge, remove_masked_literals};
 use crate::value::Value;
 use crate::walk::{Delta, Operand};
 
@@ -71,7 +71,7 @@ pub(crate) fn compare_responses(
         .iter()
         .map(|response| build_tree(bodies.next(), has_other_head.then_some(response)))
         .collect();
-    let [candidate_deltas, control_deltas] = [0, 1].map(|side_index| {
+    let [mut candidate_deltas, mut control_deltas] = [0, 1].map(|side_index| {
         Some(match tree_indexes[side_index]? {
             0 => Vec::new(),
             index => walk_side(findings, session, sides[side_index].0, |walker| {
@@ -79,6 +79,9 @@ pub(crate) fn compare_responses(
             }),
         })
     });
+    if let Some(deltas) = &mut candidate_deltas {
+        remove_masked_literals(findings.masker, production, deltas, control_deltas.as_mut());
+    }
     let control = match (&control_deltas, control) {
         (Some(deltas), _) => Control::Deltas(deltas),
         (None, Some(_)) => Control::Unusable,

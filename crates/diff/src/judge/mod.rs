@@ -1,5 +1,6 @@
 //! The three-way judgement: which of the candidate's deltas from production are its own.
 
+mod literals;
 mod variation;
 
 use std::cell::{LazyCell, OnceCell};
@@ -8,6 +9,7 @@ use percent_encoding::percent_decode_str;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
+pub(crate) use self::literals::remove_masked_literals;
 use self::variation::MIN_CREDENTIAL_LENGTH;
 use crate::findings::{Findings, Judgement};
 use crate::identifier::{FieldName, Generated, NewMapping, SessionState};

@@ -285,7 +285,7 @@ fn is_name_based_uuid(uuid: &str) -> bool {
     matches!(uuid.as_bytes()[14], b'3' | b'5')
 }
 
-fn is_long_cookie(delta: &Delta) -> bool {
+pub(super) fn is_long_cookie(delta: &Delta) -> bool {
     delta.field.starts_with("cookies.")
         && delta.field.ends_with(".value")
         && delta.as_texts().is_some_and(|(reference, actual)| {
