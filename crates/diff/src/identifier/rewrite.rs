@@ -19,6 +19,8 @@ use crate::value::is_digits;
 const UUID_LENGTH: usize = 36;
 /// An integer with this many digits is unlikely to equal another entity's key by chance.
 const DISTINCTIVE_DIGIT_COUNT: usize = 6;
+/// Each identifier that is not one term needs a search of its own, so only the newest get one.
+const MAX_SEPARATED_COUNT: usize = 32;
 const ALIAS_BUCKET_COUNT: usize = 4096;
 const SKIPPED_HEADER_PREFIXES: &[&str] =
     &["accept", "baggage", "content-", "sec-", "trace", "user-agent", "x-forwarded-"];
@@ -65,7 +67,7 @@ pub(crate) struct Rewriter<'a> {
     /// Bit `n % 64` is set if an identifier has `n` bytes.
     length_mask: u64,
     /// The namespaces of the newest mappings.
-    namespaces: Vec<Namespace>,
+    namespaces: &'a [Namespace],
     /// The indexes of the mappings that have separators.
     separated_indexes: Vec<usize>,
     /// The indexes of the mappings that were applied.
@@ -83,24 +85,14 @@ fn percent_encode(text: &str) -> String {
 impl<'a> Rewriter<'a> {
     /// Without `aliases`, the result depends on the session alone.
     pub(crate) fn new(session: &'a SessionState, aliases: Option<&'a AliasStatistics>) -> Self {
-        let (length_mask, namespaces, separated_indexes, used_indexes) = Default::default();
-        let mut rewriter =
-            Self { session, aliases, length_mask, namespaces, separated_indexes, used_indexes };
-        for (index, mapping) in session.mappings().iter().enumerate().rev() {
-            let length = mapping.production().len();
-            rewriter.length_mask |= 1 << (length % 64);
-            if mapping.has_separators && rewriter.separated_indexes.len() < 32 {
-                rewriter.separated_indexes.push(index);
-            }
-            if let Some(namespace) = mapping.namespace
-                && length > 0
-                && rewriter.namespaces.len() < 16
-                && !rewriter.namespaces.contains(&namespace)
-            {
-                rewriter.namespaces.push(namespace);
-            }
+        Self {
+            session,
+            aliases,
+            length_mask: session.data().map_or(0, |data| data.length_mask),
+            namespaces: session.data().map_or(&[], |data| &data.namespaces),
+            separated_indexes: session.list_separated_indexes().take(MAX_SEPARATED_COUNT).collect(),
+            used_indexes: Vec::new(),
         }
-        rewriter
     }
 
     pub(crate) fn rewrite_request(&mut self, request: &Request) -> Sides<Request> {

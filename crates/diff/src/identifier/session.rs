@@ -12,6 +12,7 @@ const MAX_MAPPING_COUNT: usize = 1024;
 const MAX_MAPPING_BYTES: usize = 128 << 10;
 const MAX_IDENTIFIER_BYTES: usize = 8 << 10;
 const MAX_NEW_SERIAL_COUNT: usize = 64;
+const MAX_NAMESPACE_COUNT: usize = 16;
 
 /// A session's identifier mappings and first causes. It allocates nothing while it is empty.
 #[derive(Clone, Debug, Default)]
@@ -21,7 +22,13 @@ pub struct SessionState(Option<Box<SessionData>>);
 pub(crate) struct SessionData {
     /// Oldest first.
     mappings: Vec<Mapping>,
+    /// [`TAG_LENGTH`] bytes for each mapping, so that a lookup is one vectorized scan.
+    tags: Vec<u8>,
     mapping_bytes: usize,
+    /// Bit `n % 64` is set if a production value has had `n` bytes.
+    pub(crate) length_mask: u64,
+    /// The namespaces of the newest mappings, newest first.
+    pub(crate) namespaces: Vec<Namespace>,
     /// Production's values of the serials that were learned lately.
     new_serials: Vec<u64>,
     pub(crate) causes: Vec<Cause>,
@@ -57,12 +64,9 @@ impl<'a> NewMapping<'a> {
 pub(crate) struct Mapping {
     /// Production's, the control's and the candidate's value, concatenated.
     text: Box<str>,
-    hashes: [u16; 3],
     lengths: [u16; 2],
     pub(crate) namespace: Option<Namespace>,
     pub(crate) is_namespace_inferred: bool,
-    /// Whether production's value has characters that end a term.
-    pub(crate) has_separators: bool,
     /// Whether a request contained the value since eviction last passed over it.
     was_used: bool,
     /// A Bloom filter of the names under which production's value occurred before it was generated.
@@ -70,6 +74,11 @@ pub(crate) struct Mapping {
 }
 
 const PRODUCTION: usize = 0;
+/// A tag is a hash of the value in each column, then [`SEPARATED_TAG`] or 0.
+const TAG_LENGTH: usize = 4;
+const SEPARATED_COLUMN: usize = 3;
+/// Marks a production value that has characters that end a term.
+const SEPARATED_TAG: u8 = 1;
 
 fn get_column(side: Side) -> usize {
     match side {
@@ -78,8 +87,9 @@ fn get_column(side: Side) -> usize {
     }
 }
 
-fn hash_text(text: &str) -> u16 {
-    xxh3_64(text.as_bytes()) as u16
+/// The hash is neither of the bytes in the last column, which are frequent.
+fn hash_text(text: &str) -> u8 {
+    (xxh3_64(text.as_bytes()) as u8).max(SEPARATED_TAG + 1)
 }
 
 /// Returns the bits of `alias` in a Bloom filter.
@@ -129,12 +139,23 @@ impl SessionState {
 
     /// Iterates over the indexes and mappings that have `value` in `column`, newest first.
     fn find(&self, column: usize, value: &str) -> impl Iterator<Item = (usize, &Mapping)> + Clone {
-        let hash = hash_text(value);
-        self.mappings().iter().enumerate().rev().filter(move |(_, mapping)| {
-            mapping.hashes[column] == hash
-                && !value.is_empty()
-                && mapping.get_value(column) == value
-        })
+        (self.find_tags(column, hash_text(value)))
+            .map(|index| (index, &self.mappings()[index]))
+            .filter(move |(_, mapping)| !value.is_empty() && mapping.get_value(column) == value)
+    }
+
+    /// Iterates over the indexes of the mappings whose tag has `byte` in `column`, newest first.
+    fn find_tags(&self, column: usize, byte: u8) -> impl Iterator<Item = usize> + Clone {
+        let tags = self.data().map_or(&[][..], |data| &data.tags);
+        let offsets = memchr::memchr_iter(byte, tags).rev();
+        offsets
+            .filter(move |offset| offset % TAG_LENGTH == column)
+            .map(|offset| offset / TAG_LENGTH)
+    }
+
+    /// Iterates over the indexes of the mappings that are not one term, newest first.
+    pub(crate) fn list_separated_indexes(&self) -> impl Iterator<Item = usize> {
+        self.find_tags(SEPARATED_COLUMN, SEPARATED_TAG)
     }
 
     pub(crate) fn find_by_production(
@@ -210,13 +231,20 @@ impl SessionState {
         while data.mappings.len() >= MAX_MAPPING_COUNT || data.mapping_bytes > MAX_MAPPING_BYTES {
             data.evict_mapping();
         }
+        let is_term = mapping.production.bytes().all(super::rewrite::is_term_byte);
+        let [production, control, candidate] = values.map(hash_text);
+        data.tags.extend([production, control, candidate, if is_term { 0 } else { SEPARATED_TAG }]);
+        data.length_mask |= 1 << (mapping.production.len() % 64);
+        if let Some(namespace) = mapping.namespace.filter(|_| !mapping.production.is_empty()) {
+            data.namespaces.retain(|&known| known != namespace);
+            data.namespaces.truncate(MAX_NAMESPACE_COUNT - 1);
+            data.namespaces.insert(0, namespace);
+        }
         data.mappings.push(Mapping {
             text,
-            hashes: values.map(hash_text),
             lengths: [values[0].len() as u16, values[1].len() as u16],
             namespace: mapping.namespace,
             is_namespace_inferred: mapping.is_namespace_inferred,
-            has_separators: !mapping.production.bytes().all(super::rewrite::is_term_byte),
             was_used: false,
             coincident_aliases: 0,
         });
@@ -230,6 +258,8 @@ impl SessionData {
         let used_count = self.mappings.iter().take_while(|mapping| mapping.was_used).count();
         self.mappings[..used_count].iter_mut().for_each(|mapping| mapping.was_used = false);
         self.mappings.rotate_left(used_count);
+        self.tags.rotate_left(used_count * TAG_LENGTH);
+        self.tags.drain(..TAG_LENGTH);
         self.mapping_bytes -= self.mappings.remove(0).text.len();
     }
 }

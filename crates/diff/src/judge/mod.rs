@@ -52,6 +52,12 @@ pub(crate) struct Judge<'a> {
     pub(crate) control: Control<'a>,
 }
 
+/// Like [`find_delta`]. The sides usually differ at the same positions, so `hint` is tried first.
+fn find_delta_near(deltas: &[Delta], position: &[u64], hint: usize) -> Option<usize> {
+    let is_at_hint = deltas.get(hint).is_some_and(|delta| delta.position == position);
+    if is_at_hint { Some(hint) } else { find_delta(deltas, position) }
+}
+
 fn find_delta(deltas: &[Delta], position: &[u64]) -> Option<usize> {
     deltas.binary_search_by(|delta| delta.position.as_slice().cmp(position)).ok()
 }
@@ -61,11 +67,18 @@ impl<'a> Judge<'a> {
     /// Returns whether the control has a difference from production that the candidate lacks.
     pub(crate) fn judge(&self, session: &mut SessionState, deltas: &'a [Delta<'a>]) -> bool {
         let witnesses = if let Control::Deltas(control) = self.control { control } else { deltas };
-        let mut terms: Vec<_> =
-            deltas.iter().map(|delta| self.resolve(session, delta, Side::Candidate)).collect();
+        let witness_indexes: Vec<_> = (deltas.iter().enumerate())
+            .map(|(index, delta)| find_delta_near(witnesses, &delta.position, index))
+            .collect();
+        let mut terms: Vec<_> = (deltas.iter().zip(&witness_indexes))
+            .map(|(delta, witness_index)| {
+                let is_confirmed = witness_index.is_none() && self.is_confirmed_by_control(delta);
+                self.resolve(session, delta, Side::Candidate, is_confirmed)
+            })
+            .collect();
         let mut variations = Vec::new();
         for (delta_index, witness) in witnesses.iter().enumerate() {
-            let counterpart = find_delta(deltas, &witness.position);
+            let counterpart = find_delta_near(deltas, &witness.position, delta_index);
             if counterpart.is_none() {
                 self.report_token_collision(witness);
             }
@@ -83,8 +96,8 @@ impl<'a> Judge<'a> {
                 || !self.is_mapped(session, &found.term, self.get_witness_side())
         });
         self.learn_compound_values(session, deltas, witnesses, &variations);
-        for (delta, terms) in deltas.iter().zip(&terms) {
-            self.judge_delta(session, delta, terms, witnesses, &variations);
+        for ((delta, terms), witness_index) in deltas.iter().zip(&terms).zip(witness_indexes) {
+            self.judge_delta(session, delta, terms, witness_index, &variations);
         }
 
         let is_shared = |witness: &Delta| {
@@ -147,7 +160,13 @@ impl<'a> Judge<'a> {
     }
 
     /// Returns the terms of `delta` that are neither masked nor mapped forms of production's.
-    fn resolve(&self, session: &SessionState, delta: &'a Delta<'a>, side: Side) -> Vec<Term<'a>> {
+    fn resolve(
+        &self,
+        session: &SessionState,
+        delta: &'a Delta<'a>,
+        side: Side,
+        is_confirmed_by_control: bool,
+    ) -> Vec<Term<'a>> {
         let Some((reference, actual)) = delta.as_texts() else {
             return Vec::new();
         };
@@ -157,7 +176,7 @@ impl<'a> Judge<'a> {
         }
         // The control produced production's text itself, so it is not a masked literal. A wrong
         // four-digit amount has production's as its token once in 9,000 times.
-        if self.is_confirmed_by_control(delta) {
+        if is_confirmed_by_control {
             let mut is_mapped = |term: &Term| self.is_mapped(session, term, side);
             return align_terms(reference, actual, &mut is_mapped).unwrap_or_else(|| vec![whole]);
         }
@@ -202,10 +221,9 @@ impl<'a> Judge<'a> {
         session: &mut SessionState,
         delta: &Delta,
         terms: &[Term],
-        witnesses: &[Delta],
+        witness_index: Option<usize>,
         variations: &[Variation],
     ) {
-        let witness_index = find_delta(witnesses, &delta.position);
         let start = variations.partition_point(|found| Some(found.delta_index) < witness_index);
         let end = variations.partition_point(|found| Some(found.delta_index) <= witness_index);
         // The first term that is wrong, and whether the control is wrong there too.

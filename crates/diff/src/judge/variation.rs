@@ -39,7 +39,7 @@ impl<'a> Judge<'a> {
             Variation { delta_index, term, is_whole, candidate, generated, is_conforming: false }
         };
         let terms = match self.control {
-            Control::Deltas(_) => self.resolve(session, witness, Side::Control),
+            Control::Deltas(_) => self.resolve(session, witness, Side::Control, false),
             _ => candidate_terms.to_vec(),
         };
         let variations: Vec<_> = terms
