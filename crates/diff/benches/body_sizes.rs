@@ -109,6 +109,14 @@ const CASES: &[Case] = &[
         ..JSON_ARRAY
     },
     Case {
+        name: "JSON, one known ID",
+        format_element: |element, name| {
+            let id = if element.index == 0 { element.format_serial(0) } else { element.index + 1 };
+            format!(r#"{{"id":{id},"name":"{name}"}}"#)
+        },
+        ..JSON_ARRAY
+    },
+    Case {
         name: "JSON, one element missing",
         format_element: |element, name| {
             let product = format_product(element.index, name, false);

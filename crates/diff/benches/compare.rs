@@ -43,6 +43,8 @@ fn main() {
     let build_sides = |totals: [u64; 3]| {
         [0, 1, 2].map(|side| build_outcome(ORDER_IDS[side], 10 * side, totals[side]))
     };
+    let sides = ORDER_IDS.map(|order_id| build_outcome(order_id, 0, 9000));
+    measure("known identifier", sides, VerdictKind::Match);
     measure("generated identifier and time", build_sides([9000; 3]), VerdictKind::Match);
     measure("wrong total", build_sides([9000, 9000, 8750]), VerdictKind::Mismatch);
 }
