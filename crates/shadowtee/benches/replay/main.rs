@@ -1,11 +1,13 @@
 //! Measures a real worker: compared requests per second of its CPU and its interceptors', and with
-//! `--memory` its memory per live session. The last line of the output is JSON.
+//! `--memory` its memory per live session. `--reports` times the readers of its results instead.
+//! The last line of the output is JSON.
 //!
-//!     cargo bench -p shadowtee --bench replay -- [--memory] [--session-count N]
+//!     cargo bench -p shadowtee --bench replay -- [--memory | --reports N...] [--session-count N]
 
 #[allow(dead_code)]
 #[path = "../../tests/replay/cluster.rs"]
 mod cluster;
+mod reports;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -42,6 +44,9 @@ struct Arguments {
     /// Keeps every session live, and reports memory instead of speed.
     #[arg(long)]
     memory: bool,
+    /// Times reports, pages and exports over runs with these numbers of verdicts.
+    #[arg(long, num_args = 1.., value_name = "VERDICT_COUNT")]
+    reports: Vec<u64>,
     /// Other `shadowtee` binaries whose workers are measured in turn with this one.
     #[arg(long)]
     baseline: Vec<String>,
@@ -57,7 +62,7 @@ fn main() {
     if !arguments.serve.is_empty() {
         return workload::serve(&arguments.serve);
     }
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster(!arguments.reports.is_empty());
     let traffic = Traffic {
         first_session: 0,
         session_count: arguments.session_count,
@@ -71,6 +76,9 @@ fn main() {
     }
     cluster.read_output(&["run", "start"]);
     let wrong_count = traffic.send(cluster.gateway);
+    if !arguments.reports.is_empty() {
+        return println!("{}", reports::measure_reports(&mut cluster, &arguments.reports));
+    }
     cluster.read_output(&["run", "stop"]);
     cluster.read_output(&["run", "stop", "--cancel"]);
 
@@ -99,7 +107,7 @@ fn main() {
     println!("{result}");
 }
 
-fn start_cluster() -> Cluster {
+fn start_cluster(has_ui: bool) -> Cluster {
     let mut cluster = Cluster::create();
     let program = std::env::current_exe().unwrap().display().to_string();
     let (service, provider) = (allocate_address(), allocate_address());
@@ -118,6 +126,10 @@ fn start_cluster() -> Cluster {
          replay.idle_timeout = '{SESSION_LIFETIME:?}'
          replay.max_age = '{SESSION_LIFETIME:?}'\n",
     );
+    if has_ui {
+        settings += "cluster.credentials_directory = 'credentials'\n";
+        settings += &format!("controller.only.ui_listen = '{}'\n", allocate_address());
+    }
     for variant in ["correct", "faulty"] {
         settings += &format!(
             "[service.{variant}]

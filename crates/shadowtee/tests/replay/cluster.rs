@@ -75,7 +75,7 @@ impl Cluster {
         std::fs::write(self.path().join("workers.toml"), [workers, &config].concat()).unwrap();
         std::fs::write(self.path().join("shadowtee.toml"), config).unwrap();
         std::fs::write(self.path().join("policy.toml"), policy).unwrap();
-        self.read_output(&["key", "generate", "masking.key"]);
+        self.read_output(&["init"]);
         let mut command = self.build_own_command(&["up", "--no-run", "--json"]);
         let stdout = self.spawn("up", command.stdout(Stdio::piped())).stdout.take().unwrap();
         assert!(BufReader::new(stdout).lines().next().is_some(), "`shadowtee up` failed");
