@@ -2,6 +2,7 @@
 //! per automaton, however many rules there are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
@@ -26,15 +27,15 @@ pub(super) struct State {
 }
 
 /// State 0 is the start.
-#[derive(Debug)]
-pub struct Automaton(pub(super) Vec<State>);
+#[derive(Clone, Debug)]
+pub struct Automaton(pub(super) Arc<[State]>);
 
 /// The pairs of a rule's index and the number of its segments that have matched.
 type Positions = BTreeSet<(usize, usize)>;
 
 impl Default for Automaton {
     fn default() -> Self {
-        Self(vec![State::default()])
+        Self([State::default()].into())
     }
 }
 
@@ -103,6 +104,6 @@ impl Automaton {
                 return None;
             }
         }
-        Some(Self(states))
+        Some(Self(states.into()))
     }
 }

@@ -86,7 +86,7 @@ pub(crate) struct Rule {
 }
 
 /// The rules of one section of the file, with those of the presets that apply to it.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct RuleSet {
     /// The section's TOML key. Empty for a preset's route.
     pub name: String,
@@ -233,13 +233,18 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
             check_result(preset.ok_or("the presets are http, stripe and twilio"), "presets", name)?;
         let preset: PolicyFile = parse_toml(Path::new(name), text).expect("the presets are valid");
         let rules = preset.shared.parse_rules(name, Scope::Shared, Level::Preset)?;
-        for text in preset.outbound.keys() {
-            let pattern = check_result(RoutePattern::parse(text), name, text)?;
-            let rules = compile_rules(String::new(), rules.clone())?;
-            preset_routes.push(Route { direction: Direction::Outbound, pattern, rules });
-        }
         if preset.outbound.is_empty() {
             shared_rules.extend(rules);
+            continue;
+        }
+        let rules = compile_rules(String::new(), rules)?;
+        for text in preset.outbound.keys() {
+            let pattern = check_result(RoutePattern::parse(text), name, text)?;
+            preset_routes.push(Route {
+                direction: Direction::Outbound,
+                pattern,
+                rules: rules.clone(),
+            });
         }
     }
     preset_routes.sort_by_cached_key(|route| route.pattern.get_precedence());
