@@ -34,7 +34,8 @@ pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
 pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
     Method::new("log.append", &[Role::Agent]).idempotent();
 pub(crate) const GET_DICTIONARY: ShardMethod<DictionaryId, Option<Bytes>> =
-    Method::new("log.get_dictionary", &[Role::Agent, Role::Worker, Role::Admin]).idempotent();
+    Method::new("log.get_dictionary", &[Role::Agent, Role::Worker, Role::Controller, Role::Admin])
+        .idempotent();
 pub(crate) const READ: ShardMethod<ReadRequest, RecordPage> =
     Method::new("log.read", READERS).idempotent();
 pub(crate) const LOOK_UP: ShardMethod<LookupRequest, RecordPage> =

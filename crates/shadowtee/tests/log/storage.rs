@@ -1,9 +1,10 @@
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, RunId, ShardId, SlotRange, Timestamp};
 use shadowtee_log::{Ledger, PartitionId, TimeRange, sum_ledgers};
+use shadowtee_rpc::Role;
 use shadowtee_testing::wait_until_ok;
 
-use crate::cluster::{Cluster, LOG_NODES};
+use crate::cluster::{Cluster, LOG_NODES, create_client};
 use crate::traffic::*;
 
 #[tokio::test]
@@ -136,7 +137,9 @@ async fn retention_purges_a_dictionary_after_its_last_record() {
     })
     .await;
     traffic.stop();
-    wait_until_ok(async || match cluster.log.get_dictionary(first_id.unwrap()).await {
+    // The controller decodes captures for the UI.
+    let controller = create_client(&cluster.config, Role::Controller);
+    wait_until_ok(async || match controller.get_dictionary(first_id.unwrap()).await {
         Ok(None) => Ok(()),
         _ => Err("the dictionary is still stored".into()),
     })
