@@ -63,3 +63,9 @@ overlay. It is now settled on other overlays.
 
 The second replay has only those sessions, so a difference that needs concurrency does not recur in it.
 Its failure never restarts the partition: it has a context and a thread of its own.
+
+The first version replayed only the request whose rows differed. Its test failed on a loaded machine with
+no mismatch at all: the extra row had gone to another contender, which the serial replay cleared, while the
+request that wrote it had one row on each side and matched. So "an ambiguous transaction never changes a
+match" was wrong. A match with an ambiguous transaction now waits for the other contenders, and is
+replayed too if the rows of any of them differ.

@@ -4,6 +4,7 @@
 //! at its time, and those that ended less than `call_window` earlier. The one whose messages contain
 //! the most of the effect's values wins. A close result is ambiguous.
 
+mod dispute;
 mod scoring;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod tokens;
 mod window;
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +20,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{Request, Response, RowChange, TableSchema};
 use shadowtee_verdict::Side;
 
+pub(crate) use self::dispute::{Dispute, DisputedMatches};
 use self::scoring::Choice;
 pub(crate) use self::tokens::WriteHistory;
 use self::tokens::{Shape, TokenHash};
@@ -36,6 +39,8 @@ pub(crate) struct AttributedEffects {
     pub rows: [Vec<RowChange>; 2],
     /// The tables of the transactions that may be wrongly included or missing.
     pub ambiguous_tables: Vec<Arc<TableSchema>>,
+    /// One for each of those transactions.
+    pub disputes: Vec<Rc<Dispute>>,
 }
 
 #[derive(Default)]
@@ -143,10 +148,12 @@ impl Attribution {
                 }
             }
         }
+        window.disputes.iter().for_each(|dispute| dispute.close_contender());
         AttributedEffects {
             rows: (window.sides)
                 .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
             ambiguous_tables: window.ambiguous_tables,
+            disputes: window.disputes,
         }
     }
 
@@ -195,8 +202,9 @@ impl Attribution {
             Choice::InFlight(id) => (id, Some(&mut state.known_shapes)),
             Choice::Late(id) => (id, Some(&mut state.late_shapes)),
             Choice::Ambiguous(ids) => {
+                let dispute = Dispute::new(ids.len());
                 for &id in &ids {
-                    self.windows.get_mut(id)?.mark_ambiguous(&effect.changes);
+                    self.windows.get_mut(id)?.mark_ambiguous(&effect.changes, dispute.clone());
                 }
                 (ids[0], None)
             }

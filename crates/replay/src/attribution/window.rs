@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use shadowtee_capture::{RowChange, TableSchema};
 
+use super::Dispute;
 use super::tokens::{RequestTokens, Shape, WriteHistory, get_row_shape};
 
 /// Identifies a request within one [`Attribution`](super::Attribution).
@@ -55,11 +56,13 @@ pub(super) struct Window {
     pub successor: Option<WindowId>,
     pub sides: [WindowSide; 2],
     pub ambiguous_tables: Vec<Arc<TableSchema>>,
+    pub disputes: Vec<Rc<Dispute>>,
 }
 
 impl Window {
     /// Records that the transaction with `changes` may or may not be this request's.
-    pub fn mark_ambiguous(&mut self, changes: &[RowChange]) {
+    pub fn mark_ambiguous(&mut self, changes: &[RowChange], dispute: Rc<Dispute>) {
+        self.disputes.push(dispute);
         for RowChange { table, .. } in changes {
             if !self.ambiguous_tables.iter().any(|known| Arc::ptr_eq(known, table)) {
                 self.ambiguous_tables.push(table.clone());
@@ -93,6 +96,7 @@ impl Windows {
             successor: None,
             sides: Default::default(),
             ambiguous_tables: Vec::new(),
+            disputes: Vec::new(),
         }));
         id
     }

@@ -1,16 +1,20 @@
 //! Turns answered requests into verdicts once their call windows have closed.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
 use shadowtee_diff::{CallAnswer, Production};
 use shadowtee_interceptor::Delay;
-use shadowtee_verdict::{Comparison, InconclusiveReason, Side, Verdict, VerdictKind};
+use shadowtee_verdict::{
+    Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, Verdict, VerdictKind,
+};
 
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
+use crate::attribution::Dispute;
 use crate::scheduler::Sequence;
 
 /// A verdict waits at least this long, so that a failure of the sandbox is noticed before the
@@ -36,7 +40,18 @@ impl Environment {
         };
         let mut answered_requests = self.answered_requests.borrow_mut();
         let due_requests = std::iter::from_fn(|| answered_requests.pop_front_if(is_due));
-        Ok(due_requests.filter_map(|request| self.finalize_request(request)).collect())
+        let mut settlements: Vec<_> =
+            due_requests.filter_map(|request| self.finalize_request(request)).collect();
+        for ((sequence, mut request), is_ambiguous) in
+            self.disputed_matches.borrow_mut().take_decided()
+        {
+            if is_ambiguous {
+                request.comparison.verdict.kind =
+                    VerdictKind::Inconclusive(InconclusiveReason::AmbiguousRows);
+            }
+            settlements.push((sequence, Settlement::Compared(request)));
+        }
+        Ok(settlements)
     }
 
     /// Attributes what both databases have committed. Success also proves that they are running.
@@ -101,21 +116,23 @@ impl Environment {
     }
 
     /// Moves the rows that attribution found for the request into `open_request.effects`.
-    fn collect_rows(&self, open_request: &mut OpenRequest) {
-        let Some(window) = open_request.window else { return };
+    /// Returns the disputes in which the request is a contender.
+    fn collect_rows(&self, open_request: &mut OpenRequest) -> Vec<Rc<Dispute>> {
+        let Some(window) = open_request.window else { return Vec::new() };
         let attributed = self.attribution.borrow_mut().close_window(window);
         open_request.effects[Side::Candidate as usize].ambiguous_tables =
             attributed.ambiguous_tables;
         for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
             effects.rows = Some(rows);
         }
+        attributed.disputes
     }
 
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
         let capture_id = request.record.header.id;
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
         self.forget_late_caller(request.session_id, capture_id);
-        self.collect_rows(&mut open_request);
+        let disputes = self.collect_rows(&mut open_request);
         self.close_correlation(&mut open_request, &mut request);
         let was_stalled = self.was_stalled(&open_request, &request);
         let (sequence, mut caveats) = (request.sequence?, request.caveats);
@@ -137,6 +154,12 @@ impl Environment {
         let Some(mut comparison) = comparison else {
             return Some((sequence, Settlement::Dropped(DropReason::Unreplayable)));
         };
+        if comparison.verdict.differences.iter().any(|difference| {
+            (difference.channel, &difference.disposition)
+                == (Channel::Rows, &Disposition::Unattributed(Suspect::Replay))
+        }) {
+            disputes.iter().for_each(|dispute| dispute.mark_difference());
+        }
         // What the candidate did after a timeout also changes the rest of its session.
         let session = &open_request.session;
         let reason = match comparison.verdict.kind {
@@ -157,6 +180,11 @@ impl Environment {
             .flat_map(|(&side, effects)| effects.refusals.into_iter().map(move |to| (side, to)))
             .chain(open_request.correlation.into_refusals())
             .collect();
-        Some((sequence, Settlement::Compared(Box::new(ComparedRequest { comparison, refusals }))))
+        let request = Box::new(ComparedRequest { comparison, refusals });
+        if request.comparison.verdict.kind == VerdictKind::Match && !disputes.is_empty() {
+            self.disputed_matches.borrow_mut().push((sequence, request), disputes);
+            return None;
+        }
+        Some((sequence, Settlement::Compared(request)))
     }
 }

@@ -28,7 +28,7 @@ use self::late_calls::LateCaller;
 use self::live_tables::LiveTables;
 use self::uncorrelated::CorrelationState;
 use crate::ReplayError;
-use crate::attribution::{Attribution, WindowId};
+use crate::attribution::{Attribution, DisputedMatches, WindowId};
 use crate::context::RunContext;
 use crate::correlation::Correlator;
 use crate::credentials::ReplayTime;
@@ -130,6 +130,7 @@ pub(crate) struct Environment {
     /// For each session, the open requests that may still have calls to make.
     late_callers: RefCell<HashMap<SessionId, Vec<LateCaller>>>,
     attribution: RefCell<Attribution>,
+    disputed_matches: RefCell<DisputedMatches<(Sequence, Box<ComparedRequest>)>>,
     correlator: RefCell<Correlator>,
 }
 
@@ -152,6 +153,7 @@ impl Environment {
             open_requests: RefCell::default(),
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
+            disputed_matches: RefCell::default(),
         });
         let startups = Side::ALL.iter().filter_map(|&side| {
             let service = context.get_service(side)?;
