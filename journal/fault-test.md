@@ -97,9 +97,38 @@ under load, but began at a step of a worker's clock. libfaketime moved the worke
 sandboxed PostgreSQL, whose commit times the worker converts. Without that one step, the same seed had
 none. Calling it an artifact of the test was half wrong: see [wall-clock steps](wall-clock-steps.md).
 
-Two observations remain. A session that lost a copy before it was saved is inconclusive as
-`control_differs`, not `session_gap`, because the log has no trace of that copy; that was 11% and 14% of the
-requests of the last two runs. And a reboot of all log hosts drops the copies in flight as `clock_unsynced`.
+## Runs that assert the verdicts
+
+From here a wrong verdict fails the run. From the third row, any controller can lose its disk, and a
+worker can get an old one. The release builds had no LTO.
+
+| Build | Seed | Load average | Requests | Faults | Violations | Wrong verdicts |
+|---|---|---|---|---|---|---|
+| f88f6a6, before the clock fix | 3 | 90 to 140 | 252,121 | 150 | None | 366 |
+| 32de117 | 1, short | About 80 | 6,469 | 16 | None | 0 |
+| 22f705c | 3 | 50 to 250 | 253,604 | 135 | None | 0 |
+| 7b41999 | 2 | 95 to 220 | 1,012,407 | 190 | None | 0 |
+| 865f92b | 1 | 70 to 140 | 1,038,057 | 178 | None | 0 |
+| 7542cb9 and a [slower controller loop](node-count.md), release | 1 | 130 to 580 | 1,009,279 | 309 | **P1 13** | 0 |
+| 4aafe68, release | 1 | 105 to 220 | 1,028,795 | 267 | **P3 781, P4 596** | 0 |
+
+The 13 requests were answered correctly, after 3.5 to 7.1 s. All fell in the five minutes in which a
+600-process benchmark overloaded the machine, with 21% steal time just after. The gateway has one thread, and it
+finished 295 to 936 other requests during each of them, so that thread was not blocked. Twelve were writes, and
+ten requests that bypassed the gateways also took over 3 s in that run. So the starved Python service and its four
+database connections are the likely cause. That is an inference, and the checker's limits were not changed.
+
+In the last run, 255 requests were saved after their successor. They form two bursts, each after a reboot of
+all log hosts, which starts a new timeline. Comparing the timestamps with the clients' clock for the first
+burst shows two agents 6.7 and 9.0 ms from their final offset, and so 2.3 ms apart, for five seconds. Their first
+estimates came from slow round trips on the busy machine, and were used because the bound was under
+`max_clock_error`. Two log nodes were then killed, so nothing refined them. Earlier runs had the same reboots
+and no reversal. **This is not fixed.** The options are to hold captures after a timeline change until the bound is
+near its value on the previous timeline, and drop them as `clock_unsynced` otherwise; or to continue the old
+timeline from the agents' clocks, which would also save the copies that such a reboot drops.
+
+A session that lost a copy before it was saved used to be inconclusive as `control_differs`. At 865f92b all
+132,852 such verdicts said `session_gap`, and each of those sessions did lack an earlier write.
 
 ## Power cuts
 
