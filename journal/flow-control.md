@@ -31,7 +31,21 @@ is slower than the load when the pause ends, as on a host whose tunnel is short 
 The first two ran at the same time on a machine with a load average of 250, and the third on reserved
 CPUs, so the comparison favors the third. It saved at the link's capacity from the first seconds and
 answered every status request. From 14 to 30 s it saved almost nothing: the backlog had become `late`
-(91,114 captures), and the agents were shedding every session until it drained. That is still open.
+(91,114 captures), and the agents were shedding every session until it drained. The next section has the cause.
+
+## Overload made the backlog late
+
+Plain overload did the same on the fleet: six nodes saved 230,000/s for 12 s and then nothing for 12 s. Shedding
+followed the delay of the queue's oldest record, but at twice the capacity the newest will wait twice as long.
+While a standing queue grows, the agent now uses the queue's size over the rate of acknowledgements. In a model of
+one queue with a closing lag of 10 s, the longest delay was:
+
+| Load over capacity | 1.6 | 2 | 2.5 | 3 | 4 |
+|---|---|---|---|---|---|
+| By the oldest record | 7.5 s | 10.5 s | 14.2 s | 17.9 s | 25.4 s |
+| By the newest | 5.4 s | 6.5 s | 8.3 s | 9.5 s | 12.4 s |
+
+A step to more than three times the capacity still makes some captures late. The benchmark was not repeated.
 
 ## Design
 

@@ -28,13 +28,40 @@ fixed layout was expected to remove that. Its decoder is also 4%. The likely cau
 each header, 450 bytes apart, rather than the parsing. Decoding fewer times would help; decoding faster
 did not.
 
+## Roofline
+
+A stored capture is about 440 bytes. Over three replicas it is encrypted or decrypted five times, copied through
+a socket five times, written to the page cache three times and indexed three times. At about 3 GB/s for each of
+the first two, 1 GB/s for the page cache and 0.1 µs per row, that is an estimated 3 µs. Everything else is per
+round or per timer.
+
+## Rounds and wake-ups
+
+A profile by the second showed 3.1 cores during the load, and 0.5 cores with no load at all. Context switches
+and wake-ups were 19% of the samples, zeroing fresh pages 11%, and decoding record headers 4%. These changes
+were made, and measured only together:
+
+- The periodic timers of a node, and its keepalives to 300 agents, expire on a common schedule.
+- A commit round runs every 50 ms and not 20 ms, and a tick every 200 ms and not 100 ms.
+- A follower that has just acknowledged entries gets no heartbeat.
+
+| Build | µs per capture, and the machine's load average | Cores under load, and idle | Append p50 |
+|---|---|---|---|
+| Before | 14.7 at 76, 22.2 at 150 | 3.1 and 0.5; 4.8 and 0.8 | 30, 107 ms |
+| After | 7.7 at about 100 | 1.7 and 0.16 | 52 ms |
+| After, and followers release their page cache, with a shorter entry cache | 11.6 at about 100 | 2.7 and 0.33 | 50 ms |
+
+The same binary differs by half between two runs here, so the last row shows no gain, and it was not kept.
+
+## Reads
+
+An entry has half a second of one agent's records, of every slot. With six partitions per shard and a read per
+tick, each entry was fetched from the page cache and checksummed an estimated 30 times, which the benchmark's one
+reader could not show. Ordered reads now share what they fetch for 1.2 s. `--partition-count` adds live readers.
+
 ## What is left
 
-By the second, the three nodes use 2.5 cores during the load, which is 8.4 µs per capture, and about 0.47
-cores in the 10 s after it, which adds 3 µs. Closing and indexing are part of the latter, but the share
-of ticks, heartbeats and keepalives has not been separated. Half of all samples are in the kernel.
-Untried: one tick for all shards of a node, another allocator, and indexing on the applied entry while
-it is in the cache.
+Each record header is still decoded seven times, and each append is a Raft entry of its own.
 
 One run at a load average of 233, without raised priority, saved 35,000 captures/s and dropped 1.3% as
 `late`. The simulated agents do not shed, and they shared the starved machine.
