@@ -273,6 +273,7 @@ impl Producer {
             complete_through: batch.complete_through.unwrap_or(self.complete_through),
             untraced_drop_count: self.reader.count_untraced_drops() + untraced_count.unwrap_or(&0),
             report: needs_report.then(|| report.clone()),
+            ..AppendHeader::default()
         };
         Some(Append { tee: self.reader.producer(), shard, header, batch: batch.records.into() })
     }

@@ -90,6 +90,8 @@ pub struct AppendHeader {
     pub complete_through: Timestamp,
     /// The cumulative number of the shard's possible drops that have no [`SessionGap`].
     pub untraced_drop_count: u64,
+    /// The size of the batch before the leader replaced refused records. The leader sets it.
+    pub received_bytes: usize,
     /// The producer's counters. A committed report grants the lease that it requests.
     pub report: Option<ProducerReport>,
 }

@@ -115,6 +115,7 @@ impl Shard {
             screened = screening.screen(&batch).map_err(Status::Rejected)?;
         }
         // On a full disk the entry has only the report and the refusals.
+        let header = AppendHeader { received_bytes: batch.len(), ..header };
         let entry = Command::Append(Box::new(header)).encode(&screened);
         match self.group.propose_from_reserve(entry).await? {
             Applied::Append(reply) => Ok(reply),

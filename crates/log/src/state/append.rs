@@ -140,7 +140,7 @@ impl ShardState {
     pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
-        self.flow.add_batch(batch.len());
+        self.flow.add_batch(header.received_bytes);
         let newest_dictionary = self.dictionaries.last().map(|&(dictionary, _)| dictionary);
         let reply = AppendReply {
             max_batch_bytes: self.flow.get_max_batch_bytes(),

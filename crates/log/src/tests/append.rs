@@ -141,6 +141,10 @@ fn active_producers_share_the_bytes_in_flight() {
     replica.append(build_header(0, 0), &[]);
     replica.advance(TICK);
     assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, (1 << 20) / 128);
+    // Records that the leader refused have crossed the link too.
+    replica.append(AppendHeader { received_bytes: 12 << 20, ..build_header(0, 0) }, &[]);
+    replica.advance(TICK);
+    assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, (10 << 20) / 128);
     replica.advance(PRODUCER_TIMEOUT + 2 * CLOSING_LAG);
     assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, 1 << 20);
 }
