@@ -26,4 +26,14 @@ still paused, so it now reports its progress and verdicts wait for that. And the
 timeout differs too, so the session stays excused. That costs the session's later regressions, which
 are inconclusive, and only after a delayed request was a mismatch.
 
+The first rule excused too much. At a load average of 220, `pantry` without context (seed 7) had no
+wrong verdict, but 250 of 11,586 requests were regressions reported as `sandbox_failed`. Any slow answer
+without context excused every request in flight, and 5 s of requests with late calls. A client that
+stays connected now counts only if it responds before its answer or waits 1 s, and a late call only
+until 100 ms after its recorded time.
+
+The same load showed a false mismatch of another kind: a request overtook its session's slow
+background task, because the wait ended with production's interval. It now lasts 100 ms longer, and a
+call that still comes later excuses the session.
+
 The test pauses each process until a call with a 100 ms timeout has failed.

@@ -45,6 +45,13 @@ out. They do not: the kernel has 52% of the interceptor's samples, and no functi
 more than 2.1%. Under concurrency, frames share a write, and the worker's part falls from 14 to 7 µs.
 One HTTP/2 call at a time clearly misses the target, and the other cases are within the noise of it.
 
+A later profile of a release build, one HTTP/1.1 call at a time, had 66% of the interceptor's samples in
+the kernel and 32% in the context switch alone. Per call it makes two `epoll_wait`, three reads and two
+writes. One of those reads only returns `EAGAIN`, because tokio's pipe reader does not take a short read
+as the end. Removing it should save about one system call in seven on each end. It is not done: at a load
+average above 150 the benchmark gave 79 and 95 µs for the two serial HTTP/1.1 cases, with single runs up
+to 323, so no gain could have been shown.
+
 ## Undeclared hosts
 
 Answering NXDOMAIN is the honest refusal, but a DNS query names no request. So in a run each unknown

@@ -92,6 +92,8 @@ pub struct Delay {
     pub interval: Range<Instant>,
     /// The request that caused the call, if the client got as far as to name it.
     pub parent: Option<CaptureId>,
+    /// Whether the client disconnected before it got its answer.
+    pub is_abandoned: bool,
 }
 
 /// The delays that the server has reported.
@@ -112,14 +114,19 @@ impl DelayLog {
         let (now, clock_reading) = (Instant::now(), read_monotonic_clock());
         let to_instant = |time| now - clock_reading.saturating_sub(time);
         self.complete_through = running_at.map_or(self.complete_through, to_instant);
-        for (start, end, context) in delays {
+        for (start, end, context, is_abandoned) in delays {
             let interval = to_instant(start)..to_instant(end);
             match self.delays.get_mut(MAX_DELAY_COUNT) {
                 Some(merged) => {
                     let start = merged.interval.start.min(interval.start);
-                    *merged = Delay { interval: start..interval.end, parent: None };
+                    *merged =
+                        Delay { interval: start..interval.end, parent: None, is_abandoned: true };
                 }
-                None => self.delays.push(Delay { interval, parent: context.map(|(id, _)| id) }),
+                None => self.delays.push(Delay {
+                    interval,
+                    parent: context.map(|(id, _)| id),
+                    is_abandoned,
+                }),
             }
         }
     }

@@ -41,8 +41,8 @@ pub fn format_packet_destination(endpoint: &Endpoint, is_udp: bool) -> String {
 }
 
 pub(crate) type WireContext = Option<(CaptureId, Slot)>;
-/// The start and the end on the monotonic clock, and the request.
-pub(crate) type WireDelay = (Duration, Duration, WireContext);
+/// The start and the end on the monotonic clock, the request, and whether the client left.
+pub(crate) type WireDelay = (Duration, Duration, WireContext, bool);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ServerMessage {

@@ -6,6 +6,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use shadowtee_capture::CaptureId;
+use shadowtee_interceptor::Delay;
+
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer interval between two ticks is a stall. The interceptor reports the shorter ones that
 /// delay a call.
@@ -13,18 +16,31 @@ const MIN_STALL: Duration = Duration::from_secs(1);
 /// A stall is also one that takes this share of `request_timeout`.
 const TIMEOUT_RATIO: u32 = 4;
 const MAX_STALL_COUNT: usize = 256;
+const MAX_DELAY_COUNT: usize = 4096;
+
+/// When the candidate worked on one request.
+pub(crate) struct CandidateActivity {
+    pub capture_id: CaptureId,
+    /// Until its response.
+    pub in_flight: Range<Instant>,
+    /// When it can have made its last call.
+    pub last_call_at: Instant,
+    pub has_calls: bool,
+}
 
 pub(crate) struct StallDetector {
     min_stall: Duration,
     last_tick: Instant,
     /// The newest is first.
     stalls: VecDeque<Range<Instant>>,
+    /// Those of the interceptors, newest first.
+    delays: VecDeque<Delay>,
 }
 
 impl StallDetector {
     pub fn new(now: Instant, request_timeout: Duration) -> Self {
         let min_stall = MIN_STALL.min(TICK_INTERVAL + request_timeout / TIMEOUT_RATIO);
-        Self { min_stall, last_tick: now, stalls: VecDeque::new() }
+        Self { min_stall, last_tick: now, stalls: VecDeque::new(), delays: VecDeque::new() }
     }
 
     /// Records that the process is running. Call it every [`TICK_INTERVAL`].
@@ -48,6 +64,30 @@ impl StallDetector {
         }
     }
 
+    pub fn record_delay(&mut self, delay: Delay) {
+        self.delays.truncate(MAX_DELAY_COUNT - 1);
+        self.delays.push_front(delay);
+    }
+
+    /// Whether a call of the request may have timed out because shadowtee kept it waiting.
+    pub fn has_delayed_call(&self, activity: &CandidateActivity) -> bool {
+        self.delays.iter().any(|Delay { interval, parent, is_abandoned }| {
+            let is_own_call = match parent {
+                Some(id) => *id == activity.capture_id,
+                None => {
+                    interval.start < activity.last_call_at
+                        && activity.in_flight.start < interval.end
+                        && (activity.has_calls || *is_abandoned)
+                }
+            };
+            // A client that stays connected shows its timeout by responding before the answer.
+            let has_timed_out = *is_abandoned
+                || interval.contains(&activity.in_flight.end)
+                || interval.end - interval.start >= MIN_STALL;
+            is_own_call && has_timed_out
+        })
+    }
+
     /// Whether the process stalled at some time in `interval`.
     pub fn overlaps(&self, interval: Range<Instant>) -> bool {
         self.stalls.iter().any(|stall| stall.start < interval.end && interval.start < stall.end)
@@ -64,6 +104,26 @@ impl StallDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_delay_excuses_a_request_only_if_its_client_may_have_timed_out() {
+        let origin = Instant::now();
+        let to_instant = |milliseconds| origin + Duration::from_millis(milliseconds);
+        let is_excused = |(delay_end, is_abandoned, response_time)| {
+            let mut detector = StallDetector::new(origin, Duration::from_secs(30));
+            let interval = to_instant(10)..to_instant(delay_end);
+            detector.record_delay(Delay { interval, parent: None, is_abandoned });
+            detector.has_delayed_call(&CandidateActivity {
+                capture_id: CaptureId::default(),
+                in_flight: origin..to_instant(response_time),
+                last_call_at: to_instant(response_time),
+                has_calls: true,
+            })
+        };
+        let excused_cases = [(50, true, 60), (400, false, 300), (1500, false, 1600)];
+        assert_eq!(excused_cases.map(is_excused), [true; 3]);
+        assert_eq!([(400, false, 410), (50, true, 5)].map(is_excused), [false; 2]);
+    }
 
     #[test]
     fn a_stall_that_can_cause_a_request_timeout_is_detected() {

@@ -42,11 +42,11 @@ impl DelayMonitor {
         state.stall_start.or(current_stall_start).unwrap_or(now)
     }
 
-    fn record_delay(&self, start: Duration, end: Duration, context: WireContext) {
+    fn record_delay(&self, delay: WireDelay) {
         let delays = &mut self.0.lock().unsent_delays;
         match delays.get_mut(MAX_UNSENT_COUNT) {
-            Some(merged) => *merged = (merged.0.min(start), end, None),
-            None => delays.push((start, end, context)),
+            Some(merged) => *merged = (merged.0.min(delay.0), delay.1, None, true),
+            None => delays.push(delay),
         }
     }
 }
@@ -55,19 +55,14 @@ impl DelayMonitor {
 pub(super) struct Wait {
     server: Arc<Server>,
     started_at: Duration,
-    min_reported_delay: Duration,
+    is_abandoned: bool,
     pub(super) context: WireContext,
 }
 
 impl Wait {
     pub(super) fn start(server: &Arc<Server>) -> Self {
         let started_at = server.delays.get_arrival_time();
-        Self {
-            server: server.clone(),
-            started_at,
-            min_reported_delay: MIN_ABANDONED_DELAY,
-            context: None,
-        }
+        Self { server: server.clone(), started_at, is_abandoned: true, context: None }
     }
 
     /// Excludes the time that the client took to send its request.
@@ -76,15 +71,21 @@ impl Wait {
     }
 
     pub(super) fn finish(mut self) {
-        self.min_reported_delay = MIN_ANSWERED_DELAY;
+        self.is_abandoned = false;
     }
 }
 
 impl Drop for Wait {
     fn drop(&mut self) {
         let now = read_monotonic_clock();
-        if now - self.started_at >= self.min_reported_delay {
-            self.server.delays.record_delay(self.started_at, now, self.context);
+        let min_delay = if self.is_abandoned { MIN_ABANDONED_DELAY } else { MIN_ANSWERED_DELAY };
+        if now - self.started_at >= min_delay {
+            self.server.delays.record_delay((
+                self.started_at,
+                now,
+                self.context,
+                self.is_abandoned,
+            ));
         }
     }
 }

@@ -9,7 +9,7 @@ use shadowtee_diff::{Caveats, Production, Reply, Sides, is_safe_method};
 use shadowtee_verdict::Side;
 
 use super::instance::TimedOutcome;
-use super::late_calls::LateCaller;
+use super::late_calls::{LateCallState, LateCaller};
 use super::uncorrelated::CorrelationState;
 use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
 use crate::ReplayError;
@@ -79,8 +79,9 @@ impl Environment {
         mut execution: Execution,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let instances = self.get_instances();
+        let mut late_calls = LateCallState::default();
         if self.late_callers.borrow().contains_key(&execution.session_id) {
-            Box::pin(
+            late_calls.follows_late_call = Box::pin(
                 self.wait_for_session_calls(execution.session_id, &execution.production.capture),
             )
             .await;
@@ -111,7 +112,7 @@ impl Environment {
             recordings: production.calls.clone(),
             effects: Default::default(),
             correlation: CorrelationState::new(request_index, production.calls.len()),
-            has_delayed_call: false,
+            late_calls,
             window,
         };
         self.open_requests.borrow_mut().insert(capture_id, open_request);

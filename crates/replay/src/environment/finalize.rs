@@ -6,16 +6,17 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
-use shadowtee_diff::{CallAnswer, Production};
-use shadowtee_interceptor::Delay;
+use shadowtee_diff::CallAnswer;
 use shadowtee_verdict::{
     Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, Verdict, VerdictKind,
 };
 
+use super::late_calls::LATENESS_MARGIN;
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
 use crate::attribution::Dispute;
 use crate::scheduler::Sequence;
+use crate::stall::CandidateActivity;
 
 /// A verdict waits at least this long, so that a failure of the sandbox is noticed before the
 /// candidate is blamed for it.
@@ -93,26 +94,44 @@ impl Environment {
     /// Notes the delays of the side's interceptor. Returns the time before which there are no others.
     fn record_delays(&self, instance: &Instance) -> Instant {
         let (delays, complete_through) = instance.take_delays();
-        let mut open_requests = self.open_requests.borrow_mut();
-        for Delay { interval, parent } in delays {
-            match parent.and_then(|id| open_requests.get_mut(&id)) {
-                Some(request) => request.has_delayed_call = true,
-                None => self.context.stalls.borrow_mut().record_stall(interval),
-            }
-        }
+        let mut stalls = self.context.stalls.borrow_mut();
+        delays.into_iter().for_each(|delay| stalls.record_delay(delay));
         complete_through
     }
 
-    /// Whether shadowtee held up the request, or a call that it made after its response.
-    fn was_stalled(&self, open_request: &OpenRequest, request: &AnsweredRequest) -> bool {
-        let has_late_call = request.pending.as_ref().is_some_and(|pending| {
-            let Production { capture, calls } = pending.production();
-            calls.iter().any(|call| call.header.timestamp > capture.header.timestamp)
+    /// Whether shadowtee's own timing may have caused a mismatch. If the candidate may have failed
+    /// because of it, that also excuses the rest of the session.
+    fn excuse_mismatch(
+        &self,
+        open_request: &OpenRequest,
+        request: &AnsweredRequest,
+        comparison: &Comparison,
+    ) -> bool {
+        let (stalls, session) = (self.context.stalls.borrow(), &open_request.session);
+        let responded_at = comparison
+            .candidate
+            .map_or(request.answered_at, |candidate| request.sent_at + candidate.latency);
+        let lateness = (open_request.recordings.iter().map(|call| call.header.timestamp).max())
+            .filter(|&timestamp| timestamp > request.record.header.timestamp)
+            .map(|timestamp| {
+                timestamp.duration_since(request.record.header.timestamp) + LATENESS_MARGIN
+            });
+        let has_delayed_call = stalls.has_delayed_call(&CandidateActivity {
+            capture_id: request.record.header.id,
+            in_flight: request.sent_at..responded_at,
+            last_call_at: responded_at + lateness.unwrap_or_default(),
+            has_calls: !open_request.recordings.is_empty(),
         });
-        let call_window = self.context.run.spec.replay.call_window;
-        let ended_at = request.answered_at + call_window * u32::from(has_late_call);
-        open_request.has_delayed_call
-            || self.context.stalls.borrow().overlaps(request.sent_at..ended_at)
+        let was_stalled = stalls.overlaps(request.sent_at..request.answered_at);
+        if has_delayed_call
+            || (was_stalled && comparison.candidate.is_some_and(|candidate| candidate.is_error))
+        {
+            session.was_stalled.set(true);
+        }
+        // A control would usually lose the same race.
+        let may_have_raced =
+            open_request.late_calls.follows_late_call && self.context.run.spec.control.is_none();
+        session.was_stalled.get() || was_stalled || may_have_raced
     }
 
     /// Moves the rows that attribution found for the request into `open_request.effects`.
@@ -133,15 +152,15 @@ impl Environment {
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
         self.forget_late_caller(request.session_id, capture_id);
         let disputes = self.collect_rows(&mut open_request);
+        let was_overtaken = self.was_overtaken(&open_request);
         self.close_correlation(&mut open_request, &mut request);
-        let was_stalled = self.was_stalled(&open_request, &request);
         let (sequence, mut caveats) = (request.sequence?, request.caveats);
         // The control makes the calls that production made, so a recording of it is missing.
         let control_calls = &open_request.effects[Side::Control as usize].calls;
         caveats.incomplete_recording |=
             control_calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
         let [candidate, control] = &open_request.effects;
-        let comparison = request.pending.and_then(|mut pending| {
+        let comparison = request.pending.take().and_then(|mut pending| {
             let decode_exchange =
                 || self.context.decode_record(&request.record).map(|capture| capture.exchange);
             pending.restore_messages(&open_request.effects, decode_exchange).ok()?;
@@ -160,11 +179,8 @@ impl Environment {
         }) {
             disputes.iter().for_each(|dispute| dispute.mark_difference());
         }
-        // What the candidate did after a timeout also changes the rest of its session.
-        let session = &open_request.session;
         let reason = match comparison.verdict.kind {
-            VerdictKind::Mismatch if was_stalled || session.was_stalled.get() => {
-                session.was_stalled.set(true);
+            VerdictKind::Mismatch if self.excuse_mismatch(&open_request, &request, &comparison) => {
                 Some(InconclusiveReason::SandboxFailed)
             }
             VerdictKind::Match if open_request.correlation.has_unverified_call => {
@@ -172,6 +188,7 @@ impl Environment {
             }
             _ => None,
         };
+        open_request.session.was_stalled.update(|was_stalled| was_stalled || was_overtaken);
         if let Some(kind) = reason.map(VerdictKind::Inconclusive) {
             comparison =
                 Comparison::from(Verdict { kind, differences: Vec::new(), ..comparison.verdict });

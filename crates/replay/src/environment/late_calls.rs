@@ -8,12 +8,33 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Capture, CaptureId, SessionId, Timestamp};
 use shadowtee_diff::Production;
+use shadowtee_verdict::Side;
 
-use super::{Environment, Instance};
+use super::{Environment, OpenRequest};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The time for a task to store what its call returned.
 const COMPLETION_DELAY: Duration = Duration::from_millis(10);
+/// A side may make a call this much later than production did.
+pub(super) const LATENESS_MARGIN: Duration = Duration::from_millis(100);
+
+/// How one request relates to the late calls of its session.
+#[derive(Default)]
+pub(super) struct LateCallState {
+    /// Whether production made an earlier request's late call just before this request. Nothing shows
+    /// when a side has finished the task that made it.
+    pub follows_late_call: bool,
+    /// The recorded times of its own calls, if the session continued while one was outstanding.
+    overtaken_times: Option<Range<Timestamp>>,
+}
+
+/// How far the sides are with the calls that production made in some interval.
+#[derive(PartialEq)]
+enum Progress {
+    NoCall,
+    Outstanding,
+    Made,
+}
 
 /// An answered request for which production may have made a call after the response.
 #[derive(Clone)]
@@ -37,46 +58,80 @@ impl LateCaller {
 
 impl Environment {
     /// Waits for the late calls of the session's requests, and forgets those that have no later one.
-    pub(super) async fn wait_for_session_calls(&self, session: SessionId, next: &Capture) {
+    /// Returns whether production made one since the session's previous request.
+    pub(super) async fn wait_for_session_calls(&self, session: SessionId, next: &Capture) -> bool {
         let mut callers = self.late_callers.borrow_mut().remove(&session).unwrap_or_default();
+        let mut follows_late_call = false;
         for caller in &callers {
-            self.wait_for_late_calls(caller, next).await;
+            follows_late_call |= self.wait_for_late_calls(caller, next).await;
         }
         let later_times = next.header.timestamp - next.latency..Timestamp::MAX;
-        callers.retain(|caller| self.has_outstanding_call(caller, &later_times));
+        callers.retain(|caller| self.get_call_progress(caller, &later_times) != Progress::NoCall);
         if !callers.is_empty() {
             self.late_callers.borrow_mut().insert(session, callers);
         }
+        follows_late_call
     }
 
-    /// Whether a side has yet to make a call that production made for `caller` within `times`.
-    fn has_outstanding_call(&self, caller: &LateCaller, times: &Range<Timestamp>) -> bool {
-        let open_requests = self.open_requests.borrow();
-        let Some(request) = open_requests.get(&caller.capture_id) else { return false };
+    /// Whether the session continued without a call of `request` that was slow, and not omitted.
+    pub(super) fn was_overtaken(&self, request: &OpenRequest) -> bool {
+        let times = request.late_calls.overtaken_times.as_ref();
+        times.is_some_and(|times| !self.has_outstanding_call(request, Side::Candidate, times))
+    }
+
+    fn has_outstanding_call(
+        &self,
+        request: &OpenRequest,
+        side: Side,
+        times: &Range<Timestamp>,
+    ) -> bool {
         let is_due = |recording: &Capture| times.contains(&recording.header.timestamp);
-        self.get_instances().iter().any(|&Instance { side, .. }| {
-            let mut recordings = request.recordings.iter().enumerate();
-            recordings.any(|(index, call)| is_due(call) && !request.has_used_recording(side, index))
-                || self.find_unused_recordings(request, side).iter().any(|call| is_due(call))
-        })
+        let mut recordings = request.recordings.iter().enumerate();
+        recordings.any(|(index, call)| is_due(call) && !request.has_used_recording(side, index))
+            || self.find_unused_recordings(request, side).iter().any(|call| is_due(call))
+    }
+
+    fn get_call_progress(&self, caller: &LateCaller, times: &Range<Timestamp>) -> Progress {
+        let open_requests = self.open_requests.borrow();
+        let Some(request) = open_requests.get(&caller.capture_id) else { return Progress::NoCall };
+        let mut sides = self.get_instances().iter().map(|instance| instance.side);
+        if sides.any(|side| self.has_outstanding_call(request, side, times)) {
+            Progress::Outstanding
+        } else if request.recordings.iter().any(|call| times.contains(&call.header.timestamp)) {
+            Progress::Made
+        } else {
+            Progress::NoCall
+        }
     }
 
     /// Waits until both sides have made the calls of `previous` that preceded `next` in production,
-    /// but no longer than production's interval between the two requests.
-    async fn wait_for_late_calls(&self, previous: &LateCaller, next: &Capture) {
+    /// but little longer than production's interval between the two. Returns whether there were any.
+    async fn wait_for_late_calls(&self, previous: &LateCaller, next: &Capture) -> bool {
         let next_started_at = next.header.timestamp - next.latency;
         let call_window = self.context.run.spec.replay.call_window;
-        let deadline = previous.answered_at
-            + next_started_at.duration_since(previous.timestamp).min(call_window);
-        let has_outstanding_call =
-            || self.has_outstanding_call(previous, &(previous.timestamp..next_started_at));
-        if !has_outstanding_call() {
-            return;
+        let interval = next_started_at.duration_since(previous.timestamp) + LATENESS_MARGIN;
+        let deadline = previous.answered_at + interval.min(call_window);
+        let times = previous.timestamp..next_started_at;
+        loop {
+            match self.get_call_progress(previous, &times) {
+                Progress::NoCall => return false,
+                Progress::Made => {
+                    tokio::time::sleep(COMPLETION_DELAY).await;
+                    return true;
+                }
+                Progress::Outstanding if Instant::now() < deadline => {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                Progress::Outstanding => {
+                    if let Some(request) =
+                        self.open_requests.borrow_mut().get_mut(&previous.capture_id)
+                    {
+                        request.late_calls.overtaken_times = Some(times);
+                    }
+                    return true;
+                }
+            }
         }
-        while has_outstanding_call() && Instant::now() < deadline {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        tokio::time::sleep_until(deadline.min(Instant::now() + COMPLETION_DELAY).into()).await;
     }
 
     /// Does what `wait_for_late_calls` does, for the requests of every session.

@@ -24,7 +24,7 @@ use shadowtee_verdict::{Comparison, RunSummary, Side};
 pub(crate) use self::database::{ImageCache, InstanceDatabase};
 pub(crate) use self::execute::Execution;
 use self::instance::{Instance, Launcher};
-use self::late_calls::LateCaller;
+use self::late_calls::{LateCallState, LateCaller};
 use self::live_tables::LiveTables;
 use self::uncorrelated::CorrelationState;
 use crate::ReplayError;
@@ -85,8 +85,7 @@ struct OpenRequest {
     /// Indexed by side.
     effects: [Effects; 2],
     correlation: CorrelationState,
-    /// Whether shadowtee kept one of its calls waiting.
-    has_delayed_call: bool,
+    late_calls: LateCallState,
     window: Option<WindowId>,
 }
 

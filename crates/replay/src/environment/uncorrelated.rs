@@ -305,8 +305,8 @@ impl Environment {
         request.caveats.unequal_answers = session.has_unequal_answers.get();
         request.caveats.ambiguous_calls = open_request.correlation.has_ambiguous_call;
         let Some(pending) = &mut request.pending else { return };
-        for recording in open_request.recordings.drain(pending.production().calls.len()..) {
-            pending.add_recording(recording);
+        for recording in &open_request.recordings[pending.production().calls.len()..] {
+            pending.add_recording(recording.clone());
         }
     }
 }

@@ -69,6 +69,16 @@ fn an_omitted_call_without_context_is_no_match_in_a_run_without_a_control() {
 }
 
 #[test]
+fn a_request_that_overtakes_a_slow_late_call_is_no_mismatch() {
+    let (mut fixture, _) = start_faulty_run(&[]);
+    fixture.post("slow", "/notify", json!({ "fault": "slow" }));
+    fixture.wait_for_production("slow", "/delivery", "true");
+    fixture.post("slow", "/delivery", json!({}));
+    // It is a match if production's own interval was long enough.
+    assert!(!fixture.list_non_matches().contains(&"slow mismatch".into()));
+}
+
+#[test]
 fn a_packet_that_the_kernel_refuses_is_reported_once_with_its_request() {
     let (mut fixture, _) = start_faulty_run(&[]);
     fixture.post("leak", "/leak", json!({}));

@@ -146,7 +146,8 @@ class Handler(BaseHTTPRequestHandler):
         if not self.body.get("has_context", True):
             self.baggage = None
         if VARIANT != "faulty" or self.body["fault"] != "omit":
-            threading.Timer(0.05, send_message, (self.session, self.body, self.baggage)).start()
+            delay = 0.5 if VARIANT == "faulty" and self.body["fault"] == "slow" else 0.05
+            threading.Timer(delay, send_message, (self.session, self.body, self.baggage)).start()
         return {}
 
     def handle_delivery(self):
