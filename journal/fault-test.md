@@ -118,7 +118,8 @@ finished 295 to 936 other requests during each of them, so that thread was not b
 ten requests that bypassed the gateways also took over 3 s in that run. So the starved Python service and its four
 database connections are the likely cause. That is an inference, and the checker's limits were not changed.
 
-In the last run, 255 requests were saved after their successor. They form two bursts, each after a reboot of
+In the last run, 255 requests were saved after their successor, and every other violation is in their sessions.
+They form two bursts, each after a reboot of
 all log hosts, which starts a new timeline. Comparing the timestamps with the clients' clock for the first
 burst shows two agents 6.7 and 9.0 ms from their final offset, and so 2.3 ms apart, for five seconds. Their first
 estimates came from slow round trips on the busy machine, and were used because the bound was under
