@@ -20,9 +20,11 @@ def list_nodes(supervisor_id: int) -> dict[tuple[str, str], int]:
     nodes = {}
     for children in Path(f"/proc/{supervisor_id}/task").glob("*/children"):
         for process_id in children.read_text().split():
-            with contextlib.suppress(OSError, ValueError):
+            with contextlib.suppress(OSError, IndexError, ValueError):
                 arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
-                nodes[arguments[1], arguments[arguments.index("--name") + 1]] = int(process_id)
+                role = arguments[1]
+                name = "serve" if role == "snapshot" else arguments[arguments.index("--name") + 1]
+                nodes[role, name] = int(process_id)
     return nodes
 
 

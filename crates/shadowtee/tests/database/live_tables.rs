@@ -39,6 +39,8 @@ fn changes_are_applied_once_across_restarts_and_in_a_later_replay() {
     let [total, visit] = ["shopper mismatch", "shopper match"];
     let expected = [total, visit, total, visit, total, total, visit, total];
     assert_eq!(fixture.wait_for_verdicts("2", 8), expected);
+    // It exits with 0 only if every request matches.
+    fixture.cluster.read_output(&["replay", "--run", "1", "--session-key", "shopper"]);
     // A change that counted as a service's own row would have stopped the updates.
     assert!(!fixture.cluster.read_stderr("second").contains("live_tables are not updated"));
     let directory = fixture.cluster.path().join("data/snapshots/changes");
@@ -68,6 +70,11 @@ fn a_change_waits_for_the_requests_in_flight_and_goes_to_both_sides_or_neither()
     let expected = ["holder match", "shopper match", "shopper control_differs"];
     assert_eq!(fixture.wait_for_verdicts("3", 3), expected);
     assert_contains(&fixture.cluster.read_stderr("first"), "violates check constraint");
+
+    fixture.replay_again("triggered");
+    let expected = ["holder match", "shopper control_differs", "shopper control_differs"];
+    assert_eq!(fixture.wait_for_verdicts("4", 3), expected);
+    assert_contains(&fixture.cluster.read_stderr("first"), "different triggers");
 }
 
 #[test]
@@ -83,4 +90,18 @@ fn a_table_that_the_service_writes_never_gets_its_writes_twice() {
     assert_eq!(fixture.wait_for_verdicts("2", 3), ["clerk match"; 3]);
     let stderr = fixture.cluster.read_stderr("first");
     assert_contains(&stderr, "wrote to items, which is in database.snapshot.live_tables");
+}
+
+#[test]
+fn a_transaction_above_the_limit_ends_the_log_and_causes_a_generation() {
+    let fixture = RunFixture::start(&FOLLOW_ITEMS.replace("'items'", "'items', 'blobs'"));
+    fixture.execute(&format!(
+        "{ADD_ITEM}; INSERT INTO blobs SELECT n, repeat('x', 1 << 20) FROM generate_series(1, 33) n"
+    ));
+    fixture.wait_for_stderr("snapshot", "and the limit is 33554432");
+    fixture.wait_until_generation_is_used(2);
+    assert_eq!(fixture.get_change_log_size(), 0);
+    fixture.change_live_table(ADD_ITEM);
+    fixture.post("shopper", &["/total"]);
+    assert_eq!(fixture.wait_for_verdicts("1", 1), ["shopper match"]);
 }

@@ -25,6 +25,8 @@ const SCHEMA: &str = "SET ROLE app;
     CREATE TABLE blobs (id int PRIMARY KEY, content text);
     ALTER TABLE blobs ALTER content SET STORAGE EXTERNAL;
     INSERT INTO items (price) VALUES (100)";
+const CREATE_TRIGGER: &str = "CREATE TRIGGER skip BEFORE UPDATE ON items \
+    FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()";
 const POLICY: &str = "shared.keep = ['header.x-label', 'path.action', 'body.total']
     table.'*'.keep = ['id', 'price', 'label', 'content']
     [inbound.'POST /{action}']";
@@ -73,6 +75,7 @@ impl RunFixture {
             ("slow", "HOLD_SECONDS = '1.5'", ""),
             ("slow_faulty", "VARIANT = 'faulty'\nenvironment.HOLD_SECONDS = '1.5'", ""),
             ("constrained", "VARIANT = 'correct'", "ALTER TABLE items ADD CHECK (price < 1000)"),
+            ("triggered", "VARIANT = 'correct'", CREATE_TRIGGER),
         ] {
             settings += &format!(
                 "[service.{name}]
