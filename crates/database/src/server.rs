@@ -217,15 +217,25 @@ fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Resul
         bind_directory(spec.data_directory, DATA_PATH),
         bind_directory(spec.socket_directory, SOCKET_PATH),
     ];
-    data_directories.extend(spec.relations.map(|overlay| DataDirectory {
-        source: match overlay.get_mount_source() {
-            MountSource::Directory(path) => DataSource::Host(path.into()),
-            MountSource::Fuse(_) => DataSource::Fuse,
-        },
-        target: Path::new(DATA_PATH).join(RELATIONS_DIRECTORY),
-    }));
+    let mut environment = BTreeMap::new();
+    let target = Path::new(DATA_PATH).join(RELATIONS_DIRECTORY);
+    match spec.relations.map(Overlay::get_mount_source) {
+        None => {}
+        Some(MountSource::Directory(path)) => data_directories.push(bind_directory(path, target)),
+        Some(MountSource::Fuse(server)) => {
+            let result = server.enable_direct_reads(&target);
+            let direct_reads =
+                result.describe_path("create the block map for", spec.data_directory)?;
+            data_directories.push(DataDirectory { source: DataSource::Fuse, target });
+            data_directories.extend(direct_reads.directories.map(|(source, target)| {
+                DataDirectory { source: DataSource::ReadOnlyHost(source), target }
+            }));
+            files.push(GeneratedFile::new(direct_reads.library.0, direct_reads.library.1));
+            environment.extend(direct_reads.environment);
+        }
+    }
     let process_spec = create_process_spec(spec.programs, "postgres", arguments);
-    Ok(ProcessSpec { files, data_directories, ..process_spec })
+    Ok(ProcessSpec { files, data_directories, environment, ..process_spec })
 }
 
 fn create_process_spec(
@@ -238,7 +248,7 @@ fn create_process_spec(
     ProcessSpec { command, mounts: programs.get_mounts(), ..ProcessSpec::default() }
 }
 
-fn bind_directory(source: &Path, target: &str) -> DataDirectory {
+fn bind_directory(source: &Path, target: impl Into<PathBuf>) -> DataDirectory {
     DataDirectory { source: DataSource::Host(source.into()), target: target.into() }
 }
 

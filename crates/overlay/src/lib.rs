@@ -22,7 +22,7 @@ pub use crate::directory::{
 };
 pub use crate::error::{OverlayError, PathContext};
 use crate::fuse::FuseImage;
-pub use crate::fuse::FuseServer;
+pub use crate::fuse::{DirectReads, FuseServer};
 
 const FUSE_DEVICE: &str = "/dev/fuse";
 

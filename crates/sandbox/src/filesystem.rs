@@ -94,7 +94,7 @@ impl Filesystem {
         filesystem.mounts.sort_by(|left, right| left.target.cmp(&right.target));
         filesystem.hide_paths(&hidden_paths);
         for mut directory in spec.data_directories.iter().cloned() {
-            if let DataSource::Host(path) = &mut directory.source {
+            if let DataSource::Host(path) | DataSource::ReadOnlyHost(path) = &mut directory.source {
                 *path = make_absolute(path)?;
             }
             filesystem.data_directories.push(directory);

@@ -141,6 +141,8 @@ pub struct DataDirectory {
 pub enum DataSource {
     /// A host directory. The sandbox user needs no access to its parents.
     Host(PathBuf),
+    /// A host directory that the process can only read.
+    ReadOnlyHost(PathBuf),
     /// A FUSE mount that exists only in the process's mount namespace. The caller serves it on
     /// [`Process::take_fuse_device`](crate::Process::take_fuse_device). At most one per process.
     Fuse,

@@ -4,15 +4,13 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 
+use super::direct_reads::block_map::BLOCK_BYTES;
 use super::journal::ContentChange;
-
-/// The unit of copying. It is PostgreSQL's page, so a page write never reads the layer below.
-const BLOCK_BYTES: u64 = 8192;
 
 /// Makes a change durable before it takes effect.
 pub(super) type Recorder<'a> = &'a dyn Fn(ContentChange) -> io::Result<()>;
@@ -26,6 +24,15 @@ pub(super) struct Content {
     state: RwLock<State>,
     /// Shared by everything that has this content open, in any overlay.
     descriptor: Mutex<Weak<File>>,
+}
+
+/// The part of a content that may still be in a file of the base directory.
+pub(super) struct BaseBlocks<'a> {
+    pub(super) path: &'a Path,
+    /// The number of whole blocks that no truncation has reached.
+    pub(super) count: u64,
+    /// One bit for each block that some layer has copied.
+    pub(super) copied: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -82,6 +89,20 @@ impl Content {
 
     pub(super) fn get_size(&self) -> u64 {
         self.state.read().size
+    }
+
+    /// Returns `None` for a file that an overlay created.
+    pub(super) fn describe_base_blocks(&self) -> Option<BaseBlocks<'_>> {
+        let state = self.state.read();
+        if !self.is_writable {
+            let count = state.size / BLOCK_BYTES;
+            return Some(BaseBlocks { path: &self.path, count, copied: Vec::new() });
+        }
+        let mut blocks = self.lower.as_ref()?.describe_base_blocks()?;
+        blocks.count = blocks.count.min(state.lower_size / BLOCK_BYTES);
+        blocks.copied.resize(blocks.copied.len().max(state.copied_blocks.len()), 0);
+        blocks.copied.iter_mut().zip(&state.copied_blocks).for_each(|(word, own)| *word |= own);
+        Some(blocks)
     }
 
     /// Returns the same bytes, without this layer if it has changed nothing.
@@ -236,11 +257,11 @@ impl OpenContent {
     /// Changes the length to what `compute_size` makes of the current one.
     pub(super) fn resize(
         &self,
-        compute_size: impl FnOnce(u64) -> u64,
+        compute_size: impl FnOnce(u64) -> io::Result<u64>,
         record: Recorder<'_>,
     ) -> io::Result<()> {
         let mut state = self.content.state.upgradable_read();
-        let size = compute_size(state.size);
+        let size = compute_size(state.size)?;
         let file = self.materialize(&mut state, record)?;
         // No reader may pass the end of a file that is shrinking.
         state.with_upgraded(|state| file.set_len(size).map(|()| state.size = size))?;

@@ -5,17 +5,19 @@
 //! are read from the image, so all overlays share the image's page cache.
 
 mod content;
+mod direct_reads;
 mod journal;
 mod server;
 mod tree;
 mod volume;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_config::OverlayBackend;
 
+pub use self::direct_reads::DirectReads;
 use self::journal::Journal;
 pub use self::server::FuseServer;
 use self::tree::Tree;
@@ -24,6 +26,7 @@ use crate::*;
 
 pub(crate) struct FuseImage {
     tree: Tree,
+    base_directory: PathBuf,
     /// If the image is a frozen overlay: its files, and the image below it.
     _layer: Option<(OwnedDirectory, Arc<FuseImage>)>,
 }
@@ -34,7 +37,7 @@ impl FuseImage {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let tree = Tree::scan(base_directory).describe_path("read", base_directory)?;
-        Ok(Self { tree, _layer: None })
+        Ok(Self { tree, base_directory: base_directory.into(), _layer: None })
     }
 }
 
@@ -79,7 +82,8 @@ struct FuseOverlay {
 
 impl Overlay for FuseOverlay {
     fn get_mount_source(&self) -> MountSource<'_> {
-        MountSource::Fuse(FuseServer::new(self.volume.clone(), self.owner))
+        let base_directory = self.image.base_directory.clone();
+        MountSource::Fuse(FuseServer::new(self.volume.clone(), self.owner, base_directory))
     }
 
     fn get_size(&self) -> Result<u64, OverlayError> {
@@ -87,7 +91,7 @@ impl Overlay for FuseOverlay {
     }
 
     fn freeze(self: Box<Self>) -> Result<Arc<dyn Image>, OverlayError> {
-        let tree = self.volume.copy_tree();
-        Ok(Arc::new(FuseImage { tree, _layer: Some((self.storage, self.image)) }))
+        let (tree, base_directory) = (self.volume.copy_tree(), self.image.base_directory.clone());
+        Ok(Arc::new(FuseImage { tree, base_directory, _layer: Some((self.storage, self.image)) }))
     }
 }

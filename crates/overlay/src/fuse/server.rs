@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -12,6 +13,7 @@ use std::time::{Duration, SystemTime};
 use fuser::*;
 use parking_lot::Mutex;
 
+use super::DirectReads;
 use super::journal::{EntryName, TreeChange};
 use super::volume::{Status, Volume};
 
@@ -25,16 +27,22 @@ const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
 const MAX_NAME_BYTES: u32 = 255;
 
 /// Serves one mount of an overlay.
-pub struct FuseServer(Handler);
+pub struct FuseServer {
+    handler: Handler,
+    base_directory: PathBuf,
+}
 
 impl FuseServer {
-    pub(super) fn new(volume: Arc<Volume>, owner: crate::Owner) -> Self {
-        Self(Handler {
-            volume,
-            owner,
-            listings: Mutex::default(),
-            listing_count: AtomicU64::new(0),
-        })
+    pub(super) fn new(volume: Arc<Volume>, owner: crate::Owner, base_directory: PathBuf) -> Self {
+        let handler =
+            Handler { volume, owner, listings: Mutex::default(), listing_count: AtomicU64::new(0) };
+        Self { handler, base_directory }
+    }
+
+    /// Lets the process that will have the overlay at `mount_path` read its unchanged blocks without
+    /// this server. Call it at most once for an overlay, before it is mounted.
+    pub fn enable_direct_reads(&self, mount_path: &Path) -> io::Result<DirectReads> {
+        self.handler.volume.enable_direct_reads(&self.base_directory, mount_path)
     }
 
     /// Starts threads that serve `device`, the `/dev/fuse` descriptor of a mount. They end when the
@@ -43,7 +51,7 @@ impl FuseServer {
         let mut config = Config::default();
         config.n_threads = Some(THREAD_COUNT);
         let serve = move || {
-            let session = Session::from_fd(self.0, device, SessionACL::All, config);
+            let session = Session::from_fd(self.handler, device, SessionACL::All, config);
             if let Err(error) = session.and_then(Session::run) {
                 tracing::debug!("a FUSE session ended: {error}");
             }

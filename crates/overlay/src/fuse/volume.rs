@@ -4,15 +4,19 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ffi::OsString;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use rustix::io::Errno;
 
 use super::content::{Content, OpenContent};
+use super::direct_reads::{BlockMap, DirectReads};
 use super::journal::{ContentChange, EntryName, Journal, Record, TreeChange};
 use super::tree::{Inode, Node, Tree};
+
+const BLOCK_MAP_DIRECTORY: &str = "map";
 
 /// What `stat` needs.
 #[derive(Clone, Copy)]
@@ -25,6 +29,7 @@ pub(super) struct Status {
 pub(super) struct Volume {
     pub(super) directory: PathBuf,
     journal: Journal,
+    block_map: OnceLock<BlockMap>,
     state: RwLock<State>,
 }
 
@@ -58,7 +63,7 @@ impl Volume {
             Content::create_layer(get_content_path(directory, inode), Some(lower.clone()))
         });
         let state = RwLock::new(State { tree, open_files: HashMap::new() });
-        Self { directory: directory.into(), journal, state }
+        Self { directory: directory.into(), journal, block_map: OnceLock::new(), state }
     }
 
     /// Applies the records of an earlier process to an unchanged view.
@@ -79,6 +84,24 @@ impl Volume {
         }
         drop(state);
         Ok(self)
+    }
+
+    /// Starts maintaining a block map. Nothing may be using the volume yet.
+    pub(super) fn enable_direct_reads(
+        &self,
+        base_directory: &Path,
+        mount_path: &Path,
+    ) -> io::Result<DirectReads> {
+        assert!(self.block_map.get().is_none(), "direct reads are already enabled");
+        let (state, directory) = (self.state.read(), self.directory.join(BLOCK_MAP_DIRECTORY));
+        let (map, direct_reads) =
+            BlockMap::create(&state.tree, base_directory, &directory, mount_path)?;
+        self.block_map.get_or_init(|| map);
+        Ok(direct_reads)
+    }
+
+    fn mark_changed(&self, inode: Inode, range: Range<u64>) -> io::Result<()> {
+        self.block_map.get().map_or(Ok(()), |map| map.mark_changed(inode, range))
     }
 
     /// Returns the current tree, for use as an image.
@@ -160,6 +183,7 @@ impl Volume {
     }
 
     pub(super) fn write_file(&self, inode: Inode, data: &[u8], offset: u64) -> io::Result<()> {
+        self.mark_changed(inode, offset..offset + data.len() as u64)?;
         self.get_open_content(inode)?.write(data, offset, &self.create_recorder(inode))
     }
 
@@ -169,6 +193,10 @@ impl Volume {
         inode: Inode,
         compute_size: impl FnOnce(u64) -> u64,
     ) -> io::Result<()> {
+        let compute_size = |old_size| {
+            let size = compute_size(old_size);
+            self.mark_changed(inode, size..old_size).map(|()| size)
+        };
         self.open_file(inode)?;
         let result = self
             .get_open_content(inode)

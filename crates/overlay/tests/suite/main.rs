@@ -1,5 +1,8 @@
 //! One suite for every backend. It mounts filesystems, so it runs as root.
 
+#[allow(dead_code, reason = "the library uses the rest")]
+#[path = "../../preload/block_map.rs"]
+mod block_map;
 mod model;
 mod mounts;
 
@@ -8,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use shadowtee_config::OverlayBackend;
-use shadowtee_overlay::{OverlayError, open_image};
+use shadowtee_overlay::{OverlayError, get_directory_size, open_image};
 
 use crate::mounts::{Mounted, OWNER, Workspace};
 
@@ -122,7 +125,11 @@ fn fuse_overlay_of_a_terabyte_stores_only_the_written_blocks() {
     }
     let mounted = workspace.mount(&workspace.open_image());
     open_for_writing(&mounted.path.join("1023")).write_all_at(b"x", 1024 * MIB - 1).unwrap();
-    assert!(mounted.overlay.get_size().unwrap() <= 32 << 10);
+    // The block map has 64 bytes for each file, and one page of its bitmaps has been written.
+    let map_size = get_directory_size(&mounted.direct_reads.as_ref().unwrap().directories[1].0);
+    let map_size = map_size.unwrap();
+    assert!(map_size <= 1024 * 64 + (16 << 10), "{map_size}");
+    assert!(mounted.overlay.get_size().unwrap() - map_size <= 32 << 10);
 }
 
 #[test]

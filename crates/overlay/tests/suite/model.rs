@@ -1,10 +1,12 @@
 //! Applies random operations to an overlay and to a plain directory, and compares the results.
 
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU8;
 
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
@@ -13,9 +15,9 @@ use shadowtee_config::OverlayBackend;
 use shadowtee_overlay::{CopyMethod, OwnedDirectory, copy_directory};
 use walkdir::WalkDir;
 
+use crate::block_map::{BLOCK_BYTES, find_base_path};
 use crate::mounts::{Mounted, OWNER, Workspace};
 
-const BLOCK_BYTES: u64 = 8192;
 const BASE_FILES: [(&str, u64); 4] =
     [("a", 5 * BLOCK_BYTES), ("b", 3 * BLOCK_BYTES + 100), ("d/a", 17), ("d/b", 0)];
 const PATHS: [&str; 10] = ["a", "a", "b", "c", "d", "d/a", "d/b", "e", "e/a", "d/e"];
@@ -135,6 +137,33 @@ fn read_tree(root: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     entries.map(describe).collect()
 }
 
+/// Compares each range of an open file that the block map sends to the base with the model's file.
+/// Returns the number of such ranges.
+fn check_direct_reads(mounted: &Mounted, [model, client]: &[Client; 2]) -> usize {
+    let Some(direct_reads) = &mounted.direct_reads else { return 0 };
+    let [(base_directory, base_target), (map_directory, _)] = &direct_reads.directories;
+    let map = fs::read(map_directory.join("blocks")).unwrap();
+    let map: Vec<_> = map.into_iter().map(AtomicU8::new).collect();
+    let mut direct_count = 0;
+    for (expected, file) in model.handles.iter().flatten().zip(client.handles.iter().flatten()) {
+        let inode = file.metadata().unwrap().ino();
+        for offset in (0..12).map(|index| index * BLOCK_BYTES / 2) {
+            let Some(path) = find_base_path(&map, inode, offset..offset + BLOCK_BYTES) else {
+                continue;
+            };
+            let path = Path::new(CStr::from_bytes_until_nul(&path).unwrap().to_str().unwrap());
+            let base = File::open(base_directory.join(path.strip_prefix(base_target).unwrap()));
+            let read_block = |file: &File| {
+                let mut block = vec![0; BLOCK_BYTES as usize];
+                file.read_exact_at(&mut block, offset).map(|()| block).unwrap()
+            };
+            assert!(read_block(&base.unwrap()) == read_block(expected), "{path:?} at {offset}");
+            direct_count += 1;
+        }
+    }
+    direct_count
+}
+
 fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseError> {
     let scratch = OwnedDirectory::create(&workspace.create_path()).unwrap();
     let model_root = scratch.path().join("model");
@@ -144,12 +173,16 @@ fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseEr
     let mut mounted = Mounted::new(image.clone().create_overlay(&directory, OWNER).unwrap());
     let mut frozen_images = Vec::new();
     let mut clients = [Client::new(&model_root), Client::new(&mounted.path)];
+    // 9 ranges of `a` for each of two handles, and 5 of `b`.
+    let expected_count = if mounted.direct_reads.is_some() { 23 } else { 0 };
+    prop_assert_eq!(check_direct_reads(&mounted, &clients), expected_count);
     for (index, step) in steps.iter().enumerate() {
         if let Step::Apply(operation) = step {
             let [expected, actual] = clients
                 .each_mut()
                 .map(|client| client.apply_operation(operation).map_err(|error| error.kind()));
             prop_assert!(expected == actual, "step {index} differs: {step:?}");
+            check_direct_reads(&mounted, &clients);
             continue;
         }
         drop(clients);
@@ -165,6 +198,7 @@ fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseEr
         });
         directory = next_directory;
         clients = [Client::new(&model_root), Client::new(&mounted.path)];
+        check_direct_reads(&mounted, &clients);
     }
     prop_assert!(read_tree(&model_root) == read_tree(&mounted.path), "the final trees differ");
     for (image, expected) in frozen_images {

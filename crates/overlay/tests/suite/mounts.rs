@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::mount::*;
 use shadowtee_config::OverlayBackend;
-use shadowtee_overlay::{Image, MountSource, Overlay, Owner, open_image};
+use shadowtee_overlay::{DirectReads, Image, MountSource, Overlay, Owner, open_image};
 use tempfile::TempDir;
 
 pub const OWNER: Owner = Owner { uid: 0, gid: 0 };
@@ -83,15 +83,18 @@ impl Drop for Workspace {
 /// An overlay and a path at which this process sees it.
 pub struct Mounted {
     pub path: PathBuf,
+    pub direct_reads: Option<DirectReads>,
     _detached_mount: Option<OwnedFd>,
     pub overlay: Box<dyn Overlay>,
 }
 
 impl Mounted {
     pub fn new(overlay: Box<dyn Overlay>) -> Self {
+        let mut direct_reads = None;
         let (path, detached_mount) = match overlay.get_mount_source() {
             MountSource::Directory(path) => (path.to_owned(), None),
             MountSource::Fuse(server) => {
+                direct_reads = Some(server.enable_direct_reads("/mount".as_ref()).unwrap());
                 let device = File::options().read(true).write(true).open("/dev/fuse").unwrap();
                 let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).unwrap();
                 let descriptor = device.as_raw_fd().to_string();
@@ -111,7 +114,7 @@ impl Mounted {
                 (format!("/proc/self/fd/{}/.", mount.as_raw_fd()).into(), Some(mount))
             }
         };
-        Self { path, _detached_mount: detached_mount, overlay }
+        Self { path, direct_reads, _detached_mount: detached_mount, overlay }
     }
 
     pub fn unmount(self) -> Box<dyn Overlay> {

@@ -34,7 +34,7 @@ impl HostTrees {
         }
         for directory in &filesystem.data_directories {
             trees.data_directories.push(match &directory.source {
-                DataSource::Host(path) => clone_tree(path)?,
+                DataSource::Host(path) | DataSource::ReadOnlyHost(path) => clone_tree(path)?,
                 DataSource::Fuse if trees.fuse_device.is_some() => {
                     return Err(SandboxError::InvalidSpec(
                         "a process can have only one FUSE directory".into(),

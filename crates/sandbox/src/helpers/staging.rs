@@ -11,6 +11,7 @@ use rustix::fs::{CWD, FileType, Mode, fstat, mknodat};
 use rustix::mount::{MountFlags, MoveMountFlags, mount, move_mount};
 
 use super::host_trees::HostTrees;
+use crate::DataSource;
 use crate::error::{Result, SetupContext};
 use crate::filesystem::{Filesystem, Mount};
 
@@ -70,7 +71,8 @@ pub(super) fn stage_filesystem(
         fs::create_dir(&source)
             .and_then(|()| attach_tree(&tree, &source))
             .describe(format_args!("stage {}", target.display()))?;
-        bindings.others.push(Binding { source, target, is_writable: true });
+        let is_writable = !matches!(directory.source, DataSource::ReadOnlyHost(_));
+        bindings.others.push(Binding { source, target, is_writable });
     }
     for file in &filesystem.files {
         let (source, target) = (allocate_path(), file.path.clone());

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_database::{DatabaseImage, Programs, ShadowDatabase, Snapshot};
 use shadowtee_testing::processes::{ProcessHandle, find_process, list_process_tree};
-use shadowtee_testing::wait_until;
+use shadowtee_testing::{run_expecting, wait_until};
 use tokio_postgres::Client;
 
 use crate::fixture::*;
@@ -27,6 +27,8 @@ const TRANSFER: &str =
 const CLIENT_COUNT: usize = 4;
 /// Makes a test binary the process that owns an overlay. The value is the snapshot's directory.
 const SNAPSHOT_VARIABLE: &str = "SHADOWTEE_TEST_SNAPSHOT";
+/// Is set in a test binary that runs only one test.
+const ISOLATED_VARIABLE: &str = "SHADOWTEE_TEST_ISOLATED";
 
 fn create_config(programs: &Programs, backend: OverlayBackend) -> DatabaseConfig {
     let settings = [("shared_buffers", "1MB"), ("full_page_writes", "on")];
@@ -223,4 +225,58 @@ async fn recovers_after_kills_on_the_newest_release() {
         "overlays::recovers_after_kills_on_the_newest_release",
     )
     .await;
+}
+
+/// Returns how many bytes this process's FUSE threads have read from files and devices.
+fn count_served_bytes() -> u64 {
+    let tasks = std::fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path());
+    let read_file = |path: std::path::PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    let threads = tasks.filter(|task| read_file(task.join("comm")).starts_with("fuser-"));
+    let read_count = |text: String| {
+        text.split_whitespace().nth(1).map_or(0, |count| count.parse::<u64>().unwrap())
+    };
+    threads.map(|task| read_count(read_file(task.join("io")))).sum()
+}
+
+async fn check_direct_reads(programs: &Programs) {
+    let fixture = Fixture::create_with_programs(programs, BANK, KEEP_ALL_POLICY).await;
+    let (snapshot, directory) =
+        (fixture.builder.create_snapshot().await.unwrap(), fixture.directory.path());
+    let config = create_config(programs, OverlayBackend::Fuse);
+    let image = DatabaseImage::open(&snapshot, &config, directory).await.unwrap();
+    let shadow = Shadow::start(&image, directory).await;
+    let measure_scan = async |expected_sum: &str| {
+        let before = count_served_bytes();
+        assert_eq!(
+            shadow.query("SELECT sum(balance + length(padding)) FROM accounts").await,
+            expected_sum
+        );
+        count_served_bytes() - before
+    };
+    // The table has 10 MB.
+    let served_bytes = measure_scan("0").await;
+    assert!(served_bytes < 1 << 20, "{served_bytes}");
+    shadow.query("UPDATE accounts SET balance = 1").await;
+    let served_bytes = measure_scan("30000").await;
+    assert!(served_bytes > 8 << 20, "{served_bytes}");
+
+    let superuser = shadow.connect_as("postgres").await.unwrap();
+    let result = superuser.batch_execute("COPY (SELECT 1) TO '/overlay/base/new'").await;
+    assert_contains(result.unwrap_err().as_db_error().unwrap().message(), "Read-only file system");
+    shadow.database.discard().await;
+    wait_until("the FUSE threads have ended", || (count_served_bytes() == 0).then_some(()));
+    snapshot.verify().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_unchanged_pages_without_fuse_requests() {
+    // The counters of other tests' FUSE threads would interfere.
+    if std::env::var_os(ISOLATED_VARIABLE).is_none() {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "overlays::reads_unchanged_pages_without_fuse_requests"]);
+        let output = run_expecting(0, command.env(ISOLATED_VARIABLE, "1"));
+        return assert_contains(&output, "1 passed");
+    }
+    check_direct_reads(&find_system_programs()).await;
+    check_direct_reads(&find_newest_programs()).await;
 }
