@@ -31,10 +31,9 @@ fn the_quota_cuts_a_generation_and_each_session_keeps_its_own_in_a_later_replay_
 }
 
 #[test]
-fn a_generation_drains_and_expires_with_its_captures() {
+fn a_generation_expires_with_its_captures() {
     let fixture = RunFixture::start(&format!(
         "{FOLLOW_ITEMS}
-         database.snapshot.interval = '5s'
          storage.retention_age = '10s'
          replay.idle_timeout = '1s'
          replay.max_age = '2s'"
@@ -47,17 +46,24 @@ fn a_generation_drains_and_expires_with_its_captures() {
         format!("worker-data/snapshots/{name}"),
     ];
     let find_paths = || paths.each_ref().map(|path| fixture.cluster.path().join(path).exists());
+    // The newest generation never expires.
     fixture.wait_for_stderr("first", "generation 1 is ready");
     assert_eq!(find_paths(), [true; 3]);
+
+    fixture.execute(&format!("ALTER TABLE items ADD stock int; {RAISE_PRICES}"));
+    fixture.wait_for_generation(2);
+    // On a slow machine, retention can purge a request before its verdict is read.
     wait_until(|| {
-        fixture.post("probe", &["/total"]);
+        fixture.post("later", &["/total"]);
         std::thread::sleep(std::time::Duration::from_millis(500));
-        (find_paths() == [false; 3]).then_some(()).ok_or(format!("{:?}", find_paths()))
+        let verdicts = fixture.wait_for_verdicts("1", 0);
+        let has_new_price = verdicts.last().is_some_and(|verdict| verdict == "later match");
+        let is_expired = find_paths() == [false; 3];
+        (has_new_price && is_expired)
+            .then_some(())
+            .ok_or(format!("{verdicts:?} {:?}", find_paths()))
     });
-    assert_contains(&fixture.cluster.read_stderr("first"), "generation 1 has drained");
-    assert!(fixture.list_generations()[0].id > first.id);
-    fixture.post("later", &["/total"]);
-    assert_eq!(fixture.wait_for_verdicts("1", 1), ["later match"]);
+    assert_eq!(fixture.list_generations().iter().map(|kept| kept.id.0).collect::<Vec<_>>(), [2]);
 }
 
 #[test]
@@ -77,7 +83,7 @@ fn a_replaced_candidate_keeps_its_results_and_its_successor_continues_the_sessio
 
 #[test]
 fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everything() {
-    let mut fixture = RunFixture::start(FOLLOW_ITEMS);
+    let mut fixture = RunFixture::start(&format!("{FOLLOW_ITEMS} replay.idle_timeout = '1s'"));
     fixture.post("first", &["/total"]);
     fixture.cluster.send_signal("snapshot", Signal::STOP);
     fixture.execute(&format!(
@@ -96,6 +102,7 @@ fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everythin
     fixture.change_live_table(RAISE_PRICES);
     fixture.post("third", &["/total"]);
     assert_eq!(fixture.wait_for_verdicts("1", 3), ["first match", "second match", "third match"]);
+    fixture.wait_for_stderr("first", "generation 1 has drained");
 
     for name in ["first", "snapshot", "up"] {
         assert!(fixture.cluster.stop_process(name, Signal::TERM));
