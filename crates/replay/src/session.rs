@@ -34,6 +34,8 @@ pub(crate) struct Session {
     has_executed_refused_request: Cell<bool>,
     /// Whether a stall of shadowtee has changed what the candidate did.
     pub was_stalled: Cell<bool>,
+    /// Whether its sides may have seen different versions of a live table.
+    pub has_raced_with_change: Cell<bool>,
     /// Whether it began before its generation's snapshot.
     predates_snapshot: bool,
 }
@@ -52,6 +54,7 @@ impl Session {
             has_gap: Cell::new(false),
             has_unequal_answers: Cell::new(false),
             was_stalled: Cell::new(false),
+            has_raced_with_change: Cell::new(false),
             has_executed_refused_request: Cell::new(false),
             has_uncertain_order: Cell::new(false),
             snapshot_timestamp,

@@ -41,6 +41,8 @@ pub(crate) struct AttributedEffects {
     pub ambiguous_tables: Vec<Arc<TableSchema>>,
     /// One for each of those transactions.
     pub disputes: Vec<Rc<Dispute>>,
+    /// When the last of the transactions committed, on either side.
+    pub last_committed_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -149,7 +151,9 @@ impl Attribution {
             }
         }
         window.disputes.iter().for_each(|dispute| dispute.close_contender());
+        let effects = window.sides.iter().flat_map(|side| &side.effects);
         AttributedEffects {
+            last_committed_at: effects.map(|effect| effect.time).max(),
             rows: (window.sides)
                 .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
             ambiguous_tables: window.ambiguous_tables,

@@ -113,6 +113,7 @@ impl Environment {
             effects: Default::default(),
             correlation: CorrelationState::new(request_index, production.calls.len()),
             late_calls,
+            last_effect_at: None,
             window,
         };
         self.open_requests.borrow_mut().insert(capture_id, open_request);

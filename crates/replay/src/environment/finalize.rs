@@ -141,6 +141,7 @@ impl Environment {
         let attributed = self.attribution.borrow_mut().close_window(window);
         open_request.effects[Side::Candidate as usize].ambiguous_tables =
             attributed.ambiguous_tables;
+        open_request.last_effect_at = open_request.last_effect_at.max(attributed.last_committed_at);
         for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
             effects.rows = Some(rows);
         }
@@ -154,6 +155,11 @@ impl Environment {
         let disputes = self.collect_rows(&mut open_request);
         let was_overtaken = self.was_overtaken(&open_request);
         self.close_correlation(&mut open_request, &mut request);
+        // Work that outlasts the response may have read a live table before a change on one side, and
+        // after it on the other.
+        let spans_change = self.live_tables.get().is_some_and(|tables| {
+            tables.was_changed_between(request.answered_at, open_request.last_effect_at)
+        });
         let (sequence, mut caveats) = (request.sequence?, request.caveats);
         // The control makes the calls that production made, so a recording of it is missing.
         let control_calls = &open_request.effects[Side::Control as usize].calls;
@@ -179,9 +185,14 @@ impl Environment {
         }) {
             disputes.iter().for_each(|dispute| dispute.mark_difference());
         }
+        let session = &open_request.session;
         let reason = match comparison.verdict.kind {
             VerdictKind::Mismatch if self.excuse_mismatch(&open_request, &request, &comparison) => {
                 Some(InconclusiveReason::SandboxFailed)
+            }
+            VerdictKind::Mismatch if spans_change || session.has_raced_with_change.get() => {
+                session.has_raced_with_change.set(true);
+                Some(InconclusiveReason::StaleState)
             }
             VerdictKind::Match if open_request.correlation.has_unverified_call => {
                 Some(InconclusiveReason::AmbiguousCall)

@@ -4,7 +4,7 @@
 //! request is in flight, and to both sides or to neither. Whatever prevents that only leaves the
 //! tables stale, as they are without `live_tables`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
@@ -54,8 +54,9 @@ pub(super) struct LiveTables {
     applier: Mutex<Applier>,
     /// Held for reading by each request in flight.
     request_lock: RwLock<()>,
-    /// When a change was last committed to the overlays.
-    applied_at: Cell<Option<Instant>>,
+    has_applied: Cell<bool>,
+    /// When changes were committed to the overlays, since the oldest request without a verdict.
+    commit_times: RefCell<VecDeque<Instant>>,
     is_stopped: Cell<bool>,
 }
 
@@ -109,7 +110,8 @@ impl LiveTables {
             tables: tables.to_vec(),
             applier: Mutex::new(applier),
             request_lock: RwLock::new(()),
-            applied_at: Cell::new(None),
+            has_applied: Cell::new(false),
+            commit_times: RefCell::default(),
             is_stopped: Cell::new(false),
         }))
     }
@@ -159,7 +161,8 @@ impl LiveTables {
                 .find_map(|(side, result)| Some((side, result.err()?)));
             let commits = failure.is_none() && !self.is_stopped.get();
             if commits {
-                self.applied_at.set(Some(Instant::now()));
+                self.has_applied.set(true);
+                self.commit_times.borrow_mut().push_back(Instant::now());
                 transactions.drain(..due_count);
             }
             for (&side, executor) in Side::ALL.iter().zip(executors) {
@@ -196,7 +199,15 @@ impl LiveTables {
         context.host.live_table_writers.lock().insert(context.run.id);
         let error = ReplayError::LiveTableWritten { side, table: table.name.clone() };
         self.stop(&error);
-        self.applied_at.get().map_or(Ok(()), |_| Err(error))
+        if self.has_applied.get() { Err(error) } else { Ok(()) }
+    }
+
+    /// Whether a change was committed after `start` and before `end`. `start` must not decrease
+    /// between calls.
+    pub(super) fn was_changed_between(&self, start: Instant, end: Option<Instant>) -> bool {
+        let mut commit_times = self.commit_times.borrow_mut();
+        while commit_times.pop_front_if(|time| *time < start).is_some() {}
+        commit_times.front().is_some_and(|&time| Some(time) < end)
     }
 
     fn stop(&self, reason: &dyn Display) {

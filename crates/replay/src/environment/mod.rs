@@ -86,11 +86,14 @@ struct OpenRequest {
     effects: [Effects; 2],
     correlation: CorrelationState,
     late_calls: LateCallState,
+    /// When either side last made a call or committed a transaction for it.
+    last_effect_at: Option<Instant>,
     window: Option<WindowId>,
 }
 
 impl OpenRequest {
     fn add_call(&mut self, side: Side, call: ObservedCall) {
+        self.last_effect_at = Some(Instant::now());
         let calls = &mut self.effects[side as usize].calls;
         if calls.len() < self.recordings.len() + MAX_EFFECT_COUNT {
             calls.push(call);

@@ -105,3 +105,18 @@ fn a_transaction_above_the_limit_ends_the_log_and_causes_a_generation() {
     fixture.post("shopper", &["/total"]);
     assert_eq!(fixture.wait_for_verdicts("1", 1), ["shopper match"]);
 }
+
+#[test]
+fn background_work_that_spans_a_change_is_not_a_mismatch() {
+    let fixture = RunFixture::start(&format!("{FOLLOW_ITEMS} replay.call_window = '4s'"));
+    fixture.post("auditor", &["/audit"]);
+    fixture.change_live_table(ADD_ITEM);
+    fixture.post("shopper", &["/total"]);
+    // The control's task reads before the change and the candidate's after it, unless load delays one.
+    let command = "run start --range-of 1 --candidate slow --speed 2 --wait";
+    fixture.cluster.read_output(&Vec::from_iter(command.split(' ')));
+    let verdicts = fixture.wait_for_verdicts("2", 2);
+    eprintln!("{verdicts:?}");
+    assert_ne!(verdicts[0], "auditor mismatch");
+    assert_eq!(verdicts[1], "shopper match");
+}

@@ -53,6 +53,8 @@ impl RunFixture {
         cluster.spawn("production", command.env("DATABASE_URL", &url).env("PSQL", &psql));
         wait_until(|| TcpStream::connect(service).map_err(|error| error.to_string()));
 
+        let call_window =
+            if settings.contains("call_window") { "" } else { "replay.call_window = '200ms'" };
         let mut settings = format!(
             "{settings}
              cluster.shard_count = 1
@@ -60,7 +62,7 @@ impl RunFixture {
              storage.closing_lag = '3s'
              replay.candidate = 'correct'
              replay.control = 'correct'
-             replay.call_window = '200ms'
+             {call_window}
              database.source_url = '{}'
              database.addresses = ['{}']
              database.snapshot.min_interval = '1s'

@@ -3,11 +3,14 @@
 Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, and VARIANT (correct or faulty).
 """
 
+import functools
 import os
 import subprocess
+import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 SURCHARGE = 1 if os.environ.get("VARIANT") == "faulty" else 0
+AUDIT_ID = 48213977
 QUERIES = {
     "/total": f"SELECT sum(price) + {SURCHARGE} FROM items",
     # Returns how often the session has called it.
@@ -21,6 +24,9 @@ QUERIES = {
                   SELECT NULL WHERE :'label' = 'twice' AND {SURCHARGE} = 1;
                   SELECT FROM pg_sleep(:delay) \gset
                   SELECT 0""",
+    # Runs after the response.
+    "/audit": rf"""SELECT FROM pg_sleep(:delay) \gset
+                  INSERT INTO blobs SELECT {AUDIT_ID}, sum(price) FROM items""",
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset
@@ -37,7 +43,12 @@ class Handler(BaseHTTPRequestHandler):
         variables = [f"--set=label={self.headers['x-label']}"]
         variables.append(f"--set=delay={os.environ.get('HOLD_SECONDS', 0)}")
         command = [os.environ["PSQL"], "-XqAt", *variables, os.environ["DATABASE_URL"]]
-        value = subprocess.check_output(command, input=QUERIES[self.path], text=True)
+        run_query = functools.partial(
+            subprocess.check_output, command, input=QUERIES[self.path], text=True
+        )
+        if self.path == "/audit":
+            threading.Thread(target=run_query).start()
+        value = AUDIT_ID if self.path == "/audit" else run_query()
         content = f'{{"total": {int(value)}}}'.encode()
         self.send_response(200)
         self.send_header("content-type", "application/json")
