@@ -42,6 +42,9 @@ discarded before that request's verdict, and recomputed from the generation alon
   requests as inconclusive. With frequent changes that would mark most requests, and the two sides'
   sessions would keep different prices. Waiting costs throughput instead, so it has a budget of a
   fifth of the time, and a postponed change only leaves both sides equally stale.
+- **Background work is the exception.** A change waits for the late calls that production recorded,
+  but nothing says when a task without calls has ended. A test with a delayed candidate showed the
+  sides writing different prices. A mismatch whose last effect follows such a change is `stale_state`.
 - **To both sides or neither.** Both transactions stay open until both have succeeded.
 - **Under a replication origin**, which the change stream's `only-local` option omits. A marker
   message would have worked too, but any role can emit one.
