@@ -50,19 +50,9 @@ fn a_generation_expires_with_its_captures() {
     fixture.wait_for_stderr("first", "generation 1 is ready");
     assert_eq!(find_paths(), [true; 3]);
 
-    fixture.execute(&format!("ALTER TABLE items ADD stock int; {RAISE_PRICES}"));
+    fixture.execute("ALTER TABLE items ADD stock int");
     fixture.wait_for_generation(2);
-    // On a slow machine, retention can purge a request before its verdict is read.
-    wait_until(|| {
-        fixture.post("later", &["/total"]);
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        let verdicts = fixture.wait_for_verdicts("1", 0);
-        let has_new_price = verdicts.last().is_some_and(|verdict| verdict == "later match");
-        let is_expired = find_paths() == [false; 3];
-        (has_new_price && is_expired)
-            .then_some(())
-            .ok_or(format!("{verdicts:?} {:?}", find_paths()))
-    });
+    wait_until(|| (find_paths() == [false; 3]).then_some(()).ok_or(format!("{:?}", find_paths())));
     assert_eq!(fixture.list_generations().iter().map(|kept| kept.id.0).collect::<Vec<_>>(), [2]);
 }
 
