@@ -3,10 +3,12 @@
 Environment: LISTEN_ADDRESS, PROVIDER_URL, DATABASE_URL, and VARIANT (correct or faulty).
 """
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import urllib.error
 import urllib.parse
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -49,7 +51,9 @@ class Handler(BaseHTTPRequestHandler):
         headers = {"content-type": "application/json", "baggage": self.headers["baggage"]}
         url = os.environ["PROVIDER_URL"] + "/provider"
         request = urllib.request.Request(url, json.dumps({"text": text}).encode(), headers)
-        urllib.request.urlopen(request).close()
+        # Masking changes the constants in production's text, so its recording may not match.
+        with contextlib.suppress(urllib.error.HTTPError):
+            urllib.request.urlopen(request).close()
         return {"label": f"{os.environ['VARIANT']} {label}", "text": text}
 
 

@@ -1,0 +1,61 @@
+# The masker's speed
+
+## Problem
+
+Masking, compression and the checksum of a 2.5 KB capture took 26 µs on an idle machine (target 20), and
+the whole agent 37 to 48 µs. Closing the leaks in `masking-leaks.md` made it worse: the profile showed 15%
+in the two new tests of a key's name, which ran for every key of every message.
+
+## Roofline
+
+The core runs at 2.6 GHz and retires about 3.3 instructions per cycle on this code, so 1 µs is 8,600
+instructions. The machine has no performance counters, and its load average was 70 to 570, so most
+decisions used callgrind.
+
+| Stage | Estimated floor | Now |
+|---|---|---|
+| About 150 JSON keys with their values | 70 instructions each: 1.2 µs | 34,000 instructions |
+| About 22 words: 11 AES blocks each, and radix conversion | 600 each: 1.5 µs | 35,000 |
+| Splitting text, headers, cookies, path, allocation | 2 µs | 50,000 |
+| zstd level 1 with the dictionary, and the checksum | 5.5 µs, as measured | 5.5 µs |
+
+The floor is about 10 µs. What remains above it is flat: bounds checks, and no source line above 2%.
+
+## Changes
+
+| Change | Gain |
+|---|---|
+| Overlap the FF1 rounds of up to 16 words, behind placeholders in the output | Four new words in a column: 1.73 to 0.82 µs, idle machine. That figure also has the cheaper ASCII radix conversion and the column's cached rule lookup. |
+| Cache each (state, key) step in a hash table | Removed the name tests from the profile. Not timed alone. |
+| Put the whole result in the cached step, and predict the next key from the last | Fastest batch with compression 29.5 and 30.6 to 19.2 and 19.3 µs, alternating at a load average of 130. The two were not measured apart. |
+| All of the above, against the code before the leaks were closed | 26.2 to 26.8, to 21.4 to 21.7 µs. Every field: 58 to 44 µs. Agent at 4,000/s: 37 to 43, to 33 to 37 µs. Idle machine, three alternating runs. |
+| Read JSON's common tokens without `jiter`, compare the predicted key in place, skip kept values without touching the path, and a branch-free prefilter | 137,000 to 118,600 instructions per capture |
+
+Tokens did not change: a property test compares batched tokens with those computed alone, and the
+mutation test compares the JSON reader's verdict with `jiter`'s.
+
+## Wrong guesses and failures
+
+- The hand-written JSON reader was expected to take 70 instructions per key, and takes 200, against 350
+  before. Bounds checks on `&str` slices are an eighth of that.
+- Replacing the multiplication of the round number by an addition saved 35 instructions of 12,600 and
+  cost 250 elsewhere. Reverted.
+- The agent's cost above the masker's hot loop, 4 to 21 µs, was expected in system calls. The kernel was
+  3% of its profile and the control thread 1%. The rest is the same functions running more slowly, which
+  points to cold caches and branch predictors after each sleep. That was not confirmed.
+- Not tried: a negative zstd level, which would give up entropy coding; VAES; one batch for all fields
+  of a form, an XML document or a row. Forms and XML are the slowest formats for that reason and for
+  their allocations per value.
+
+## Large exchanges
+
+One exchange with two 8 MiB bodies held the only masking thread for 1.65 s in a development build, and
+three of them shed 2,038 of 11,343 other requests.
+
+| Option | Outcome |
+|---|---|
+| Mask in slices between small captures | Rejected on paper: the decoders are recursive, and would need to be resumable. |
+| A second thread, with the ring's cursor held back until it finishes | Rejected on paper. It loses nothing in a crash, but three such exchanges fill 75% of the ring, which sheds sessions by itself. |
+| A second thread that takes the capture out of the ring | Chosen. The commit lists the deferred captures, so a restart counts them and records their sessions' gaps. |
+
+The price is that an overload of large exchanges drops single exchanges, not whole sessions.
