@@ -28,8 +28,8 @@ wrong even for the first version: the kernel and the control thread were 8% of i
 and compression most of the rest. The agent now adds 2 to 6 µs to the masker at 4,000 requests/s, and 11
 to 14 µs at 1,333. That difference is a fixed cost of about 1.2% of a core.
 
-The target is missed. The masker's fastest batches take 22 µs, so reaching 17 µs needs a cheaper masker
-first.
+The target is missed. `masking-speed.md` has the later work on the masker, which brought the agent to 33 to
+37 µs at 4,000 requests/s.
 
 ## The dictionary
 

@@ -29,7 +29,7 @@ The floor is about 10 µs. What remains above it is flat: bounds checks, and no 
 | Cache each (state, key) step in a hash table | Removed the name tests from the profile. Not timed alone. |
 | Put the whole result in the cached step, and predict the next key from the last | Fastest batch with compression 29.5 and 30.6 to 19.2 and 19.3 µs, alternating at a load average of 130. The two were not measured apart. |
 | All of the above, against the code before the leaks were closed | 26.2 to 26.8, to 21.4 to 21.7 µs. Every field: 58 to 44 µs. Agent at 4,000/s: 37 to 43, to 33 to 37 µs. Idle machine, three alternating runs. |
-| Read JSON's common tokens without `jiter`, compare the predicted key in place, skip kept values without touching the path, and a branch-free prefilter | 137,000 to 118,600 instructions per capture |
+| Read JSON's common tokens without `jiter`, compare the predicted key in place, skip kept values without touching the path, and a branch-free prefilter | 137,000 to 118,600 instructions per capture; 21.4 to 21.7, to 19.0 to 19.4 µs, in separate runs on an idle machine |
 
 Tokens did not change: a property test compares batched tokens with those computed alone, and the
 mutation test compares the JSON reader's verdict with `jiter`'s.

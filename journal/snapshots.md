@@ -43,8 +43,24 @@ Rows of 390 bytes with `jsonb`, one stream, alternating, at a load average of 70
 - Wrong guess: that 100 MB/s was within reach, since a prototype moved 121 MB/s of plain text rows.
   Masking takes a core for each 50 MB/s, and parsing these rows holds PostgreSQL to the same rate.
 - With everything tokenized, parallel masking raised 16 MB/s (one run) to 39 and 23.
-- Not built: several loading connections for one stream. It would reorder the rows of every table,
-  which changes unordered results, and `stream_count` gives the same rate.
+- Several loading connections for one stream reorder rows, which changes unordered results. A table above
+  128 MiB is already loaded in parts, so only such a table gets four.
+
+One run each of 600,000 rows, on 8 CPUs at a load average of about 100, without link-time optimization:
+
+| MB/s | One loader | Four loaders, and the masker of `masking-speed.md` without its JSON reader |
+|---|---|---|
+| 1 stream, 3 columns tokenized | 36 | 68 |
+| 1 stream, everything tokenized | 36 | 69 |
+| 4 streams, of which this table can use 2 | 63 | 78 |
+| MB per second of own CPU, 3 columns tokenized | 24 | 40 |
+
+The rate does not depend on the policy in either column, so the masker is not the limit, and the gain is the
+loaders'. What limits the second column was not found: production's `COPY TO` reached 87 to 109 MB/s alone, and the
+CPUs were shared. A repeat at a load average of 190 gave 16 MB/s for the first column and was stopped.
+
+Rejected by reasoning: binary `COPY`, because `jsonb` is sent as text in it too; and `FREEZE`, which needs the
+transaction that created the table, and so one loader.
 
 ## A schema from elsewhere
 
