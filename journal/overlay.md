@@ -54,7 +54,23 @@ The machine's load average was 70 to 170. Rates are tpcb-like transactions per s
   own, and over 5 s it was no faster than FUSE. It should reach the plain rate once warm; that was
   not measured. FUSE comes first, for its shared cache: 49 overlays read 35 MiB after the first had
   read 256 MiB.
-- The comparison used pgbench only, whose uniform keys are the worst case for a cache.
+- pgbench's uniform keys are the worst case for a cache. On skewed checkout traffic and an idle
+  machine, the medians were 7,823 compared requests per second with FUSE, 8,431 with reflink and 8,443
+  with a copy. That 7% does not outweigh a shared cache, so FUSE stays first.
+
+## Direct reads
+
+A profile of select-only on FUSE had no hot spot in the filesystem. The time was in wake-ups, context
+switches and idle cores: each miss wakes a server thread and then the backend, on other cores. The
+roofline is one `pread` from the page cache, a few microseconds, and no tuning of a round trip gets
+there. So these were not built: spinning before sleeping, which removes one wake-up for a core per
+overlay; affinity, since the kernel wakes any waiting thread; passthrough, which has one backing file
+per open file; and write-back, which caches each page once per overlay.
+
+`LD_PRELOAD` had been rejected because whatever it missed read wrong data. On top of FUSE, a miss is
+only slow. The library handles `pread` and `preadv` of blocks that a shared bitmap shows as unchanged,
+with `statx`, `open`, `pread` and `close`. Opening each time avoids any state that `close` or `fork`
+could invalidate. Writes and changed blocks still cost a round trip.
 
 ## What went wrong
 

@@ -17,12 +17,23 @@ come from per-thread arenas, are cleared by `memset`, and stay resident after th
 The worker now fixes the threshold at 8 MiB with `mallopt`. With days of 70 s, its memory by day was
 39, 39, 42, 54, 54, 56 and 56 MB. The step on day 4 is the day of the burst.
 
-## Still open
+## The worker stayed at its peak
 
-- In the same run the largest log node went 41, 47, 46, 54, 60, 63 and 69 MB. It is not known whether
-  that is a cache that has yet to fill.
-- 0.21% and 0.20% of the verdicts were inconclusive as `control_differs`. Stale prices and customers
-  are the expected cause, though no run without those changes confirms it. The share depends on the
-  rate of change, here 1% a day, which is an assumption. It exceeds the 0.1% at which applying other
-  services' changes to live overlays is worth building.
-- The full 45-minute run has not been made.
+After the burst the worker kept 1.40 to 1.45 times its memory of day 1. With the log's periodic
+`malloc_trim` it ended at 1.16. That run also had live tables. `live-tables.md` has the stale verdicts.
+
+## The first full run failed
+
+It shared the machine with builds and other clusters, at a load average of up to 660. Of 829,535
+requests, 97.04% got the correct verdict and none a wrong one.
+
+- The agents dropped 5,700 copies, all on days 3 to 6, when the load was highest. 7,264 verdicts were
+  `session_gap`.
+- 11,570 were `control_differs`, against none in the short run. The cause is unknown, because the run's
+  directory was not kept. Suspects: requests after a dropped one that are not marked, and live tables
+  that were late because their waits had used up the budget.
+- The largest log node had 38, 106, 52, 80, 98, 117 and 131 MB after each day. The last four days rise
+  steadily although retention is two days, so this may be a leak. The limit of two arenas came later.
+- The largest agent went from 23 to 42 MB on the day of the burst, and stayed there.
+
+The run has not been repeated on an idle machine.
