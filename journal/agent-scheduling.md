@@ -27,4 +27,6 @@ set `idle_priority = false`.
 
 The figures above have the whole process under the policy. The default applies it to the masking thread
 only, because the clock's precision depends on the other thread's wake-ups (see `cluster-time.md`). That
-thread sends a few small requests per second. Its effect on p99 has not been measured.
+thread sends a few small requests per second. With that default, on an idle machine, sharing cores adds 0.00 ms to the
+gateway's p99 and 0.17 ms to Envoy's (median of 5; 0.07 with the agent on its own core). With 16 KB bodies
+at 4,000/s, the agent then saves only 57 to 67% of the requests.

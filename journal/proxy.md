@@ -16,7 +16,7 @@ The expectation was that dropping hyper would also be much faster. It was not: 4
 without the tee (median of 3; nginx 31,600, Envoy 8,800) and 37,500 with it (nginx 7,400, Envoy
 5,400). The prototype was measured with another load generator, so the two are not a controlled
 comparison. Each exchange needs two reads and two writes on loopback TCP, which probably dominate; the
-proxy has not been profiled. The tee costs about 4 µs per request at saturation, more than its 1 µs in
+proxy has not been profiled with small bodies. The tee costs about 4 µs per request at saturation, more than its 1 µs in
 isolation.
 
 ## Decisions
@@ -28,10 +28,29 @@ isolation.
 - A recorder closes the connection when a provider fails. A 502 would send production down another
   code path than the candidate, which gets a reset on replay.
 
+## Large bodies
+
+With 1 MB bodies the gateway is only 1.4 times the best peer. In a profile, copies between the proxy's
+buffers took 7% and the ring 6%; the other large entries were the kernel's wake-ups (21%), socket copies
+(15%) and soft interrupts (7%). Envoy without a mirror has the same rate, 663 against 668. Writing straight
+from the read buffer would gain at most 7%, and would let a client see a complete body before its copy is
+published. `splice` would help only the exchanges that are not copied. Neither was built.
+
+## Conformance
+
+| Suite | Through the gateway | Control without a proxy |
+|---|---|---|
+| h1spec | 33 of 33, also through the recorder and in front of a lenient parser | Node.js: 32 |
+| h2spec, strict: cleartext, TLS, and an HTTP/2 upstream | 146 of 147 each; 147 over TLS after the fix | Node.js: 139 and 140 |
+| Autobahn's WebSocket cases, run by kosoku | 5 of 517 failed | Python `websockets`: the same 5 |
+
+The h2spec failure was an invalid preface, which got an HTTP/1.1 400. Over TLS that was a bug, and ALPN
+now selects HTTP/2. A cleartext port serves both versions, so it cannot tell.
+
 ## Measuring
 
 The load generator busy-polls, because a 1 ms send timer hides a difference of 0.1 ms. The first
 latency runs gave Envoy one worker, which was 80% busy at 4,000 requests/s. Identical runs then
 differed by up to 2.3 ms, and the module's added p99 ranged from -1.7 to 37 ms (medians: healthy 0.39,
 log paused 3.50). With two workers the control differs by 0.04 ms. The first case of a run was also an
-outlier, so the upstream is now warmed up first.
+outlier, so each case starts with a warm-up. `gateway-benchmark.md` continues from here.

@@ -39,3 +39,21 @@ cut p50 by a third and left p99 alone, so the guess was wrong, and the 3 µs tar
 one in 1,000, so the next suspect is the lines that a poll touches: the settings, the queue's tail and
 the descriptors. With several threads, per-thread counters and chunk caches should help. Neither has
 been tried.
+
+## Fewer instructions
+
+That suspect is probably wrong too: on a loaded machine, the slow copies had no period of 80. A plain `memcpy` at
+the same rate has a p99 of 0.8 to 1.5 µs against a p50 of 0.25, the same factor as the tee's. So the tail
+looks like cold caches in a virtual machine, and should shrink with the code that a copy runs.
+
+| Change | Instructions per copy (callgrind) |
+|---|---|
+| Before | 5,812 |
+| One bounds check for each frame, and a prefetch of the next descriptor | 5,119 |
+| The `baggage` member without `core::fmt` | 4,575 |
+| No second load of the rules unless the session key is a cookie | 4,439 |
+
+On an idle machine, p99 went from 4.4 µs (3.97, 4.54, 4.29, 4.90, 3.21, 5.46) to 3.8 (2.80, 3.85, 2.73,
+4.91, 3.69, 4.42), and p50 stayed at 0.9. The ranges overlap, and the target is still missed. Timings of
+the single changes were lost in noise. The benchmark spins between copies, so its caches are warmer than
+a proxy's: in the gateway, copying costs about 4 µs on average.

@@ -1,0 +1,60 @@
+# Measuring what the tee adds to p99
+
+## Problem
+
+The Envoy module seemed to add up to 0.6 ms to p99 with the log paused, and 0.32 ms with the agent
+killed. A tee that never waits cannot do that. Those runs were five rounds of 1.6 s on a shared machine,
+and the whole matrix did not fit in any reasonable time.
+
+## The harness
+
+| Option | Result |
+|---|---|
+| One cluster, one case at a time | Cases inherit state: a killed agent holds back closing, so no worker can replay in the next case. |
+| **A process, a network namespace, a cluster and 3 to 10 cores for each case** | Chosen. 189 cases of 5 s take 301 s on 32 cores. The controls differ by 0.015 and 0.022 ms in two runs. |
+
+Cases are shuffled, and the added time is a difference of medians over rounds. Single rounds are far
+worse: up to 20.8 ms with copying on, and 10.6 ms with it off. The headline is the largest of 14 such
+differences, so noise raises it.
+
+## The module's extra time
+
+On an idle machine with 7 rounds, the module added 0.06 to 0.25 ms, and 0.23 when healthy. So the
+time did not depend on the fault. The first guess was the tee's control thread, which wakes 20 times a
+second on Envoy's cores. `perf sched` showed it running for 0.05 ms each time, and the workers' p99
+run-queue delay at zero.
+
+The same trace showed each worker idle for 5 ms at a time, while the other ran some 30 times in a row.
+The load generator reused connections in the order of their responses. A busy worker answers its
+connections late and together, which sorts the queue by worker. One worker at a time then got all 4,000
+requests/s and was over 80% busy, where 20 µs more per request becomes 0.2 ms of queueing. The generator
+now picks an idle connection at random, and Envoy balances its connections exactly.
+
+| Added p99 in ms at 4,000/s | Response order, 7 rounds | Random, 5 rounds |
+|---|---|---|
+| Healthy | 0.23 | 0.07 |
+| Agent on the same cores | 0.22 | 0.17 |
+| Slow candidate | 0.25 | 0.07 |
+| Agent paused | 0.20 | 0.08 |
+| Agent killed | 0.18 | 0.13 |
+| Log paused | 0.06 | 0.06 |
+| Log cut off | 0.12 | 0.12 |
+| Envoy's mirror, healthy | 0.22 | 0.78 |
+
+The second column also has a cheaper agent and tee, so the generator's own share is not isolated.
+The rows of `docs/performance.md` for the gateway at other loads, for saturation and for the gateway's
+outage were taken with the old order, which cannot matter to a proxy with one thread.
+
+**Not explained:** the 10-minute run with the agent paused added 0.68 ms with the old order (0.96 to
+1.64) and 0.62 ms with the new one (0.73 to 1.34). Each is one run. Its p50 and CPU per request equal
+those of the short rounds. The next step is a p99 for each second of such a run, with the cores swapped.
+
+An earlier outage run, with one Envoy worker on an overloaded machine, left 12% of the requests
+unanswered. With two workers on an idle machine, neither run nor its control left any.
+
+## The module's CPU
+
+The module adds 15 µs to Envoy's 225 at 4,000/s. In a profile with the agent killed, 3.6 µs were in the
+module's own code. The guess was that Envoy's filter machinery took the rest. A C module whose hooks
+only return added 2 µs (238 to 240, 9 rounds), so that guess looks wrong, though identical cases differ
+by up to 8 µs. What remains is Envoy's callbacks, the `baggage` header and cache misses, not separated.
