@@ -25,3 +25,46 @@ Elision scans the bytes that the sides share once, and replaces each array or ob
 
 Evidence for examples needs scrubbing of all three sides, so each worker builds it only for the first
 three requests of a group.
+
+## Inputs that it was not tuned on
+
+`cargo bench -p shadowtee-diff --bench body_sizes` has 16 kinds of body from 100 B to 8 MiB. Its first run
+found a quadratic case and a wrong answer (colliding hashes, in
+[three-way-comparison.md](three-way-comparison.md)). Each column below adds one change to the previous one.
+Figures are the best of three runs on an idle 32-core AMD EPYC, without LTO, with the builds running side
+by side. The worst run of a cell was up to twice the best.
+
+| Case | Before | Block-wise elision | Known IDs, shared trees | Literal filter | Indexed lookups |
+|---|---|---|---|---|---|
+| 1 KB, equal (µs) | 1.06 | 1.02 | 1.29 | 1.34 | 1.43 |
+| 1 KB, a known ID (µs) | 8.2 | 8.3 | 2.9 | 2.8 | 3.0 |
+| 1 KB, generated ID and time (µs) | 9.5 | 10.3 | 10.6 | 11.2 | 10.9 |
+| 1 KB, a wrong total (µs) | 12.4 | 12.8 | 13.5 | 13.9 | 13.8 |
+| 800 KB, all values wrong (ns/B) | 511 | 56 | 45 | 46 | 49 |
+| 800 KB, one known ID (ns/B) | 6.0 | 5.8 | 0.10 | 0.09 | 0.11 |
+| 800 KB, one wrong value (ns/B) | 4.6 | 4.4 | 3.1 | 3.3 | 3.2 |
+| 800 KB, masked JSON literals (ns/B) | 210 | 210 | 206 | 52 | 53 |
+| 800 KB, masked HTML literals (ns/B) | 511 | 517 | 501 | 293 | 268 |
+| 800 KB, XML with one wrong value (ns/B) | 78 | 74 | 48 | 51 | 49 |
+| 800 KB, generated IDs and times (ns/B) | 276 | 274 | 290 | 279 | 247 |
+
+- **Block-wise elision.** Each of the candidate's differences rescanned the rest of the control's body,
+  which equalled production's. An 8 MiB body took 40 s on a loaded machine, and would have stalled its partition.
+- **Known IDs.** Substituting them into production's body needs a copy and the rewriter's guesses about
+  names. Scanning both bodies together needs neither: at each difference, the two terms must be a known
+  pair. A body that fails the scan pays for it, which is the 0.3 to 1 µs in the other 1 KB rows. Most
+  responses of a session echo an ID, so this was kept.
+- **Literal filter.** The first idea was to mask the side's whole response and compare bytes. That masks
+  its already masked data twice, so it fails on any page that mixes data and literals. The filter works per
+  value, and so does nothing for a line that mixes them: such text still costs 220 ns/B, of which a fifth is AES.
+- **Indexed lookups** were expected to halve the last row, where a profile had 15% in scans of the mappings
+  and 17% in searches for deltas. They gained 11%. They also remove a scan of up to 1,024 mappings from each
+  request of a hot session, which this benchmark does not measure.
+
+Not tried: a cache of word tokens for mixed text, and deltas that share their position and field.
+
+## The report
+
+A profile of `policy suggest`, which had run for minutes, showed only `Policy::parse`. The Stripe preset's
+automaton was compiled once for each of its routes, in every report, page and partition start too. It is
+now compiled once. The gain was not timed by itself.

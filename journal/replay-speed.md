@@ -55,5 +55,5 @@ Tokio and 5% zstd. No user-space function exceeds 6%. Context switches and wake-
 The busiest customer has 5.6% of the requests and runs serially, so on a loaded machine the worker
 sleeps after nearly every response and wakes with cold caches.
 
-Not tried: io_uring, to batch the sends and receives; substituting known IDs before the byte
-comparison, which would skip parsing for four requests in five.
+Not tried: io_uring, to batch the sends and receives. Comparing modulo known IDs before parsing is in
+[comparison-speed.md](comparison-speed.md).
