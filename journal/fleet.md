@@ -1,43 +1,104 @@
-# The first fleet run
-
-## Why
+# The fleet runs
 
 Everything had run on one machine, where 300 agents cannot show what they do to one log node. The
-method and the results are in `docs/performance.md`. The build was commit f084288, with the agents
-started under `chrt --idle`. This entry has the steps and what went wrong.
+current figures are in `docs/performance.md`, and the method in `docs/fleet.md`. All clusters were
+virtual machines whose network is a user-space tunnel, and whose cores differ in speed by up to two.
 
-## Steps
+## The first run
 
-| Size | Load | Result |
+Commit f084288 on 351 hosts, driven by hand, with the agents under `chrt --idle`.
+
+| Load | Result |
+|---|---|
+| 400,000/s for 45 s | All 18,129,300 saved and matched, but 96 partitions compared only 335,000/s |
+| 1.2M/s, with the workers and then the log paused | No user error. 309,142 were `late`, and two shards had not recovered a minute later. |
+
+The generator's default skew gives one customer 5% of all requests. At this size that is 20,000/s
+in one session, which no serial replay can follow, so every run uses `--first-rank 1000`.
+
+### A wrong guess: 96 partitions are enough
+
+At 80 µs of CPU per request, a partition should have managed 12,000/s. Each compared 3,500, with
+idle cores. The suspects were `reorder_window`, the round trip of each read and commit, and
+`concurrency`. It was none of them. [Replay speed](replay-speed.md#the-buffer-was-the-limit) has the cause.
+
+### Retry collapse
+
+After every log node had been paused for 8 s at 1.2M/s, the leaders of two shards stopped answering,
+heartbeats included. Each of 300 agents had a backlog, sent up to 1 MiB of it, timed out within 1 to
+2 s and sent it again. A link that cannot carry 300 MiB in that time delivers nothing before its
+timeout, so the load never falls. [Flow control](flow-control.md) has the fix.
+
+## The harness
+
+| Question | Chosen | Rejected |
 |---|---|---|
-| 4 gateways, 3 log nodes, 1 worker | 16,000/s for 30 s | 484,800 copied, saved and matched |
-| 300 gateways, 24 log nodes, 24 workers | 400,000/s, then 1.2M/s | See `docs/performance.md` |
+| How hosts agree on phases | One schedule and the wall clock | A coordinator: one more protocol that the faults can break |
+| How the checkout is a share of the traffic | A second deployment on the same gateway hosts | One candidate for both services: 192 PostgreSQL servers, and row attribution for every echo request. So the checkout does not share the echo traffic's log. |
+| How a host is lost | `SIGSTOP` for the log node, whose peers then get no reset | `SIGKILL`, which closes its connections and is detected sooner |
+| How whole sessions are shown | Ten-request probe sessions on their own route, counted by verdict | Exporting 50 million captures. `report --route --verdicts-only` was added for this. |
 
-There was no step between the two, so there is no scaling curve. The PostgreSQL-backed checkout was
-not part of the traffic, and tokens were not joined across gateways.
+The generator's customers used to keep one session for a whole run, so a run that sheds new
+sessions had none to shed. They now get a new key every 10 s.
 
-The load generator's default skew gives one customer 5% of all requests. At this size that is
-20,000/s in one session, which no serial replay can follow, so the run used `--first-rank 1000`.
+## Rehearsal
 
-## A wrong guess: 96 partitions are enough
+Six gateways at 5,500/s and 14,000/s, two workers, a build without LTO. The ledger and all verdicts
+were right, and four kinds of check failed:
 
-The rehearsal cost 80 µs of worker CPU per request, so a partition's one thread should manage
-12,000/s, and 96 should have had threefold headroom. They compared 335,000/s in all, or 3,500 each,
-while the workers' own CPU was under 30 of 192 cores, so their CPU is not the limit. One suspect is `reorder_window`, which slides at
-the recorded pace while a request waits. Another is that each commit and read waits for a round trip.
-Neither has been confirmed.
+- Added p99 was 0.6 to 19 ms. The hosts had 3.5 to 4 times a real gateway's load.
+- 75,092 copies were `no_lease`, because the log's pause was as long as the lease. That did not recur
+  on the fleet, but a longer pause would cause it, and it cuts sessions.
+- Only 70% of the compared probe requests were in whole sessions. Agents short of CPU each had their
+  own threshold.
+- The checkout finished 6 s late, and `status` showed a new leader only after 2.2 s. The election
+  itself took 0.9 s.
 
-## Retry collapse
+## The second run
 
-After every log node had been paused for 8 s at 1.2M/s, 14 of 16 shards recovered. The leaders of the
-other two stopped answering, heartbeats included, and their hosts became unreachable. Each of 300
-agents had a backlog, sent up to 1 MiB of it, timed out within 1 to 2 s and sent it again. A link
-that cannot carry 300 MiB in that time delivers nothing before its timeout, so the load never falls.
-That explanation comes from the agents' and nodes' logs; the two hosts could not be inspected.
+360 hosts, commit 2c7c243 with the buffer and hot-session fixes. Each host also sent one UDP packet to
+its peers every 15 s, since an idle tunnel delays its next packet. Two of 36 checks failed:
 
-Users were unaffected. When the run ended, 309,142 captures had been counted as `late`, and over
-600,000 were still in flight.
+- **`the run kept up`.** The backlog was flat at 20 s of traffic, which is the fixed delay, and 95
+  partitions finished on time. One finished 5.6 s later, with a single request pending. The cause
+  is unknown.
+- **`every shard has a leader again in 2 s`.** A `status` call took 2 s while a node was frozen. The
+  first one still lacked a shard, and the second, at 4.2 s, had all. No copy was dropped. The harness
+  now also reads the election's time from the log nodes, which this run did not keep.
 
-After a failed append, an agent now waits a random time of up to 100 ms and restarts at 8 KiB,
-doubling with each success. That is 2.4 MiB over 300 agents. It has a unit test, and has not been
-run on a fleet. The retries within one append still resend the large batch for its 3 s timeout.
+Of the 8.3 million copies that the tees shed in the burst, most were shed after the log had caught
+up, because the threshold recovers by 5 points a second.
+
+## Scaling the log
+
+A unit is three one-core nodes with three shards, and a fixed number of gateways. About half of each
+core goes to the tunnel and a sixth is stolen. Saved per second, in thousands:
+
+| Attempt | Offered per unit | 3 nodes | 6 | 12 | 24 |
+|---|---|---|---|---|---|
+| 7 gateways per unit, no LTO | 119 | 66 | 136 | 282 | 542 |
+| 13 gateways, the same build | 150 | 139 | 271 | 496 | 836 |
+| 37 gateways, grants by commit rate | 185 | 122 | 18 | 50 | 177 |
+| 20 gateways, shedding by the projected delay | 200 | 126 | 298 | 371 | 660 |
+| 20 gateways, the same build | 130 | 125 | 251 | 465 | 629 |
+
+- The first row is linear and says nothing about the log: the agents were short of CPU, and the log
+  hosts were 62% busy. Three overloaded gateway hosts left requests unanswered.
+- The third row is a collapse. The agents shed by the age of a queue's oldest record, while its newest
+  would wait twice as long and become `late`. Late records then shrank the shard's grant, so the queue
+  stayed late. Six nodes saved 230,000/s for 12 s, and nothing for the next 12.
+- In the fourth row no capture is late, but the threshold oscillates: 24 nodes saved 890,000/s, then
+  130,000/s, then 890,000/s again. Every agent sheds for its slowest shard, falls at once and recovers
+  slowly. More nodes make a slow one more likely. This is open. A threshold for each shard's slots
+  would confine it, and was not built.
+
+## The checkout's 760 to 980 per second
+
+`make baseline` on an 8-core VM gave 883/s again. For the first 25 of its 34 s the machine was about
+85% busy, and for the rest nearly idle, while the busiest customer's session finished alone. A profile
+on another machine, at 3,300/s, had 45% of all CPU time in PostgreSQL, 22% in the services and 8% in
+the worker. So that figure is the example's own cost on two sides. On the fleet a checkout request cost
+1,470 µs in PostgreSQL, 500 in the services, 310 in the worker and 90 in the interceptors.
+
+A saturated partition gives a hot session one of its 32 slots, and the reorder window slides at the
+recorded pace, which is faster than such a replay. So the session trails and finishes last. Not changed.

@@ -28,6 +28,14 @@ result. The user's next request saw that result in production, and overtakes it 
 next request waits for the recorded calls that preceded it, at most as long as production waited.
 Background work that makes no call leaves no trace in the log, and is not waited for.
 
+## A session that is too hot
+
+A session was shed first if it trailed the others by 2 s. But one with 20,000 requests/s fills the buffer
+in 1.5 s of recorded time, the reader stops, and nothing gets 2 s ahead of it. Every new session of the partition
+was then shed in its place. This was found by reading the code, and has unit tests only. A session now also
+counts if nothing else can start, the buffer is half full and its queue is longer than the average. It is shed at
+three quarters of `max_lag`, so that the lag falls before any other session is affected.
+
 ## Calls: push or pull
 
 The first plan gave the interceptor each request's recordings in advance. That costs a round trip
@@ -68,6 +76,11 @@ A request that kills the database would fail every attempt. Dropping everything 
 failure would lose up to `concurrency` innocent requests. Running all of them alone after one
 failure makes every random crash slow. So a request runs alone only after two failures, and is
 dropped only if it then causes a third.
+
+That assumed that a failure is noticed within 100 ms. On a busy disk a sandbox service's exit took 0.6 s, a
+health check had cleared the request by then, and the partition failed for good. Keeping every request
+under suspicion for 2 s would make each ordinary case twenty times slower, so that happens only after two
+failures that had no request in common.
 
 ## A bug that the first run found
 

@@ -48,12 +48,55 @@ with the gateway and the agent, whose tail latency and locked memory would have 
 The target is met without a control and missed by a third with one. Of the 102 µs, the worker has 79
 and the interceptors 22, which is 56 µs for each call.
 
+## The buffer was the limit
+
+On the [fleet](fleet.md), 24 workers compared 335,000/s with idle cores. A request stays in memory for
+`call_window`, executed requests may fill three quarters of `buffer_bytes`, and each was counted as about 7 KB:
+its decoded exchange and both sides' responses. 480 MiB / 5 s / 7 KB is 14,000/s for each worker, and 336,000/s
+for 24.
+
+| Option | Result |
+|---|---|
+| A larger buffer | Not built. The memory target is 1 GiB, and the need grows with the bodies. |
+| Decide a match at once | Not built. A call or a row can still follow, and its evidence needs the request. |
+| Always decode again at the end | Not built. It costs about 4 µs for every request. |
+| **Keep the compressed record, and decode it again if there is a difference, a call or a row** | Chosen |
+
+A side's body is kept as its difference from production's, since a generated ID makes most bodies unequal.
+The same 24 workers then kept up with 400,000/s, and reached 1.0 to 1.1M/s while catching up. In the
+benchmark, which is bound by CPU, this change alone cut the peak from 413 to 286 MiB and left the CPU time
+within the noise.
+
+## Sending in batches: no gain
+
+Waking the services is 11% of the worker's time. With a yield between preparing a request and sending it,
+all ready requests are sent in a row, so a service should wake once for several. On a loaded machine, without LTO:
+
+| Version | With a control | Without |
+|---|---|---|
+| No yield | 5,665, 6,226, 6,896 | 10,080, 10,090, 10,449 |
+| Yield | 5,503, 6,234, 6,234 | 9,460, 9,940, 10,060 |
+
+It was dropped.
+
+## Against the baseline
+
+Alternating on one 8-core VM, with the buffer change and before the last changes of
+[comparison speed](comparison-speed.md):
+
+| Version | With a control | Without | Peak MiB, with a control |
+|---|---|---|---|
+| f084288 | 7,524, 7,604, 7,782 | 11,547, 13,089, 13,227 | 396 to 416 |
+| Current | 6,954, 7,309, 7,880 | 10,570, 11,148, 12,106 | 334 to 343 |
+
+There is no gain in CPU, and probably a loss without a control. The checks that were added for correctness
+were not measured one by one. A second VM of the same type gave f084288 only 3,832 and 6,518.
+
 ## What is left
 
-On the loaded machine with mimalloc, the profile is 43% kernel, 13% comparison, 8% allocator, 7% the worker's own code, 6%
-Tokio and 5% zstd. No user-space function exceeds 6%. Context switches and wake-ups alone are 17%.
-The busiest customer has 5.6% of the requests and runs serially, so on a loaded machine the worker
-sleeps after nearly every response and wakes with cold caches.
+The target is missed with a control. Of the worker's time, 40% is the kernel: 30% sending on loopback, which
+includes the receiver's softirq and its wake-up. The allocator has 9%, zstd 5% and `memmove` 4%. No other function
+exceeds 2%. The kernel's part and the interceptors together are most of the target's 66 µs.
 
 Not tried: io_uring, to batch the sends and receives. Comparing modulo known IDs before parsing is in
 [comparison-speed.md](comparison-speed.md).
