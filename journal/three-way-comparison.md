@@ -105,3 +105,11 @@ still a guess from names.
 A value that races between sessions can agree in the control and differ in the candidate by chance.
 Counting how often the control alone deviates would estimate that rate, but it would make a verdict
 depend on other requests. No service tested so far has such a field in a response.
+
+## The check on a loaded machine
+
+After the changes above, five runs of the Python service aborted: production answered 403, which it does once an 8-second
+token has expired. They had 8 cores, or shared 24 at load averages of 40 to 400, and the cause of the delay was not
+isolated. The Rust example completed twice on 8 contended cores, with no false mismatch: 99.77% correct on seed 1 and 99.86% on
+seed 7, with a lowest recall of 98.5%. The misses were `sandbox_failed`, and on seed 1 also `ambiguous_call`. That build
+excused every delayed call, which was narrowed afterwards.
