@@ -34,6 +34,7 @@ until 100 ms after its recorded time.
 
 The same load showed a false mismatch of another kind: a request overtook its session's slow
 background task, because the wait ended with production's interval. It now lasts 100 ms longer, and a
-call that still comes later excuses the session.
+call that still comes later excuses the requests that overtook it. Excusing the whole session instead
+left 57 of 7,857 requests as `sandbox_failed` on seed 11, and most of those that we read were one session's.
 
 The test pauses each process until a call with a 100 ms timeout has failed.

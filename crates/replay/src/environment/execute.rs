@@ -101,6 +101,7 @@ impl Environment {
         };
 
         let sent_at = Instant::now();
+        late_calls.sent_at = Some(sent_at);
         let window = self.open_window(&execution, &requests, sent_at);
         let request_index = self.open_correlation(&mut execution);
         let Execution {

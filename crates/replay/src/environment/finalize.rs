@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
-use shadowtee_diff::CallAnswer;
+use shadowtee_diff::{CallAnswer, is_safe_method};
 use shadowtee_verdict::{
     Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, Verdict, VerdictKind,
 };
@@ -123,7 +123,10 @@ impl Environment {
             has_calls: !open_request.recordings.is_empty(),
         });
         let was_stalled = stalls.overlaps(request.sent_at..request.answered_at);
+        let overtook_late_call = open_request.late_calls.overtook_late_call;
+        let method = comparison.verdict.route.split(' ').next().unwrap_or_default();
         if has_delayed_call
+            || (overtook_late_call && !is_safe_method(method))
             || (was_stalled && comparison.candidate.is_some_and(|candidate| candidate.is_error))
         {
             session.was_stalled.set(true);
@@ -131,7 +134,7 @@ impl Environment {
         // A control would usually lose the same race.
         let may_have_raced =
             open_request.late_calls.follows_late_call && self.context.run.spec.control.is_none();
-        session.was_stalled.get() || was_stalled || may_have_raced
+        session.was_stalled.get() || was_stalled || may_have_raced || overtook_late_call
     }
 
     /// Moves the rows that attribution found for the request into `open_request.effects`.
@@ -153,7 +156,7 @@ impl Environment {
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
         self.forget_late_caller(request.session_id, capture_id);
         let disputes = self.collect_rows(&mut open_request);
-        let was_overtaken = self.was_overtaken(&open_request);
+        self.mark_overtaking_requests(&open_request);
         self.close_correlation(&mut open_request, &mut request);
         // Work that outlasts the response may have read a live table before a change on one side, and
         // after it on the other.
@@ -199,7 +202,6 @@ impl Environment {
             }
             _ => None,
         };
-        open_request.session.was_stalled.update(|was_stalled| was_stalled || was_overtaken);
         if let Some(kind) = reason.map(VerdictKind::Inconclusive) {
             comparison =
                 Comparison::from(Verdict { kind, differences: Vec::new(), ..comparison.verdict });

@@ -4,6 +4,7 @@
 //! background task in production would overtake that task.
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Capture, CaptureId, SessionId, Timestamp};
@@ -24,8 +25,12 @@ pub(super) struct LateCallState {
     /// Whether production made an earlier request's late call just before this request. Nothing shows
     /// when a side has finished the task that made it.
     pub follows_late_call: bool,
-    /// The recorded times of its own calls, if the session continued while one was outstanding.
-    overtaken_times: Option<Range<Timestamp>>,
+    /// Whether it was sent before the candidate made a late call that preceded it in production.
+    pub overtook_late_call: bool,
+    pub sent_at: Option<Instant>,
+    pub last_candidate_call_at: Option<Instant>,
+    /// When the session continued although one of its own calls was outstanding.
+    overtaken_at: Option<Instant>,
 }
 
 /// How far the sides are with the calls that production made in some interval.
@@ -73,10 +78,19 @@ impl Environment {
         follows_late_call
     }
 
-    /// Whether the session continued without a call of `request` that was slow, and not omitted.
-    pub(super) fn was_overtaken(&self, request: &OpenRequest) -> bool {
-        let times = request.late_calls.overtaken_times.as_ref();
-        times.is_some_and(|times| !self.has_outstanding_call(request, Side::Candidate, times))
+    /// Marks the requests that the session sent while a call of `request` was slow, and not omitted.
+    pub(super) fn mark_overtaking_requests(&self, request: &OpenRequest) {
+        let state = &request.late_calls;
+        let Some((overtaken_at, called_at)) = state.overtaken_at.zip(state.last_candidate_call_at)
+        else {
+            return;
+        };
+        for other in self.open_requests.borrow_mut().values_mut() {
+            let is_early =
+                |sent_at| (overtaken_at..called_at + COMPLETION_DELAY).contains(&sent_at);
+            other.late_calls.overtook_late_call |= Rc::ptr_eq(&other.session, &request.session)
+                && other.late_calls.sent_at.is_some_and(is_early);
+        }
     }
 
     fn has_outstanding_call(
@@ -126,7 +140,7 @@ impl Environment {
                     if let Some(request) =
                         self.open_requests.borrow_mut().get_mut(&previous.capture_id)
                     {
-                        request.late_calls.overtaken_times = Some(times);
+                        request.late_calls.overtaken_at.get_or_insert_with(Instant::now);
                     }
                     return true;
                 }

@@ -94,6 +94,9 @@ struct OpenRequest {
 impl OpenRequest {
     fn add_call(&mut self, side: Side, call: ObservedCall) {
         self.last_effect_at = Some(Instant::now());
+        if side == Side::Candidate {
+            self.late_calls.last_candidate_call_at = Some(Instant::now());
+        }
         let calls = &mut self.effects[side as usize].calls;
         if calls.len() < self.recordings.len() + MAX_EFFECT_COUNT {
             calls.push(call);
