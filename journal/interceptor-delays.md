@@ -37,4 +37,8 @@ background task, because the wait ended with production's interval. It now lasts
 call that still comes later excuses the requests that overtook it. Excusing the whole session instead
 left 57 of 7,857 requests as `sandbox_failed` on seed 11, and most of those that we read were one session's.
 
+A fixed 10 ms for the task to finish after its call then failed a test once, at a load average of 94.
+The task now gets as long as the replay waited for the call, up to 100 ms. That narrows the race and
+does not remove it. Its cost in throughput is not measured.
+
 The test pauses each process until a call with a 100 ms timeout has failed.

@@ -14,8 +14,9 @@ use shadowtee_verdict::Side;
 use super::{Environment, OpenRequest};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The time for a task to store what its call returned.
-const COMPLETION_DELAY: Duration = Duration::from_millis(10);
+/// A task gets as long to store what its call returned as it took to make it, within these limits.
+const MIN_COMPLETION_DELAY: Duration = Duration::from_millis(10);
+const MAX_COMPLETION_DELAY: Duration = Duration::from_millis(100);
 /// A side may make a call this much later than production did.
 pub(super) const LATENESS_MARGIN: Duration = Duration::from_millis(100);
 
@@ -87,7 +88,7 @@ impl Environment {
         };
         for other in self.open_requests.borrow_mut().values_mut() {
             let is_early =
-                |sent_at| (overtaken_at..called_at + COMPLETION_DELAY).contains(&sent_at);
+                |sent_at| (overtaken_at..called_at + MAX_COMPLETION_DELAY).contains(&sent_at);
             other.late_calls.overtook_late_call |= Rc::ptr_eq(&other.session, &request.session)
                 && other.late_calls.sent_at.is_some_and(is_early);
         }
@@ -125,12 +126,15 @@ impl Environment {
         let call_window = self.context.run.spec.replay.call_window;
         let interval = next_started_at.duration_since(previous.timestamp) + LATENESS_MARGIN;
         let deadline = previous.answered_at + interval.min(call_window);
-        let times = previous.timestamp..next_started_at;
+        let (times, start_time) = (previous.timestamp..next_started_at, Instant::now());
         loop {
             match self.get_call_progress(previous, &times) {
                 Progress::NoCall => return false,
                 Progress::Made => {
-                    tokio::time::sleep(COMPLETION_DELAY).await;
+                    tokio::time::sleep(
+                        start_time.elapsed().clamp(MIN_COMPLETION_DELAY, MAX_COMPLETION_DELAY),
+                    )
+                    .await;
                     return true;
                 }
                 Progress::Outstanding if Instant::now() < deadline => {
