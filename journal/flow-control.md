@@ -45,7 +45,12 @@ one queue with a closing lag of 10 s, the longest delay was:
 | By the oldest record | 7.5 s | 10.5 s | 14.2 s | 17.9 s | 25.4 s |
 | By the newest | 5.4 s | 6.5 s | 8.3 s | 9.5 s | 12.4 s |
 
-A step to more than three times the capacity still makes some captures late. The benchmark was not repeated.
+A step to more than three times the capacity still makes some captures late. On the fleet, no capture was late at 1.6 times the
+capacity after this change, but the shed threshold oscillated: 890,000 saved per second, and 130,000 six seconds later.
+It falls at once and recovers by 5 points a second. That is open.
+
+The commit rate also counted a late record as its 27-byte replacement, which shrank the batches of a late backlog to
+the minimum. It now counts the bytes received. That has only a unit test.
 
 ## Design
 

@@ -24,7 +24,11 @@ The figures are the largest node's anonymous memory in MiB at ten equal interval
 3. The short soak still failed, at 1.52 against a gate of 1.5: 27, 29, 33, 35, 38, 40 and 42 MB. `smaps`
    showed up to 17 arenas with 1 MiB or more each. Every blocking thread that overlaps with all earlier
    ones adds an arena, and `malloc_trim` spares an arena's end. A node now has two arenas, and a trim
-   threshold of 2 MiB.
+   threshold of 2 MiB. The short soak then gave 28, 28, 30, 33, 33, 33 and 31 MB, with the burst on day 4.
+   Under heaptrack, an idle node with 16 shards had about 1 MB of live heap after 48 s.
+
+The [full soak](soak.md) ran before step 3 and reached 131 MB. That fits 17 arenas which each keep up to the old trim
+threshold of 8 MiB, but it has not been repeated, so that is unconfirmed.
 
 The wrong guess was that trimming made the arena limit of the third row unnecessary. A benchmark with two
 busy shards reaches its peak thread count at once, and a soak with eight idle ones reaches it over hours.
