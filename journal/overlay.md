@@ -72,6 +72,11 @@ only slow. The library handles `pread` and `preadv` of blocks that a shared bitm
 with `statx`, `open`, `pread` and `close`. Opening each time avoids any state that `close` or `fork`
 could invalidate. Writes and changed blocks still cost a round trip.
 
+On an idle machine, with 2.1 GB and three runs of 2 s, tpcb-like went from 79 to 84% of a plain
+directory to 93 to 98%, and select-only from 49 to 53% to 87 to 94%. So much of the earlier gap was the
+load. Such short runs write few pages, which flatters both. A run of 20 GB on disk was stopped after
+125 s, before its snapshot was built, so the target is still unproven at that size.
+
 ## What went wrong
 
 - A full disk broke read-your-writes. PostgreSQL survives a failed table write, and the worker went
