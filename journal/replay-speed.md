@@ -87,10 +87,19 @@ Alternating on one 8-core VM, with the buffer change and before the last changes
 | Version | With a control | Without | Peak MiB, with a control |
 |---|---|---|---|
 | f084288 | 7,524, 7,604, 7,782 | 11,547, 13,089, 13,227 | 396 to 416 |
-| Current | 6,954, 7,309, 7,880 | 10,570, 11,148, 12,106 | 334 to 343 |
+| Then | 6,954, 7,309, 7,880 | 10,570, 11,148, 12,106 | 334 to 343 |
 
 There is no gain in CPU, and probably a loss without a control. The checks that were added for correctness
 were not measured one by one. A second VM of the same type gave f084288 only 3,832 and 6,518.
+
+With those last changes (230e28e), on two other VMs:
+
+| Version | With a control, VM 1 | VM 2 | Without, VM 1 | VM 2 |
+|---|---|---|---|---|
+| f084288 | 9,643, 10,660, 11,325 | 8,347, 8,665, 8,912 | 13,333, 15,576, 16,638 | 12,903, 13,550, 15,267 |
+| 230e28e | 10,857, 11,467, 12,919 | 8,244, 8,319, 9,661 | 15,503, 15,923, 17,452 | 13,661, 14,124, 14,771 |
+
+The loss is gone. Every pair of ranges overlaps, so no gain is shown.
 
 ## What is left
 
