@@ -24,6 +24,13 @@ const SLEW_DIVISOR: u64 = 100;
 const MAX_SLEWED_CORRECTION: u64 = 50_000_000;
 /// Sampling stops at this error bound, in nanoseconds.
 const GOOD_PRECISION: u64 = 75_000;
+/// The first sample of a round wakes both ends, so the others have shorter round trips.
+const MIN_SAMPLE_COUNT: usize = 3;
+/// On a busy host few samples are fast. These limit the samples and the duration of a round.
+const ROUND_LIMITS: (usize, Duration) = (24, Duration::from_millis(100));
+const FIRST_ROUND_LIMITS: (usize, Duration) = (400, Duration::from_millis(400));
+/// A new timeline has no older offset to fall back on. The limit only covers a slower network.
+const NEW_TIMELINE_ROUND_LIMITS: (usize, Duration) = (usize::MAX, Duration::from_secs(10));
 const FILE_VERSION: u8 = 1;
 
 /// Reads `CLOCK_MONOTONIC`.
@@ -136,11 +143,24 @@ impl ClockEstimate {
         }
     }
 
-    /// Whether the interval is so wide, compared with `previous`, that more samples would help.
-    pub(crate) fn needs_more_samples(&self, previous: Option<Self>) -> bool {
-        let previous = previous.filter(|previous| previous.timeline == self.timeline);
+    /// Whether a round that began with `previous` can end with this estimate: its interval is about as
+    /// narrow as this host's usually is, or the round has reached its limits.
+    pub(crate) fn ends_round(
+        &self,
+        previous: Option<Self>,
+        sample_count: usize,
+        elapsed: Duration,
+    ) -> bool {
+        let (max_count, max_duration) = match previous {
+            None => FIRST_ROUND_LIMITS,
+            Some(previous) if previous.timeline == self.timeline => ROUND_LIMITS,
+            Some(_) => NEW_TIMELINE_ROUND_LIMITS,
+        };
         let usual_precision = previous.map_or(0, |previous| previous.precision);
-        self.low.abs_diff(self.high) / 2 > GOOD_PRECISION.max(usual_precision + usual_precision / 2)
+        let max_error = GOOD_PRECISION.max(usual_precision + usual_precision / 2);
+        let is_precise = self.low.abs_diff(self.high) / 2 <= max_error;
+        sample_count >= MIN_SAMPLE_COUNT
+            && (is_precise || sample_count >= max_count || elapsed >= max_duration)
     }
 
     /// Returns the estimate that [`ClockEstimate::save`] wrote to `path` during this boot.

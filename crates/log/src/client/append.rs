@@ -18,11 +18,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RESEND_DELAY: Duration = Duration::from_millis(100);
 /// An attempt gets additional time for its bytes at this rate per second.
 const MIN_THROUGHPUT: f64 = (1 << 20) as f64;
-/// The first sample of a round wakes both ends, so the others have shorter round trips.
-const MIN_SAMPLE_COUNT: usize = 3;
-/// On a busy host few samples are fast. These limit the samples and the duration of a round.
-const ROUND_LIMITS: (usize, Duration) = (24, Duration::from_millis(100));
-const FIRST_ROUND_LIMITS: (usize, Duration) = (400, Duration::from_millis(400));
+/// After this many samples of one round, each further one is delayed, to spare the reference.
+const UNDELAYED_SAMPLE_COUNT: usize = 400;
+const SAMPLE_DELAY: Duration = Duration::from_millis(5);
 
 impl LogClient {
     /// Appends `batch`, which [`encode_record`](crate::encode_record) built. The reply may cover only
@@ -88,7 +86,6 @@ impl LogClient {
         previous: Option<ClockEstimate>,
     ) -> Result<ClockEstimate, LogError> {
         let reference = self.shared.leaders[0].with_attempt_timeout(ATTEMPT_TIMEOUT);
-        let (max_count, max_duration) = previous.map_or(FIRST_ROUND_LIMITS, |_| ROUND_LIMITS);
         let (mut samples, mut first_reply_at) = (Vec::new(), None);
         loop {
             let sent_at = read_monotonic_clock();
@@ -97,10 +94,11 @@ impl LogClient {
             samples.push((sample, sent_at, read_monotonic_clock()));
             let estimate = ClockEstimate::refine(previous, &samples).expect("there is a sample");
             let elapsed = first_reply_at.get_or_insert_with(Instant::now).elapsed();
-            let is_exhausted = samples.len() >= max_count || elapsed >= max_duration;
-            let is_done = is_exhausted || !estimate.needs_more_samples(previous);
-            if is_done && samples.len() >= MIN_SAMPLE_COUNT {
+            if estimate.ends_round(previous, samples.len(), elapsed) {
                 return Ok(estimate);
+            }
+            if samples.len() >= UNDELAYED_SAMPLE_COUNT {
+                sleep(SAMPLE_DELAY).await;
             }
         }
     }

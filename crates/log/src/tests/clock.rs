@@ -86,6 +86,23 @@ fn follows_only_a_newer_timeline() {
 }
 
 #[test]
+fn a_new_timeline_is_used_only_at_the_usual_precision() {
+    let measure_timeline = |previous, timeline, round_trip: u64| {
+        let (sent_at, now) = (MonotonicTime(1_000), MonotonicTime(1 << 40));
+        let sample = ClockEstimate::define(timeline, START, now).take_sample(now);
+        ClockEstimate::refine(previous, &[(sample, sent_at, MonotonicTime(sent_at.0 + round_trip))])
+    };
+    let previous = measure_timeline(None, 1, 400_000);
+    let ends_round = |round_trip, seconds| {
+        let estimate = measure_timeline(previous, 2, round_trip).unwrap();
+        estimate.ends_round(previous, 1_000, Duration::from_secs(seconds))
+    };
+    assert!(!ends_round(14_000_000, 5));
+    assert!(ends_round(500_000, 0));
+    assert!(ends_round(14_000_000, 10));
+}
+
+#[test]
 fn slow_replies_do_not_displace_a_precise_estimate() {
     let (host, mut time) = (HostClock { origin: 77, drift_ppm: 0 }, 0);
     let mut estimate = measure(None, host, &mut time, 40_000, &mut StdRng::seed_from_u64(0));
