@@ -2,6 +2,7 @@
 
 mod ambiguous_rows;
 mod dispatch;
+mod purge_margin;
 mod reader;
 mod serial_routes;
 mod supervisor;

@@ -10,6 +10,7 @@ use shadowtee_log::PartitionId;
 use tokio::sync::watch;
 use tokio::task::LocalSet;
 
+use super::purge_margin::PurgeMargin;
 use super::suspects::Suspects;
 use super::{Partition, PartitionPlan};
 use crate::context::RunContext;
@@ -113,8 +114,9 @@ impl Supervisor {
             RunLog { client: self.host.log.clone(), call_window: self.run.spec.replay.call_window };
         let suspects = Rc::new(RefCell::new(Suspects::default()));
         let (mut last_cursor, mut attempt_count) = (None, 0);
+        let (id, mut purge_margin) = (PartitionId { run, slots }, PurgeMargin::default());
         loop {
-            let state = log.fetch_partition(PartitionId { run, slots }).await?;
+            let state = log.fetch_partition(id).await?;
             if state.epoch > epoch {
                 return Err(ReplayError::Fenced { own: epoch, current: state.epoch });
             }
@@ -144,6 +146,14 @@ impl Supervisor {
             }
             tracing::warn!("starting again on new overlays: {}", format_error_chain(&error));
             self.status.send_modify(|status| status.phase = PartitionPhase::Starting);
+            drop(tasks);
+            if let ReplayError::CursorMoved(moved_to) = error {
+                let state = log.fetch_partition(id).await?;
+                // Otherwise it was the run's end that moved.
+                if moved_to <= state.cursor {
+                    purge_margin.skip_requests(&log, id, epoch, state).await?;
+                }
+            }
         }
     }
 }

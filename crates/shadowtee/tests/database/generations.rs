@@ -50,9 +50,19 @@ fn a_generation_expires_with_its_captures() {
     fixture.wait_for_stderr("first", "generation 1 is ready");
     assert_eq!(find_paths(), [true; 3]);
 
-    fixture.execute("ALTER TABLE items ADD stock int");
+    fixture.execute(&format!("ALTER TABLE items ADD stock int; {RAISE_PRICES}"));
     fixture.wait_for_generation(2);
-    wait_until(|| (find_paths() == [false; 3]).then_some(()).ok_or(format!("{:?}", find_paths())));
+    // On a slow machine, retention can purge a request before its verdict is read.
+    wait_until(|| {
+        fixture.post("later", &["/total"]);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let verdicts = fixture.list_verdicts("1");
+        let has_new_price = verdicts.last().is_some_and(|verdict| verdict == "later match");
+        let is_expired = find_paths() == [false; 3];
+        (has_new_price && is_expired)
+            .then_some(())
+            .ok_or(format!("{verdicts:?} {:?}", find_paths()))
+    });
     assert_eq!(fixture.list_generations().iter().map(|kept| kept.id.0).collect::<Vec<_>>(), [2]);
 }
 

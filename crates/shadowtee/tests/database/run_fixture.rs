@@ -186,19 +186,23 @@ impl RunFixture {
         });
     }
 
-    /// Waits for `expected_count` verdicts of `run`, and returns them in order, as `SESSION VERDICT`
-    /// with the reason in place of `inconclusive`. Probes are left out.
+    /// Returns the verdicts of `run` in order, as `SESSION VERDICT` with the reason in place of
+    /// `inconclusive`. Probes and purged captures are left out.
+    pub fn list_verdicts(&self, run: &str) -> Vec<String> {
+        let text = self.cluster.read_output(&["report", "--run", run, "--format", "jsonl"]);
+        let format_verdict = |line: Value| {
+            let verdict = line["reason"].as_str().or(line["verdict"].as_str()).unwrap();
+            format!("{} {verdict}", line["headers"]["x-label"].as_str().unwrap_or("purged"))
+        };
+        let verdicts = text.lines().map(|line| format_verdict(line.parse().unwrap()));
+        verdicts.filter(|line| !line.starts_with("probe") && !line.starts_with("purged")).collect()
+    }
+
+    /// Waits until [`Self::list_verdicts`] has `expected_count` verdicts.
     pub fn wait_for_verdicts(&self, run: &str, expected_count: usize) -> Vec<String> {
         wait_until(|| {
-            let text = self.cluster.read_output(&["report", "--run", run, "--format", "jsonl"]);
-            let format_verdict = |line: Value| {
-                let verdict = line["reason"].as_str().or(line["verdict"].as_str()).unwrap();
-                format!("{} {verdict}", line["headers"]["x-label"].as_str().unwrap())
-            };
-            let verdicts = text.lines().map(|line| format_verdict(line.parse().unwrap()));
-            let is_listed = |line: &String| !line.starts_with("probe");
-            let verdicts: Vec<_> = verdicts.filter(is_listed).collect();
-            if verdicts.len() >= expected_count { Ok(verdicts) } else { Err(text) }
+            let verdicts = self.list_verdicts(run);
+            if verdicts.len() >= expected_count { Ok(verdicts) } else { Err(verdicts.join("\n")) }
         })
     }
 

@@ -118,6 +118,36 @@ fn a_request_that_breaks_the_sandbox_every_time_is_dropped_and_the_run_continues
 }
 
 #[test]
+fn a_run_that_retention_has_overtaken_gets_ahead_of_it() {
+    let mut fixture = Fixture::start_with_settings(
+        "storage.retention_age = '20s'",
+        &format!(
+            "[service.slow_to_start]
+             command = ['sh', '-c', 'sleep 4; exec {PYTHON} {SERVICE_PATH}']
+             mounts = ['{SERVICE_PATH}']
+             port = 8080
+             environment.LISTEN_ADDRESS = '127.0.0.1:8080'"
+        ),
+    );
+    fixture.cluster.read_output(&["run", "start", "--candidate", "slow_to_start"]);
+    let send_until_counted = |fixture: &mut Fixture, pointer: &str| {
+        wait_until(|| {
+            fixture.send_request("/count", &[], json!({}));
+            let report = fixture.cluster.read_json(&["report"]);
+            let count = report.pointer(pointer).and_then(|count| count.as_u64());
+            count.filter(|&count| count > 0).ok_or(report["ledger"].to_string())
+        })
+    };
+    send_until_counted(&mut fixture, "/ledger/dropped/retention_expired");
+    fixture.cluster.start_worker("first");
+    send_until_counted(&mut fixture, "/ledger/compared");
+    let ledger = &fixture.wait_for_report()["ledger"];
+    let counts = [&ledger["compared"], &ledger["dropped"]["retention_expired"]];
+    let total: u64 = counts.iter().map(|count| count.as_u64().unwrap()).sum();
+    assert_eq!(ledger["saved"], total, "{ledger}");
+}
+
+#[test]
 fn status_names_a_candidate_that_does_not_start_and_a_wrong_key() {
     let mut fixture = Fixture::start("");
     fixture.cluster.start_worker("first");

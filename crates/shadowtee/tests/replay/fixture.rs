@@ -35,6 +35,11 @@ pub struct Fixture {
 impl Fixture {
     /// `replay_settings` continues the `[replay]` table.
     pub fn start(replay_settings: &str) -> Self {
+        Self::start_with_settings("", replay_settings)
+    }
+
+    /// `root_settings` has dotted keys of the root table.
+    pub fn start_with_settings(root_settings: &str, replay_settings: &str) -> Self {
         let mut cluster = Cluster::create();
         let (service, provider, recorder) =
             (allocate_address(), allocate_address(), cluster.recorder);
@@ -52,6 +57,7 @@ impl Fixture {
              storage.closing_lag = '3s'
              service.broken = { command = ['sh', '-c', 'echo no such table; exit 7'], port = 8080 }\n",
         );
+        settings += &format!("{root_settings}\n");
         for variant in ["correct", "faulty", "slow"] {
             settings += &format!(
                 "[service.{variant}]
