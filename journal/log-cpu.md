@@ -53,6 +53,16 @@ were made, and measured only together:
 
 The same binary differs by half between two runs here, so the last row shows no gain, and it was not kept.
 
+On an idle machine, alternated, without LTO and with the shared reads of the next section, the µs per capture were:
+
+| | Before (7f2c542) | After (c204e0e) |
+|---|---|---|
+| No reader | 11.1, 11.7, 10.0 | 9.0, 8.2, 8.7 |
+| Six live partitions per shard | 18.9, 17.6, 17.3 | 11.2, 9.5, 10.5 |
+
+So the 7.7 above was a lucky run, and the target of 8 is still missed. Live reads fell from about 7 µs to about 2.
+Append p50 rose from 20 to 44 ms. Large captures cost 9 to 13 ns per byte, about twice the estimated roofline.
+
 ## Reads
 
 An entry has half a second of one agent's records, of every slot. With six partitions per shard and a read per
