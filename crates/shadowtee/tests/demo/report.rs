@@ -16,6 +16,10 @@ fn demo_finds_the_three_regressions_and_blames_nothing_else() {
     assert_eq!([&ledger["saved"], &ledger["compared"]], [&ledger["copied"]; 2], "{ledger}");
     assert_eq!(ledger["dropped"], json!({}));
     assert_eq!(report["verdicts"]["inconclusive"], 0, "{}", report["unattributed_differences"]);
+    for side in ["candidate", "control"] {
+        let connections = &report["database_connections"][side];
+        assert!(connections["checkout@postgres"].as_u64() > Some(0), "{side}: {connections}");
+    }
 
     let payment_address = demo.load_config().recorders["payment"].listen;
     let describe = |cause: &Value| {
