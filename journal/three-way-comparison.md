@@ -113,3 +113,12 @@ token has expired. They had 8 cores, or shared 24 at load averages of 40 to 400,
 isolated. The Rust example completed twice on 8 contended cores, with no false mismatch: 99.77% correct on seed 1 and 99.86% on
 seed 7, with a lowest recall of 98.5%. The misses were `sandbox_failed`, and on seed 1 also `ambiguous_call`. That build
 excused every delayed call, which was narrowed afterwards.
+
+## One coincidence, counted three times
+
+The UI's test failed in 4 of 35 runs, with every request `control_differs`. In the two runs that were
+kept, the key turned customer 1 into 9, and both sides answered 422. The session had apparently created
+cart 9. Each later request then counted `x-customer-id: 9` as evidence that the header carries cart IDs,
+and with no other session to supply misses, the header was rewritten. Load was the first guess, and was
+wrong: the one-in-nine token explains the rate. A serial is now never applied under a name that had its
+value in the request that generated it.
