@@ -111,6 +111,7 @@ worker can get an old one. The release builds had no LTO.
 | 865f92b | 1 | 70 to 140 | 1,038,057 | 178 | None | 0 |
 | 7542cb9 and a [slower controller loop](node-count.md), release | 1 | 130 to 580 | 1,009,279 | 309 | **P1 13** | 0 |
 | 4aafe68, release | 1 | 105 to 220 | 1,028,795 | 267 | **P3 781, P4 596** | 0 |
+| 803cf00, release with LTO | 1 | Not recorded; 28 at the start | 1,047,539 | 203 | None | 0 |
 
 The 13 requests were answered correctly, after 3.5 to 7.1 s. All fell in the five minutes in which a
 600-process benchmark overloaded the machine, with 21% steal time just after. The gateway has one thread, and it
@@ -118,15 +119,17 @@ finished 295 to 936 other requests during each of them, so that thread was not b
 ten requests that bypassed the gateways also took over 3 s in that run. So the starved Python service and its four
 database connections are the likely cause. That is an inference, and the checker's limits were not changed.
 
-In the last run, 255 requests were saved after their successor, and every other violation is in their sessions.
+At 4aafe68, 255 requests were saved after their successor, and every other violation is in their sessions.
 They form two bursts, each after a reboot of
 all log hosts, which starts a new timeline. Comparing the timestamps with the clients' clock for the first
 burst shows two agents 6.7 and 9.0 ms from their final offset, and so 2.3 ms apart, for five seconds. Their first
 estimates came from slow round trips on the busy machine, and were used because the bound was under
 `max_clock_error`. Two log nodes were then killed, so nothing refined them. Earlier runs had the same reboots
-and no reversal. **This is not fixed.** The options are to hold captures after a timeline change until the bound is
-near its value on the previous timeline, and drop them as `clock_unsynced` otherwise; or to continue the old
-timeline from the agents' clocks, which would also save the copies that such a reboot drops.
+and no reversal. A round on a new timeline had the usual limit of 24 samples, although it has no older offset
+to fall back on. It now continues until the bound is near its value on the previous timeline, for up to 10 s, and
+captures are dropped as `clock_unsynced` meanwhile. That rule has a unit test. The run at 803cf00 passed, but on a far
+less loaded machine, so it does not show that the fix is enough. An agent's very first estimate still has only 400 ms.
+Not built: continuing the old timeline from the agents' clocks, which would also save the copies that such a reboot drops.
 
 A session that lost a copy before it was saved used to be inconclusive as `control_differs`. At 865f92b all
 132,852 such verdicts said `session_gap`, and each of those sessions did lack an earlier write.

@@ -83,3 +83,10 @@ The first matcher for calls without baggage compared each call with the whole po
 and required an identifier that exactly one recording had. The busiest customers, who always have
 several recordings in the pool, got no answers. Its successors are in
 [calls-without-context.md](calls-without-context.md).
+
+## An idle machine costs more per serial call
+
+At load averages of 55 to 115, a serial call cost 48 to 94 µs. On a nearly idle machine, and with the timing of each
+call added, it costs 171 to 213 µs, while concurrent calls went only from 31 to 54 µs to 41 to 60. The likely cause is
+that every hop wakes an idle virtual CPU. That is not confirmed: an alternating comparison with the older commit hit its
+time limit of 70 s for both commits. Two thirds of the profile are the kernel, and one read per call is avoidable.

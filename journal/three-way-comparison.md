@@ -122,3 +122,14 @@ cart 9. Each later request then counted `x-customer-id: 9` as evidence that the 
 and with no other session to supply misses, the header was rewritten. Load was the first guess, and was
 wrong: the one-in-nine token explains the rate. A serial is now never applied under a name that had its
 value in the request that generated it.
+
+## What the stricter rules cost
+
+Accuracy on seed 2 was 99.995% before the rules against unverified matches. With them it is 99.910% on seed 1 and
+99.874% on seed 31, and no verdict is wrong.
+
+- Seed 1 has 74 `control_differs`. The `stripe` preset keeps `customer`, and the suggested policy tokenizes the column
+  that it comes from. It affects 2.85% of the checkouts, and why only those is not known. Tokenizing it in the preset is
+  untried. Seed 31 has none.
+- Seed 31 has 106 `ambiguous_call` in `checkout`, which propagates its context. All are 3 to 5 s into the run and have
+  no difference, so each was a possible owner of a call or connection without context. Which one is not known.
