@@ -36,4 +36,9 @@ requests, 97.04% got the correct verdict and none a wrong one.
   steadily although retention is two days, so this may be a leak. The limit of two arenas came later.
 - The largest agent went from 23 to 42 MB on the day of the burst, and stayed there.
 
-The run has not been repeated on an idle machine.
+## The second full run
+
+With the limit of two arenas, and on six cores of its own, 99.968% were correct and nothing was dropped. The
+`control_differs` fell from 11,570 to 2, so they probably came from the overload. The largest log node had 36, 43, 36,
+45, 41, 39 and 43 MiB, which is flat. The worker had 45, 52, 51, 89, 67, 69 and 69 MiB: it keeps part of the burst's
+peak, and its 1.53 fails the limit of 1.5. Limiting its arenas too is untried. The 267 `ambiguous_call` were not examined.
