@@ -16,7 +16,7 @@ use shadowtee_config::{Config, StorageConfig};
 use shadowtee_log::{ActiveDictionary, LogClient};
 use shadowtee_masking::{Key, KeyError, Policy};
 use shadowtee_rpc::{CredentialsError, Role, Transport};
-use shadowtee_tee::{ShedController, TeeListener, TeeReader, read_monotonic_clock};
+use shadowtee_tee::{SWAP_REMEDY, ShedController, TeeListener, TeeReader, read_monotonic_clock};
 
 use crate::control::Control;
 use crate::encoder::Encoder;
@@ -92,16 +92,11 @@ pub struct Agent {
     events: FuturesUnordered<BoxFuture<'static, Event>>,
     poll_interval: Duration,
     flushed_at: Instant,
-    host_warning: Option<String>,
 }
 
 impl Agent {
-    /// Loads the key and binds the socket of `[agent.NAME]`. `host_warning` appears in `status`.
-    pub fn start(
-        config: &Config,
-        name: &str,
-        host_warning: Option<String>,
-    ) -> Result<Self, AgentError> {
+    /// Loads the key and binds the socket of `[agent.NAME]`.
+    pub fn start(config: &Config, name: &str) -> Result<Self, AgentError> {
         if !config.agents.contains_key(name) {
             return Err(AgentError::UnknownNode(name.into()));
         }
@@ -135,7 +130,6 @@ impl Agent {
             events: FuturesUnordered::new(),
             poll_interval: MIN_POLL_INTERVAL,
             flushed_at: Instant::now(),
-            host_warning,
         })
     }
 
@@ -343,8 +337,14 @@ impl Agent {
     }
 
     fn publish_heartbeat(&self) {
-        let mut problems: Vec<_> =
-            self.host_warning.iter().chain(&self.policy_error).cloned().collect();
+        let mut problems: Vec<_> = self.policy_error.iter().cloned().collect();
+        let readers = self.producers.values().map(|producer| &producer.reader);
+        problems.extend(readers.filter(|reader| reader.is_blocked_by_swap()).map(|reader| {
+            let name = reader.name();
+            format!(
+                "tee {name} copies nothing, as its ring could be swapped to disk; {SWAP_REMEDY}"
+            )
+        }));
         if !self.is_clock_synchronized() {
             problems.push("its clock is not synchronized with the leader of log shard 0".into());
         }

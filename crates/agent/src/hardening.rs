@@ -5,17 +5,18 @@ use std::io;
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
 use rustix::thread::{CapabilitySet, capabilities};
+use shadowtee_tee::{SWAP_REMEDY, can_swap};
 
 /// A thread at this nice value gets about a tenth of the CPU time of a competing one at 0.
 const NICE_VALUE: i32 = 10;
 const OOM_SCORE_ADJUSTMENT: &str = "900";
 
 /// Makes the process the first choice of the OOM killer, and calls [`protect_memory`].
-pub fn harden_process() -> io::Result<Option<String>> {
+pub fn harden_process(allow_swap: bool) -> io::Result<()> {
     if let Err(error) = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT) {
         tracing::warn!(%error, "cannot make the agent the first choice of the OOM killer");
     }
-    protect_memory("the agent")
+    protect_memory(allow_swap)
 }
 
 /// Lowers the priority of the calling thread, and of those that it starts. Call it after
@@ -31,20 +32,21 @@ pub fn lower_thread_priority(is_idle: bool) -> io::Result<()> {
 /// Disables core dumps, locks the process's memory, and keeps panic messages, which can quote
 /// unmasked data, out of stderr.
 ///
-/// Returns a warning about `process_name` if unmasked data could still reach swap.
-pub fn protect_memory(process_name: &str) -> io::Result<Option<String>> {
+/// Unless `allow_swap` is set, it fails if unmasked data could still reach swap.
+pub fn protect_memory(allow_swap: bool) -> io::Result<()> {
     process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     std::panic::set_hook(Box::new(|panic| {
         let location = panic.location().map(ToString::to_string);
         tracing::error!(location, "panicked; the message is withheld, as it may quote user data");
     }));
-    Ok((!lock_memory() && has_swap()).then(|| {
-        format!(
-            "this host has swap and {process_name} cannot lock its memory, so unmasked data can \
-             reach the disk; give it CAP_IPC_LOCK or LimitMEMLOCK=infinity"
-        )
-    }))
+    if !lock_memory() && !allow_swap && can_swap() {
+        return Err(io::Error::other(format!(
+            "this process cannot lock its memory, so unmasked data could be swapped to disk; \
+             {SWAP_REMEDY}"
+        )));
+    }
+    Ok(())
 }
 
 /// Under a finite limit, locking future mappings would make later allocations fail.
@@ -54,8 +56,4 @@ fn lock_memory() -> bool {
         || capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::IPC_LOCK));
     let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
     has_no_limit && mlockall(flags).is_ok()
-}
-
-fn has_swap() -> bool {
-    std::fs::read_to_string("/proc/swaps").is_ok_and(|swaps| swaps.lines().count() > 1)
 }

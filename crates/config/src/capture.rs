@@ -30,6 +30,10 @@ pub struct CaptureConfig {
     pub context_free_routes: Vec<String>,
     /// An exchange with a larger request or response body is dropped.
     pub max_body_bytes: ByteSize,
+    /// Lets processes that cannot lock their memory hold unmasked data on a host with swap. It is
+    /// off because that data could reach the disk. Turn it on where the swap is encrypted, or the
+    /// data is synthetic. See `journal/defaults.md`.
+    pub allow_swap: bool,
 }
 
 /// Where a request carries its session key.
@@ -131,6 +135,7 @@ impl Default for CaptureConfig {
             exclude_routes: Vec::new(),
             context_free_routes: Vec::new(),
             max_body_bytes: ByteSize::mib(8),
+            allow_swap: false,
         }
     }
 }

@@ -16,6 +16,7 @@ mod handshake;
 mod memory;
 mod producer;
 mod shed;
+mod swap;
 pub mod tower;
 
 pub use clock::read_monotonic_clock;
@@ -28,3 +29,4 @@ pub use producer::{
     CopyOutcome, Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path,
 };
 pub use shed::ShedController;
+pub use swap::{SWAP_REMEDY, can_swap};

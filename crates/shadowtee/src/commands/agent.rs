@@ -24,10 +24,10 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     let _lock = super::teardown::lock_data_directory(&config)?;
-    let host_warning = harden_process().context("cannot protect the agent's memory")?;
+    harden_process(config.capture.allow_swap).context("cannot protect the agent's memory")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let agent = Agent::start(&config, &arguments.name, host_warning)?;
+        let agent = Agent::start(&config, &arguments.name)?;
         lower_thread_priority(config.agents[&arguments.name].idle_priority)
             .context("cannot lower the agent's priority")?;
         agent.run(shutdown).await?;

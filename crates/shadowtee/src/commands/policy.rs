@@ -81,6 +81,11 @@ impl Sources {
         &self,
         config: &ConfigOption,
     ) -> anyhow::Result<(Vec<Sample>, Option<DatabaseSample>)> {
+        // The other sources are files, which are on disk already.
+        let reads_production = self.database || self.live_socket.is_some();
+        let has_config = reads_production && config.config.exists();
+        let capture = if has_config { config.load()?.capture } else { Default::default() };
+        shadowtee_agent::harden_process(capture.allow_swap || !reads_production)?;
         let mut samples = Vec::new();
         for path in &self.openapi {
             samples.extend(read_openapi(path)?);
@@ -93,8 +98,6 @@ impl Sources {
             }
         }
         if let Some(socket) = &self.live_socket {
-            let capture =
-                if config.config.exists() { config.load()?.capture } else { Default::default() };
             let live_samples =
                 record_live_samples(socket, &capture, self.duration, self.sample_size)?;
             ensure!(
@@ -116,8 +119,6 @@ impl Sources {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    // This process holds unmasked samples.
-    shadowtee_agent::harden_process()?;
     shadowtee_agent::lower_thread_priority(false)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let config = &arguments.config;

@@ -9,4 +9,5 @@ mod large;
 mod membership;
 mod reads;
 mod storage;
+mod swap;
 mod traffic;

@@ -221,6 +221,11 @@ impl TeeReader {
         applied_hash != 0 && applied_hash == header.settings.config_hash.load(Relaxed)
     }
 
+    /// Whether the tee copies nothing because its ring could be swapped to disk.
+    pub fn is_blocked_by_swap(&self) -> bool {
+        self.segment.header().is_blocked_by_swap.load(Relaxed) != 0
+    }
+
     /// Sets the bound on `inbound.copied - inbound.dropped[NoLease]`, which starts at 0. Outbound
     /// calls need no lease.
     pub fn set_lease_limit(&self, limit: u64) {

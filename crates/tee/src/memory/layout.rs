@@ -28,6 +28,8 @@ pub(crate) struct Header {
     pub producer: AtomicU64,
     /// The `config_hash` of the configuration that the tee uses.
     pub applied_config_hash: AtomicU64,
+    /// Nonzero while the tee copies nothing because its ring could be swapped.
+    pub is_blocked_by_swap: AtomicU32,
     pub queue: Queue,
     /// Indexed by `Direction`.
     pub counters: [SharedCounters; 2],

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Rules;
 use super::tee::Shared;
-use crate::{TeeOptions, handshake};
+use crate::{SWAP_REMEDY, TeeOptions, handshake};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -25,6 +25,8 @@ pub fn get_kill_switch_path(agent_socket: &Path) -> PathBuf {
 
 struct Control {
     options: TeeOptions,
+    /// Whether the ring could be swapped to disk.
+    is_swappable: bool,
     kill_switch_path: PathBuf,
     connection: Option<OwnedFd>,
     /// The kind of the last connection error that was logged.
@@ -35,10 +37,15 @@ struct Control {
 }
 
 /// Polls once, then on a thread that ends, and closes the connection, after `shared` is dropped.
-pub(super) fn spawn_thread(shared: &Arc<Shared>, options: TeeOptions) -> io::Result<()> {
+pub(super) fn spawn_thread(
+    shared: &Arc<Shared>,
+    options: TeeOptions,
+    is_swappable: bool,
+) -> io::Result<()> {
     let mut control = Control {
         kill_switch_path: get_kill_switch_path(&options.agent_socket),
         options,
+        is_swappable,
         connection: None,
         logged_error: None,
         config_hash: 0,
@@ -86,7 +93,14 @@ impl Control {
     fn update_rules(&mut self, shared: &Shared) -> Result<(), String> {
         let now = SystemTime::now();
         if let Some(json) = self.read_new_config(shared) {
-            let config = serde_json::from_slice(&json).map_err(|error| error.to_string())?;
+            let config: CaptureConfig =
+                serde_json::from_slice(&json).map_err(|error| error.to_string())?;
+            let is_blocked = self.is_swappable && !config.allow_swap;
+            shared.ring.segment.header().is_blocked_by_swap.store(is_blocked.into(), Relaxed);
+            if is_blocked {
+                shared.rules.store(None);
+                return Err(format!("the ring could be swapped to disk; {SWAP_REMEDY}"));
+            }
             shared.rules.store(Some(Arc::new(Rules::compile(&config, now)?)));
             shared.ring.segment.header().applied_config_hash.store(self.config_hash, Release);
             self.config = Some(config);

@@ -73,7 +73,7 @@ pub struct Tee(Arc<Shared>);
 
 pub(super) struct Shared {
     pub ring: Ring,
-    /// `None` until the agent has sent a configuration.
+    /// `None` until the agent has sent a configuration, and while that forbids a swappable ring.
     pub rules: ArcSwapOption<Rules>,
     pub is_disabled_locally: AtomicBool,
     producer: ProducerId,
@@ -89,10 +89,7 @@ impl Tee {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let segment = Segment::create((options.ring_bytes / CHUNK_BYTES as u64) as u32)?;
-        if let Err(error) = segment.lock_pages() {
-            let ring_bytes = options.ring_bytes;
-            tracing::warn!(%error, ring_bytes, "the ring may be swapped; raise RLIMIT_MEMLOCK");
-        }
+        let is_swappable = segment.lock_pages().is_err() && crate::can_swap();
         let producer = ProducerId(rand::random());
         segment.header().producer.store(u64::from_be_bytes(producer.0), Relaxed);
         let shared = Arc::new(Shared {
@@ -102,7 +99,7 @@ impl Tee {
             producer,
             next_sequence: AtomicU64::new(0),
         });
-        control::spawn_thread(&shared, options)?;
+        control::spawn_thread(&shared, options, is_swappable)?;
         Ok(Self(shared))
     }
 

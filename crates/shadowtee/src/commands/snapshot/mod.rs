@@ -58,10 +58,8 @@ enum Command {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    if matches!(arguments.command, Command::Create | Command::Serve)
-        && let Some(warning) = shadowtee_agent::protect_memory("the snapshot tool")?
-    {
-        tracing::warn!("{warning}");
+    if matches!(arguments.command, Command::Create | Command::Serve) {
+        shadowtee_agent::protect_memory(arguments.config.load()?.capture.allow_swap)?;
     }
     run_command(arguments)
 }
