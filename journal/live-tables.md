@@ -58,9 +58,32 @@ One file per generation, served like a snapshot's files, with a last record that
 file. The capture log would have replicated it, but every shard would need a copy, and the changes
 can be lost without a wrong verdict: a missing tail is only staleness.
 
+## A service that caches a live table
+
+Identical code gave a mismatch in a test: production and the control refreshed a cached total one request before the
+candidate did. A candidate that refreshes one request earlier does the same. Both overlays were right, so no rule about
+when to apply a change can help. These options were weighed by reasoning.
+
+| Option | Why not |
+|---|---|
+| Tell users not to list cached tables | That was the documentation, and a library's cache is easy to overlook |
+| Excuse every mismatch for a declared time after a change | With a change every minute, no regression is ever reported. A cache without expiry has no such time |
+| Detect the cache from scan counters or hint bits | A request that did not read the table may not have needed it, and each process has its own cache |
+| Restart both services at each change | It takes seconds, and loses their in-memory sessions |
+| Replay every mismatch again | The soak has a regression in over 7% of its requests, and serial replay is far slower |
+| **Replay again once for each route, field and kind** | Chosen |
+
+The second replay runs on the generation without any change, where a cache cannot hold two versions. Both sides may then
+differ from production, so it asks only whether they differ from each other in that field. A mismatch before the first
+change confirms its fields at no cost. A second replay that matches gives `stale_state` and not `match`, since a
+regression that needs concurrency would match there too.
+
+The serial replay of ambiguous rows could have produced the same false mismatch, so it now runs without changes as well.
+
 ## What remains
 
-- A service that caches a live table can notice a change at different times on its two sides.
+- A regression that needs a changed row is `stale_state`. Applying the changes before the second replay's services start
+  would confirm it, at the cost of one environment for each request.
 - After a failover, a session's earlier requests can be repeated on newer prices. Both sides then
   differ from production in the same way.
 - The cost under frequent changes was not measured. The soak has about 10 transactions a day.

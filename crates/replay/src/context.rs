@@ -36,6 +36,8 @@ pub(crate) struct RunContext {
     pub has_correlated_calls: Cell<bool>,
     /// Whether production or a side has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
+    /// Whether new environments apply the changes of `database.snapshot.live_tables`.
+    pub applies_live_tables: Cell<bool>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
@@ -80,6 +82,7 @@ impl RunContext {
             uncorrelated_recordings: RefCell::default(),
             has_correlated_calls: Cell::new(false),
             has_uncorrelated_calls: Cell::new(false),
+            applies_live_tables: Cell::new(true),
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),
             stalls: RefCell::new(StallDetector::new(

@@ -17,6 +17,7 @@ use shadowtee_sandbox::SandboxSpec;
 
 use crate::ReplayError;
 use crate::environment::ImageCache;
+use crate::partition::ConfirmedDifferences;
 
 const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";
@@ -31,6 +32,7 @@ pub(crate) struct Host {
     pub images: ImageCache,
     /// The runs in which a service has written one of `database.snapshot.live_tables`.
     pub live_table_writers: parking_lot::Mutex<HashSet<RunId>>,
+    pub confirmed_differences: ConfirmedDifferences,
     /// The parts of a sandbox's specification that do not depend on the run.
     pub sandbox_spec: SandboxSpec,
     directory: PathBuf,
@@ -84,6 +86,7 @@ impl Host {
             snapshots: SnapshotStore::new(config),
             images: ImageCache::default(),
             live_table_writers: Default::default(),
+            confirmed_differences: ConfirmedDifferences::default(),
             sandbox_spec: SandboxSpec {
                 image_directory: Some(directory.join("images")),
                 ..SandboxSpec::from_config(config, config_path)

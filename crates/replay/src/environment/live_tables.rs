@@ -80,7 +80,8 @@ impl LiveTables {
         instances: &[Instance],
     ) -> Result<Option<Self>, ReplayError> {
         let tables = instances[0].get_database().map_or(&[][..], |side| side.live_tables());
-        let is_disabled = context.host.live_table_writers.lock().contains(&context.run.id);
+        let is_disabled = !context.applies_live_tables.get()
+            || context.host.live_table_writers.lock().contains(&context.run.id);
         let Some(generation) = generation.filter(|_| !tables.is_empty() && !is_disabled) else {
             return Ok(None);
         };
@@ -214,6 +215,13 @@ impl LiveTables {
         if !self.is_stopped.replace(true) {
             warn_of_stop(reason);
         }
+    }
+}
+
+impl Environment {
+    /// Whether the overlays have had a change of a live table.
+    pub fn has_live_table_changes(&self) -> bool {
+        self.live_tables.get().is_some_and(|tables| tables.has_applied.get())
     }
 }
 

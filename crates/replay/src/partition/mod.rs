@@ -1,9 +1,11 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
 mod ambiguous_rows;
+mod confirmation;
 mod dispatch;
 mod purge_margin;
 mod reader;
+mod serial_batch;
 mod serial_routes;
 mod supervisor;
 mod suspects;
@@ -20,6 +22,8 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
 use self::ambiguous_rows::AmbiguousRequests;
+pub(crate) use self::confirmation::ConfirmedDifferences;
+use self::confirmation::UnconfirmedMismatches;
 use self::dispatch::Job;
 use self::serial_routes::SerialRoutes;
 pub(crate) use self::supervisor::PartitionThread;
@@ -73,6 +77,7 @@ struct Partition {
     generations: Generations,
     serial_routes: SerialRoutes,
     ambiguous_requests: AmbiguousRequests,
+    unconfirmed_mismatches: UnconfirmedMismatches,
     suspects: Rc<RefCell<Suspects>>,
     suspect_lock: RwLock<()>,
     dispatch_signal: Notify,
@@ -112,6 +117,7 @@ impl Partition {
             generations: Generations::new(context.clone()),
             serial_routes: SerialRoutes::default(),
             ambiguous_requests: AmbiguousRequests::default(),
+            unconfirmed_mismatches: UnconfirmedMismatches::default(),
             suspects,
             suspect_lock: RwLock::new(()),
             dispatch_signal: Notify::new(),
@@ -142,6 +148,7 @@ impl Partition {
         }
         self.context.spawn(self.clone().finalize_requests());
         self.context.spawn(self.clone().settle_ambiguous_requests());
+        self.context.spawn(self.clone().confirm_mismatches());
         self.commit_results().await
     }
 
@@ -168,7 +175,11 @@ impl Partition {
             sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
                 for (sequence, settlement) in environment.finalize_requests().await? {
-                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement) {
+                    let follows_change = environment.has_live_table_changes();
+                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement)
+                        && let Some(settlement) =
+                            self.check_mismatch(sequence, settlement, follows_change)
+                    {
                         self.settle_request(sequence, settlement);
                     }
                 }

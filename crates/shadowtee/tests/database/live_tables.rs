@@ -120,3 +120,37 @@ fn background_work_that_spans_a_change_is_not_a_mismatch() {
     assert_ne!(verdicts[0], "auditor mismatch");
     assert_eq!(verdicts[1], "shopper match");
 }
+
+#[test]
+fn a_cache_that_the_sides_refresh_at_different_times_is_not_a_mismatch() {
+    let fixture = RunFixture::start(FOLLOW_ITEMS);
+    fixture.change_live_table(ADD_ITEM);
+    fixture.post("shopper", &["/cached"]);
+    fixture.change_live_table(ADD_ITEM);
+    // Production and the control refresh their caches in the second of these.
+    fixture.post("shopper", &["/cached"; 3]);
+    let [matched, stale] = ["shopper match", "shopper stale_state"];
+    assert_eq!(fixture.wait_for_verdicts("1", 4), [matched; 4]);
+
+    // Every request of this regression follows a change.
+    fixture.replay_again("faulty");
+    assert_eq!(fixture.wait_for_verdicts("2", 4), ["shopper mismatch"; 4]);
+    fixture.replay_again("early_refresh");
+    assert_eq!(fixture.wait_for_verdicts("3", 4), [matched, stale, matched, matched]);
+    fixture.replay_again("late_refresh");
+    assert_eq!(fixture.wait_for_verdicts("4", 4), [matched, matched, stale, matched]);
+}
+
+#[test]
+fn a_lock_on_one_side_postpones_a_change_on_both() {
+    let fixture = RunFixture::start(FOLLOW_ITEMS);
+    fixture.post("shopper", &["/lock"]);
+    fixture.change_live_table(ADD_ITEM);
+    fixture.post("shopper", &["/total", "/unlock", "/total"]);
+    assert_eq!(fixture.wait_for_verdicts("1", 4), ["shopper match"; 4]);
+
+    fixture.replay_again("locking");
+    let expected = ["shopper match", "shopper control_differs", "shopper match", "shopper match"];
+    assert_eq!(fixture.wait_for_verdicts("2", 4), expected);
+    assert!(!fixture.cluster.read_stderr("first").contains("live_tables are not updated"));
+}

@@ -76,6 +76,9 @@ impl RunFixture {
             ("faulty", "VARIANT = 'faulty'", ""),
             ("slow", "HOLD_SECONDS = '1.5'", ""),
             ("slow_faulty", "VARIANT = 'faulty'\nenvironment.HOLD_SECONDS = '1.5'", ""),
+            ("early_refresh", "CACHE_USE_COUNT = '1'", ""),
+            ("late_refresh", "CACHE_USE_COUNT = '3'", ""),
+            ("locking", "VARIANT = 'locking'", ""),
             ("constrained", "VARIANT = 'correct'", "ALTER TABLE items ADD CHECK (price < 1000)"),
             ("triggered", "VARIANT = 'correct'", CREATE_TRIGGER),
         ] {

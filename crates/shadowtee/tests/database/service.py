@@ -1,6 +1,7 @@
 """A service whose state is in PostgreSQL, for the tests of whole runs.
 
-Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, and VARIANT (correct or faulty).
+Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, HOLD_SECONDS, CACHE_USE_COUNT, and VARIANT
+(correct, faulty or locking).
 """
 
 import functools
@@ -11,6 +12,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 SURCHARGE = 1 if os.environ.get("VARIANT") == "faulty" else 0
 AUDIT_ID = 48213977
+# How many requests a cached total answers. Unlike an expiry time, it does not depend on the load.
+CACHE_USE_COUNT = int(os.environ.get("CACHE_USE_COUNT", "2"))
+PSQL_COMMAND = [os.environ["PSQL"], "-XqAt", os.environ["DATABASE_URL"]]
 QUERIES = {
     "/total": f"SELECT sum(price) + {SURCHARGE} FROM items",
     # Returns how often the session has called it.
@@ -33,6 +37,34 @@ QUERIES = {
                  SELECT FROM pg_sleep(:delay) \gset
                  SELECT sum(price) - :before FROM items""",
 }
+cached_totals = []
+lock_holders = []
+
+
+def get_cached_total():
+    if not cached_totals:
+        total = subprocess.check_output(PSQL_COMMAND, input=QUERIES["/total"], text=True)
+        cached_totals.extend([total] * CACHE_USE_COUNT)
+    return cached_totals.pop()
+
+
+def lock_items():
+    if os.environ.get("VARIANT") == "locking":
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        holder = subprocess.Popen(PSQL_COMMAND, bufsize=0, **pipes)
+        holder.stdin.write(b"BEGIN; LOCK items IN SHARE MODE; SELECT 0;\n")
+        holder.stdout.readline()
+        lock_holders.append(holder)
+    return 0
+
+
+def unlock_items():
+    while lock_holders:
+        lock_holders.pop().communicate(b"COMMIT;")
+    return 0
+
+
+ACTIONS = {"/cached": get_cached_total, "/lock": lock_items, "/unlock": unlock_items}
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -42,9 +74,8 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         variables = [f"--set=label={self.headers['x-label']}"]
         variables.append(f"--set=delay={os.environ.get('HOLD_SECONDS', 0)}")
-        command = [os.environ["PSQL"], "-XqAt", *variables, os.environ["DATABASE_URL"]]
-        run_query = functools.partial(
-            subprocess.check_output, command, input=QUERIES[self.path], text=True
+        run_query = ACTIONS.get(self.path) or functools.partial(
+            subprocess.check_output, PSQL_COMMAND + variables, input=QUERIES[self.path], text=True
         )
         if self.path == "/audit":
             threading.Thread(target=run_query).start()
