@@ -4,6 +4,7 @@
 
 mod check;
 mod database;
+mod joins;
 mod sample;
 mod scan;
 mod suggest;

@@ -1,17 +1,16 @@
 //! Checks a policy against sample traffic and the database.
 
 mod constraints;
-mod joins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use joins::JoinIndex;
 use serde::Serialize;
 use shadowtee_masking::{
     Action, Direction, Key, Masker, Policy, RuleUsage, UnusedRule, format_selector, scrub_key,
 };
 
 use crate::database::{get_policy_name, list_leaves};
+use crate::joins::{BrokenJoin, JoinIndex};
 use crate::{AuditError, DatabaseSample, Sample};
 
 /// What is wrong. The variants up to `UnusedRule` are errors.
@@ -53,7 +52,8 @@ pub struct Finding {
 struct Checker {
     masker: Masker,
     usage: RuleUsage,
-    joins: JoinIndex,
+    /// A field is its name and its action.
+    joins: JoinIndex<(String, Action)>,
     findings: BTreeSet<Finding>,
 }
 
@@ -77,9 +77,7 @@ pub async fn check_policy(
         checker.check_columns(database);
         checker.check_constraints(database).await?;
     }
-    for message in checker.joins.list_broken_joins() {
-        checker.report(FindingKind::BrokenJoin, message);
-    }
+    checker.check_joins();
     Ok(checker.findings.into_iter().collect())
 }
 
@@ -91,6 +89,20 @@ fn format_scrubbed_selector(keys: &[String]) -> String {
 impl Checker {
     fn report(&mut self, kind: FindingKind, message: String) {
         self.findings.insert(Finding { kind, message });
+    }
+
+    /// Reports each tokenized field that is joined with a kept one, once.
+    fn check_joins(&mut self) {
+        let mut messages = BTreeMap::new();
+        for BrokenJoin { kept: (kept, _), tokenized: (tokenized, _), evidence } in
+            self.joins.list_broken_joins(|field| field.1)
+        {
+            messages.entry(tokenized).or_insert_with(|| {
+                format!("{tokenized} is tokenized and {kept} is kept, but {evidence}")
+            });
+        }
+        let kind = FindingKind::BrokenJoin;
+        self.findings.extend(messages.into_values().map(|message| Finding { kind, message }));
     }
 
     fn check_samples(&mut self, samples: &[Sample]) {
@@ -124,9 +136,10 @@ impl Checker {
             self.usage.record_exchange(*direction, request, &fields);
             for field in fields {
                 let name = format!("{} of {route}", format_scrubbed_selector(&field.keys));
-                self.joins.add_field(&name, &field.keys, field.action);
+                let joined_field = (name.clone(), field.action);
+                self.joins.add_field(&joined_field, &field.keys);
                 if template.is_none() {
-                    self.joins.add_value(&name, &field.value, field.action);
+                    self.joins.add_value(&joined_field, &field.value);
                 }
                 if !field.is_classified {
                     self.report(FindingKind::Unclassified, name);
@@ -157,9 +170,8 @@ impl Checker {
                     continue;
                 }
                 self.joins.add_field(
-                    &name,
+                    &(name.clone(), masker.action()),
                     &[sample.table.name.name.clone(), column.name.clone()],
-                    masker.action(),
                 );
                 if !masker.is_classified() {
                     self.report(FindingKind::Unclassified, format!("column {name}"));
@@ -172,11 +184,8 @@ impl Checker {
                 }
                 let leaves = list_leaves(&mut masker, column, values);
                 for leaf in &leaves {
-                    self.joins.add_value(
-                        &format!("{table}.{}", format_scrubbed_selector(&leaf.keys)),
-                        &leaf.value,
-                        leaf.action,
-                    );
+                    let name = format!("{table}.{}", format_scrubbed_selector(&leaf.keys));
+                    self.joins.add_value(&(name, leaf.action), &leaf.value);
                 }
                 for keys in leaves.iter().map(|leaf| &leaf.keys).collect::<BTreeSet<_>>() {
                     self.usage.record_column(&table, keys);

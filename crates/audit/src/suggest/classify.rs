@@ -23,6 +23,13 @@ const TIME_WORDS: &str = "at created expires timestamp update updated";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Suggestion(pub Action, pub &'static str);
 
+impl Suggestion {
+    /// Whether the field is kept as an enum, by its type, its name or its values.
+    pub fn is_enum(self) -> bool {
+        self.0 == Action::Keep && self.1.contains("enum")
+    }
+}
+
 pub const PERSONAL: Suggestion = Suggestion(Action::Tokenize, "named like personal data");
 pub const UNKNOWN: Suggestion =
     Suggestion(Action::Tokenize, "unknown: keep it if the service branches on it");

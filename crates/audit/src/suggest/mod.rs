@@ -1,13 +1,14 @@
 //! Drafts a commented policy.
 
 mod classify;
+mod draft;
 mod routes;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use classify::{FEW_VALUES, Suggestion, UNKNOWN};
-use heck::ToSnakeCase;
+use classify::Suggestion;
+use draft::{Draft, Field, PRESET_REASON};
 use shadowtee_masking::format_selector;
 
 use crate::{DatabaseSample, Sample};
@@ -18,63 +19,25 @@ const INTRODUCTION: &str = "\
 ";
 
 #[derive(Default)]
-struct Draft {
-    /// The provider presets whose routes were seen.
-    presets: BTreeSet<&'static str>,
-    notes: BTreeSet<String>,
-    /// By TOML key.
-    sections: BTreeMap<String, Section>,
-}
-
-#[derive(Default)]
 struct Section {
     notes: BTreeSet<String>,
     /// The comment of each selector, by list name.
     lists: BTreeMap<String, BTreeMap<String, &'static str>>,
 }
 
-impl Draft {
-    /// Keeps each unknown field that has the name of an enum, so that a request, its response and
-    /// its column agree even where one of them has too few samples.
-    fn extend_enums_by_name(&mut self) {
-        let get_name =
-            |selector: &str| selector.rsplit('.').next().unwrap_or(selector).to_snake_case();
-        let rules = self.sections.values().flat_map(|section| section.lists.values().flatten());
-        let enum_names: BTreeSet<_> = rules
-            .filter(|(_, reason)| **reason == FEW_VALUES.1)
-            .map(|(selector, _)| get_name(selector))
-            .collect();
-        for section in self.sections.values_mut() {
-            let Some(tokenized) = section.lists.get_mut("tokenize") else { continue };
-            let is_enum = |selector: &String, reason: &mut &str| {
-                *reason == UNKNOWN.1 && enum_names.contains(&get_name(selector))
-            };
-            for (selector, _) in tokenized.extract_if(.., is_enum).collect::<Vec<_>>() {
-                section
-                    .lists
-                    .entry("keep".into())
-                    .or_default()
-                    .insert(selector, "named like an enum elsewhere");
-            }
-        }
-    }
-}
-
 impl Section {
-    fn add_field(&mut self, keys: &[String], Suggestion(action, reason): Suggestion) {
+    fn add_field(&mut self, field: &Field, Suggestion(action, reason): Suggestion) {
         let mut add_rule = |list_name: String, keys: &[String], reason| {
             self.lists
                 .entry(list_name)
                 .or_default()
                 .insert(format_selector(keys.iter().map(String::as_str)), reason);
         };
-        // A wildcard would also select the siblings that have names, and fields added later.
-        match keys.iter().position(|key| key == "*") {
-            Some(index) if index == keys.len() - 1 || index == 1 => {}
-            _ => add_rule(action.to_string(), keys, reason),
+        if field.is_selectable() {
+            add_rule(action.to_string(), &field.keys, reason);
         }
-        if let Some(index @ 2..) = keys.iter().position(|key| key == "*") {
-            add_rule("tokenize_keys".into(), &keys[..index], "its keys look like data");
+        if let Some(index @ 2..) = field.find_wildcard() {
+            add_rule("tokenize_keys".into(), &field.keys[..index], "its keys look like data");
         }
     }
 }
@@ -86,15 +49,23 @@ pub fn suggest_policy(samples: &[Sample], database: Option<&DatabaseSample>) -> 
     if let Some(database) = database {
         tables::draft_tables(database, &mut draft);
     }
+    draft.extend_enums();
+    draft.unify_joined_fields();
 
-    draft.extend_enums_by_name();
-
+    let mut sections: BTreeMap<_, _> = (draft.section_notes.into_iter())
+        .map(|(name, notes)| (name, Section { notes, ..Section::default() }))
+        .collect();
+    for (field, suggestion) in draft.suggestions {
+        if suggestion.1 != PRESET_REASON {
+            sections.entry(field.section.clone()).or_default().add_field(&field, suggestion);
+        }
+    }
     let presets = toml::Value::from(["http"].into_iter().chain(draft.presets).collect::<Vec<_>>());
     let format_notes = |notes: &BTreeSet<String>| {
         notes.iter().map(|note| format!("# {note}\n")).collect::<String>()
     };
     let mut text = format!("{INTRODUCTION}{}\npresets = {presets}\n", format_notes(&draft.notes));
-    for (name, section) in draft.sections.remove_entry("shared").into_iter().chain(draft.sections) {
+    for (name, section) in sections.remove_entry("shared").into_iter().chain(sections) {
         text += &format!("\n[{name}]\n{}", format_notes(&section.notes));
         for (list_name, rules) in section.lists.into_iter().filter(|(_, rules)| !rules.is_empty()) {
             text += &format!("{list_name} = [\n");

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use shadowtee_masking::{Action, Direction, Key, Masker, Policy, scrub_key};
 
-use super::classify::{PERSONAL, ValueSummary, classify_field};
-use super::{Draft, Section, quote_string};
+use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field};
+use super::draft::{Draft, Field, PRESET_REASON};
+use super::quote_string;
 use crate::Sample;
 
 const PRESET_NAMES: [&str; 3] = ["http", "stripe", "twilio"];
@@ -20,7 +21,7 @@ const MAX_LITERAL_SIBLING_COUNT: usize = 12;
 pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
     let personal_words = collect_personal_words(samples);
     let templates = infer_templates(samples, &personal_words);
-    let mut fields_by_section = BTreeMap::<String, BTreeMap<Vec<String>, ValueSummary>>::new();
+    let mut summaries = BTreeMap::<Field, ValueSummary>::new();
     let mut maskers = BTreeMap::new();
     let providers = PRESET_NAMES.map(|name| {
         (name, Policy::parse(&format!("presets = ['{name}']")).expect("the preset exists"))
@@ -49,43 +50,42 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
                 .insert("A route was left out, because its path is not a valid template.".into());
             continue;
         };
-        fields_by_section.entry(name.clone()).or_default();
-        let fields =
+        let notes = draft.section_notes.entry(name.clone()).or_default();
+        let leaves =
             masker.list_fields(sample.direction, &sample.exchange).unwrap_or_else(|error| {
-                draft
-                    .sections
-                    .entry(name.clone())
-                    .or_default()
-                    .notes
-                    .insert(format!("A sample would be dropped: {}.", error.detail));
+                notes.insert(format!("A sample would be dropped: {}.", error.detail));
                 Vec::new()
             });
-        for field in fields.into_iter().filter(|field| !field.is_classified) {
-            let is_shared = matches!(field.keys[0].as_str(), "header" | "cookie" | "claim");
-            let section = fields_by_section
-                .entry(if is_shared { "shared".into() } else { name.clone() })
-                .or_default();
+        for leaf in leaves {
+            let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
             let scrub = |(index, key): (usize, &String)| match index > 0
                 && personal_words.contains(&key.to_lowercase())
             {
                 true => "*".to_owned(),
                 false => scrub_key(key).to_owned(),
             };
-            section
-                .entry(field.keys.iter().enumerate().map(scrub).collect())
-                .or_default()
-                .add_value(&field.value);
+            let field = Field {
+                section: if is_shared { "shared".into() } else { name.clone() },
+                keys: leaf.keys.iter().enumerate().map(scrub).collect(),
+            };
+            draft.joins.add_field(&field, &leaf.keys);
+            if sample.template.is_none() {
+                draft.joins.add_value(&field, &leaf.value);
+            }
+            if leaf.is_classified {
+                draft.suggestions.insert(field, Suggestion(leaf.action, PRESET_REASON));
+            } else {
+                summaries.entry(field).or_default().add_value(&leaf.value);
+            }
         }
     }
-    for (name, fields) in fields_by_section {
-        let section: &mut Section = draft.sections.entry(name).or_default();
-        for (keys, values) in fields {
-            let suggestion = classify_field(&keys, values);
-            // A cookie that holds an ID is often a credential.
-            let is_credential =
-                keys[0] == "cookie" && suggestion.0 == Action::Keep && suggestion.1 == "identifier";
-            section.add_field(&keys, if is_credential { PERSONAL } else { suggestion });
-        }
+    for (field, values) in summaries {
+        let suggestion = classify_field(&field.keys, values);
+        // A cookie that holds an ID is often a credential.
+        let is_credential = field.keys[0] == "cookie"
+            && suggestion.0 == Action::Keep
+            && suggestion.1 == "identifier";
+        draft.suggestions.insert(field, if is_credential { PERSONAL } else { suggestion });
     }
 }
 

@@ -3,67 +3,55 @@
 use std::collections::BTreeMap;
 
 use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy, scrub_key};
-use shadowtee_snapshot::{Column, ConstraintKind, Table};
+use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{Suggestion, UNKNOWN, ValueSummary, classify_field};
-use super::{Draft, quote_string};
+use super::draft::{Draft, Field};
+use super::quote_string;
 use crate::DatabaseSample;
 use crate::database::{get_policy_name, get_scalar_type, list_leaves};
 
 pub fn draft_tables(database: &DatabaseSample, draft: &mut Draft) {
     let masker = Masker::new(&Key::generate(), &Policy::default());
-    let mut suggestions = BTreeMap::new();
     for sample in &database.tables {
+        let table = &sample.table;
         for (column, values) in sample.list_columns().filter(|(column, _)| !column.is_generated) {
-            let mut fields = BTreeMap::<Vec<String>, ValueSummary>::new();
+            let mut fields = BTreeMap::<Field, ValueSummary>::new();
+            let whole_column = build_field(&table.name, &column.name);
             for leaf in list_leaves(&mut sample.create_masker(&masker, column), column, values) {
-                let inner_keys = leaf.keys[1..].iter().map(|key| scrub_key(key).to_owned());
-                fields
-                    .entry([column.name.clone()].into_iter().chain(inner_keys).collect())
-                    .or_default()
-                    .add_value(&leaf.value);
+                let mut field = whole_column.clone();
+                field.keys.extend(leaf.keys[1..].iter().map(|key| scrub_key(key).to_owned()));
+                draft.joins.add_value(&field, &leaf.value);
+                fields.entry(field).or_default().add_value(&leaf.value);
             }
             if fields.is_empty() {
-                fields.insert(vec![column.name.clone()], ValueSummary::default());
+                fields.insert(whole_column, ValueSummary::default());
             }
-            for (keys, values) in fields {
-                let by_name = classify_field(&keys, values);
-                let suggestion = if keys.len() == 1 {
-                    refine_suggestion(&sample.table, column, by_name)
-                } else {
-                    by_name
-                };
-                suggestions.insert((&sample.table.name, keys), suggestion);
+            for (field, values) in fields {
+                let mut suggestion = classify_field(&field.keys, values);
+                if field.keys.len() == 1 {
+                    suggestion = refine_suggestion(table, column, suggestion);
+                    draft.joins.add_field(&field, &[table.name.name.clone(), column.name.clone()]);
+                }
+                draft.suggestions.insert(field, suggestion);
             }
         }
-    }
-
-    let mut joins = Vec::new();
-    for table in database.tables.iter().map(|sample| &sample.table) {
         for constraint in &table.constraints {
             if let ConstraintKind::ForeignKey { table: referenced_table, columns } =
                 &constraint.kind
             {
                 let pairs = constraint.columns.iter().zip(columns);
-                joins.extend(pairs.map(|(own, other)| {
-                    [(&table.name, vec![own.clone()]), (referenced_table, vec![other.clone()])]
+                draft.foreign_keys.extend(pairs.map(|(own, other)| {
+                    [build_field(&table.name, own), build_field(referenced_table, other)]
                 }));
             }
         }
     }
-    // Both sides of a foreign key get the stricter action. Each step makes one column stricter.
-    while let Some(weaker) = joins.iter().find_map(|[left, right]| {
-        let [left_action, right_action] = [suggestions.get(left)?.0, suggestions.get(right)?.0];
-        (left_action != right_action).then(|| {
-            (if left_action < right_action { left } else { right }, left_action.max(right_action))
-        })
-    }) {
-        suggestions.insert(weaker.0.clone(), Suggestion(weaker.1, "joined with a masked column"));
-    }
-    for ((table, keys), suggestion) in suggestions {
-        let name = format!("table.{}", quote_string(&get_policy_name(table)));
-        draft.sections.entry(name).or_default().add_field(&keys, suggestion);
-    }
+}
+
+fn build_field(table: &QualifiedName, column_name: &str) -> Field {
+    let section = format!("table.{}", quote_string(&get_policy_name(table)));
+    Field { section, keys: vec![column_name.into()] }
 }
 
 /// Decides by type and constraints where the name and the values say nothing.

@@ -114,6 +114,40 @@ fn suggests_provider_presets_and_keeps_fields_with_few_values() {
 }
 
 #[test]
+fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one() {
+    let build_har = |url: &str, build_body: &dyn Fn(usize) -> Value| {
+        let build_entry = |index| {
+            let post_data = json!({"text": build_body(index).to_string()});
+            json!({"request": {"method": "POST", "url": url, "postData": post_data}})
+        };
+        json!({"log": {"entries": (0..4).map(build_entry).collect::<Vec<_>>()}}).to_string()
+    };
+    let get_payer = |index| format!("cus_abcdefg{index}");
+    let workspace = Workspace::create();
+    let inbound_har = build_har("https://shop.test/pay", &|index| {
+        let (time, stage) = (format!("2026-01-31T12:00:0{index}Z"), format!("packaging{index}"));
+        json!({
+            "payer": get_payer(index), "status": stage, "step": stage, "login": time, "sent_at": time,
+        })
+    });
+    workspace.write_file("in.har", inbound_har);
+    let url = "https://pay.test/v1/payment_intents";
+    workspace.write_file("out.har", build_har(url, &|index| json!({"customer": get_payer(index)})));
+    let sources = "--har in.har --outbound-har out.har";
+    let policy = workspace.run_command(&format!("policy suggest {sources}"), 0);
+    let actions = ["payer", "customer", "status", "step", "login", "sent_at"]
+        .map(|name| find_action(&policy, &format!("request.{name}")));
+    let expected = ["tokenize", "tokenize", "keep", "keep", "tokenize", "keep"];
+    assert_eq!(actions, expected.map(Some), "{policy}");
+    workspace.write_file("policy.toml", &policy);
+    workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 0);
+
+    workspace.write_file("policy.toml", policy.replace("\"request.customer\",", ""));
+    let output = workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 1);
+    assert!(output.contains("request.customer of outbound"), "{output}");
+}
+
+#[test]
 fn check_finds_broken_joins_undeclared_routes_and_unused_rules() {
     let workspace = Workspace::create();
     workspace.write_file("a.har", build_har());

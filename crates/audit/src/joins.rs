@@ -1,0 +1,107 @@
+//! Finds fields that hold the same data but have different actions.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
+
+use heck::ToSnakeCase;
+use shadowtee_masking::{Action, has_sensitive_value};
+
+/// Shorter values, such as small integers, coincide by chance.
+const MIN_VALUE_LENGTH: usize = 8;
+const MIN_SHARED_VALUE_COUNT: usize = 3;
+
+/// Groups fields by the identifier that they are named after, and by their sampled values.
+pub struct JoinIndex<Field> {
+    /// By names such as `customer_id`.
+    by_identifier: BTreeMap<String, BTreeSet<Field>>,
+    by_value: HashMap<String, BTreeSet<Field>>,
+}
+
+/// A kept field and a tokenized field that hold the same data.
+pub struct BrokenJoin<'a, Field> {
+    pub kept: &'a Field,
+    pub tokenized: &'a Field,
+    pub evidence: Evidence<'a>,
+}
+
+/// What shows that two fields hold the same data.
+pub enum Evidence<'a> {
+    Identifier(&'a str),
+    SharedValueCount(usize),
+}
+
+impl fmt::Display for Evidence<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Identifier(name) => write!(formatter, "both are named like a {name}"),
+            Self::SharedValueCount(count) => write!(formatter, "they share {count} sampled values"),
+        }
+    }
+}
+
+impl<Field> Default for JoinIndex<Field> {
+    fn default() -> Self {
+        Self { by_identifier: BTreeMap::new(), by_value: HashMap::new() }
+    }
+}
+
+/// Whether `value` starts like `2026-01-31T12:`. Unrelated fields that are set together share one.
+fn is_instant(value: &str) -> bool {
+    matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', ..])
+}
+
+impl<Field: Clone + Ord> JoinIndex<Field> {
+    /// Records the name of `field`. `keys` ends with its own key, after its object's or table's.
+    pub fn add_field(&mut self, field: &Field, keys: &[String]) {
+        let identifier = match keys {
+            [.., owner, key] if key == "id" => {
+                format!("{}_id", owner.trim_end_matches('s').to_snake_case())
+            }
+            [.., key] => key.to_snake_case().trim_start_matches("x_").into(),
+            [] => return,
+        };
+        let is_root = ["request_id", "response_id", "path_id", "query_id", "item_id", "data_id"]
+            .contains(&identifier.as_str());
+        if identifier.ends_with("_id") && !is_root {
+            self.by_identifier.entry(identifier).or_default().insert(field.clone());
+        }
+    }
+
+    pub fn add_value(&mut self, field: &Field, value: &str) {
+        // A detected value has the same token in a kept field.
+        if value.len() >= MIN_VALUE_LENGTH && !is_instant(value) && !has_sensitive_value(value) {
+            self.by_value.entry(value.into()).or_default().insert(field.clone());
+        }
+    }
+
+    /// Lists the pairs of joined fields for which `get_action` returns `Keep` and `Tokenize`.
+    pub fn list_broken_joins(
+        &self,
+        get_action: impl Fn(&Field) -> Action,
+    ) -> Vec<BrokenJoin<'_, Field>> {
+        let mut shared_counts = BTreeMap::<_, usize>::new();
+        for pair in self.by_value.values().flat_map(|fields| list_pairs(fields, &get_action)) {
+            *shared_counts.entry(pair).or_default() += 1;
+        }
+        let by_value = (shared_counts.into_iter())
+            .filter(|(_, count)| *count >= MIN_SHARED_VALUE_COUNT)
+            .map(|(pair, count)| (pair, Evidence::SharedValueCount(count)));
+        let by_identifier = self.by_identifier.iter().flat_map(|(name, fields)| {
+            let pairs = list_pairs(fields, &get_action);
+            pairs.into_iter().map(|pair| (pair, Evidence::Identifier(name)))
+        });
+        (by_identifier.chain(by_value))
+            .map(|((kept, tokenized), evidence)| BrokenJoin { kept, tokenized, evidence })
+            .collect()
+    }
+}
+
+/// Pairs each kept field of `fields` with each tokenized one.
+fn list_pairs<Field>(
+    fields: &BTreeSet<Field>,
+    get_action: impl Fn(&Field) -> Action,
+) -> Vec<(&Field, &Field)> {
+    let [kept, tokenized] = [Action::Keep, Action::Tokenize]
+        .map(|action| Vec::from_iter(fields.iter().filter(|field| get_action(field) == action)));
+    kept.iter().flat_map(|&left| tokenized.iter().map(move |&right| (left, right))).collect()
+}
