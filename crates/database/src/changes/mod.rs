@@ -3,12 +3,14 @@
 mod clock;
 mod tables;
 
+use std::borrow::Cow;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
 use shadowtee_capture::RowChange;
 use tokio_postgres::Client;
+use tokio_postgres::types::Type;
 
 pub use self::clock::ClockReading;
 use self::tables::Tables;
@@ -54,6 +56,8 @@ pub struct ChangeStream {
     log: ServerLog,
     tables: Tables,
     clock: ClockReading,
+    /// The plugin's output is in the database's encoding, whatever the client's is.
+    needs_conversion: bool,
     /// Received but not applied, because a read was cancelled.
     pending_message: Option<(Lsn, Bytes)>,
     open_transaction: OpenTransaction,
@@ -86,6 +90,9 @@ impl ChangeStream {
         };
         let clock = ClockReading::take_from_server(query_time).await;
         let clock = clock.describe_sql("read the shadow database's clock")?;
+        let query = "SELECT getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
+        let row = client.query_one(query, &[]).await;
+        let needs_conversion = row.describe_sql("read the shadow database's encoding")?.get(0);
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position, true).await?;
@@ -95,6 +102,7 @@ impl ChangeStream {
             log: server.log().clone(),
             tables: Tables::default(),
             clock,
+            needs_conversion,
             pending_message: None,
             open_transaction: OpenTransaction::default(),
             transactions: Vec::new(),
@@ -122,7 +130,7 @@ impl ChangeStream {
         let mut is_caught_up = false;
         while !is_caught_up && self.batch_bytes < MAX_BATCH_BYTES {
             let (position, content) = self.peek_message().await?;
-            let text = String::from_utf8_lossy(&content);
+            let text = self.convert_to_utf8(&content).await?;
             let message = parse_message(&text)?;
             is_caught_up = message == Message::Marker { prefix: BARRIER_PREFIX, content: &barrier };
             self.apply_message(message, position, content.len()).await?;
@@ -146,6 +154,16 @@ impl ChangeStream {
                 ReplicationEvent::Keepalive { position, .. } => self.committed_position = position,
             }
         }
+    }
+
+    /// Only a row change is converted, since a logical message can have any bytes.
+    async fn convert_to_utf8<'a>(&self, content: &'a [u8]) -> Result<Cow<'a, str>> {
+        if !self.needs_conversion || content.is_ascii() || !content.starts_with(b"table ") {
+            return Ok(String::from_utf8_lossy(content));
+        }
+        let query = "SELECT convert_from($1, getdatabaseencoding())";
+        let row = self.client.query_typed_one(query, &[(&content, Type::BYTEA)]).await;
+        Ok(Cow::Owned(row.describe_sql("convert a row change to UTF-8")?.get(0)))
     }
 
     /// Changes no state before its last suspension, so that it can be cancelled and repeated.

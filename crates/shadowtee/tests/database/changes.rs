@@ -78,6 +78,11 @@ async fn check_decoding(programs: &Programs) {
              ALTER TABLE added ADD b text DEFAULT 'null'; UPDATE added SET a = 2",
             &["Insert added () (NULL); Update added (NULL) (1); Update added (1|null) (2|null)"],
         ),
+        (
+            "CREATE UNLOGGED TABLE counters (a int); INSERT INTO counters VALUES (1);
+             ALTER TABLE added SET UNLOGGED; DELETE FROM added",
+            &["Insert counters () (1); Delete added (2|null) ()"],
+        ),
         ("CREATE TABLE brief AS SELECT 1 AS a; DROP TABLE brief", &["Insert brief () (1)"]),
     ] {
         client.batch_execute(&format!("BEGIN; {statement}; COMMIT")).await.unwrap();
@@ -118,6 +123,20 @@ async fn decodes_changes_on_the_system_release() {
 #[tokio::test(flavor = "multi_thread")]
 async fn decodes_changes_on_the_newest_release() {
     check_decoding(&find_newest_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decodes_changes_of_a_database_that_is_not_utf8() {
+    let script =
+        "UPDATE pg_database SET encoding = pg_char_to_encoding('LATIN1'), datcollate = 'C',
+                  datctype = 'C' WHERE datname = 'shop'";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    fixture.production.execute("SET ROLE app; CREATE TABLE cafés (name text)").await;
+    let shadow = fixture.start_shadow().await;
+    assert_eq!(shadow.query("SHOW server_encoding").await, "LATIN1");
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    shadow.query("INSERT INTO cafés VALUES ('é'), ('è')").await;
+    assert_eq!(read_transactions(&mut stream).await, ["Insert cafés () (é); Insert cafés () (è)"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -187,7 +187,11 @@ async fn reloads_after_a_schema_change_a_rewrite_or_a_lost_slot() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
-    let script = "CREATE TABLE keyless (a int); CREATE UNLOGGED TABLE cache (a int PRIMARY KEY); ALTER ROLE reader NOREPLICATION";
+    let script = "CREATE TABLE keyless (a int); CREATE UNLOGGED TABLE cache (a int PRIMARY KEY);
+        CREATE TABLE audited (a int PRIMARY KEY);
+        CREATE TRIGGER audit BEFORE UPDATE ON audited
+            FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        ALTER TABLE audited ENABLE ALWAYS TRIGGER audit; ALTER ROLE reader NOREPLICATION";
     let mut fixture = Fixture::create(script, "").await;
     fixture.builder.config.snapshot.method = SnapshotMethod::Follow;
     let error = Generator::start(fixture.builder.clone()).await.err().unwrap().to_string();
@@ -196,6 +200,7 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
         "lacks REPLICATION",
         "empty_tables: public.keyless",
         "empty_tables: public.cache",
+        "empty_tables: public.audited",
     ] {
         assert_contains(&error, expected);
     }
@@ -203,6 +208,7 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
 
     fixture.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
     fixture.production.execute("ALTER ROLE reader REPLICATION").await;
+    fixture.production.execute("ALTER TABLE audited ENABLE TRIGGER audit").await;
     fixture.builder.config.snapshot.empty_tables = vec!["keyless".into(), "cache".into()];
     Generator::start(fixture.builder.clone()).await.unwrap();
 }

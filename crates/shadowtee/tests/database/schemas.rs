@@ -2,7 +2,7 @@
 
 use shadowtee_database::Programs;
 use shadowtee_masking::ColumnType;
-use shadowtee_snapshot::{ConstraintKind, ValueType, read_schema};
+use shadowtee_snapshot::{ConstraintKind, Source, ValueType, read_schema};
 
 use crate::fixture::*;
 use crate::production::PASSWORD;
@@ -91,6 +91,18 @@ async fn copies_a_real_schema_on_the_system_release() {
 #[tokio::test(flavor = "multi_thread")]
 async fn copies_a_real_schema_on_the_newest_release() {
     check_snapshot_of_real_schema(&find_newest_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn productions_timeouts_do_not_apply_to_a_snapshot() {
+    let names = ["statement", "lock", "transaction", "idle_session", "idle_in_transaction_session"];
+    let script =
+        names.map(|name| format!("ALTER DATABASE shop SET {name}_timeout = '1h';")).concat();
+    let fixture = Fixture::create_with_programs(&find_newest_programs(), &script, "").await;
+    let client = Source::new(&fixture.builder.config).unwrap().connect().await.unwrap();
+    for name in names {
+        assert_eq!(query_text(&client, &format!("SHOW {name}_timeout")).await, "0", "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -55,6 +55,11 @@ pub(super) async fn check_preconditions(client: &Client, tables: &[&Table]) -> R
         "these tables have no primary key or replica identity",
     );
     check_tables(|table| table.is_unlogged, "these tables are unlogged");
+    // The follower would run it, and then also apply the rows that it wrote in production.
+    check_tables(
+        |table| table.has_replica_trigger,
+        "these tables have a trigger or rule that is enabled ALWAYS or REPLICA",
+    );
     if problems.is_empty() {
         return Ok(());
     }

@@ -83,6 +83,8 @@ pub struct Table {
     pub(crate) is_unlogged: bool,
     /// Whether the WAL identifies the row that an update or delete changes.
     pub(crate) has_replica_identity: bool,
+    /// Whether a trigger or rule also fires under `session_replication_role = replica`.
+    pub(crate) has_replica_trigger: bool,
 }
 
 impl Table {
@@ -196,6 +198,7 @@ impl DatabaseSchema {
                 file_node: row.get("file_node"),
                 is_unlogged: row.get("is_unlogged"),
                 has_replica_identity: row.get("has_replica_identity"),
+                has_replica_trigger: row.get("has_replica_trigger"),
             })
         });
         Ok(Self { major_version, tables: tables.collect() })

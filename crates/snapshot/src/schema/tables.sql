@@ -12,7 +12,11 @@ SELECT class.oid,
                       WHERE indrelid = class.oid AND indimmediate
                         AND CASE class.relreplident WHEN 'd' THEN indisprimary
                                                     WHEN 'i' THEN indisreplident END)
-           AS has_replica_identity
+           AS has_replica_identity,
+       EXISTS (SELECT FROM pg_trigger
+               WHERE tgrelid IN (class.oid, root.oid) AND tgenabled IN ('A', 'R'))
+           OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = root.oid AND ev_enabled IN ('A', 'R'))
+           AS has_replica_trigger
 FROM pg_class class
 JOIN pg_namespace namespace ON namespace.oid = class.relnamespace
 JOIN pg_class root ON root.oid = coalesce(pg_partition_root(class.oid), class.oid)

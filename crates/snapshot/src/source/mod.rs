@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::replication::{ReplicationConnection, Socket};
-use shadowtee_database::{TEXT_FORMAT_OPTIONS, describe_sql_error};
+use shadowtee_database::{SqlContext, TEXT_FORMAT_OPTIONS, describe_sql_error};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
 use tokio_postgres::config::{Host, SslMode};
@@ -81,7 +81,13 @@ impl Source {
 
     /// Connects with [`TEXT_FORMAT_OPTIONS`]. A query that row-level security would filter fails.
     pub async fn connect(&self) -> Result<Client> {
-        self.connect_with_options(&format!("{TEXT_FORMAT_OPTIONS} -c row_security=off")).await
+        let options = format!("{TEXT_FORMAT_OPTIONS} -c row_security=off");
+        let client = self.connect_with_options(&options).await?;
+        // These cannot be connection options, because an older release would refuse the connection.
+        let statement = "SELECT set_config(name, '0', false) FROM pg_settings \
+                         WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
+        client.batch_execute(statement).await.describe_sql("disable production's timeouts")?;
+        Ok(client)
     }
 
     pub(crate) async fn connect_with_options(&self, options: &str) -> Result<Client> {
