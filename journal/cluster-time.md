@@ -13,7 +13,7 @@ which is far less than wall clocks disagree, and a wall clock can step.
 | Wall clocks under NTP | One step reorders sessions, silently. |
 | One clock per shard | Sufficient for a session. But a run's range, a snapshot's timestamp and a call that is stored in another shard all compare timestamps across shards. |
 | The controller as the reference | It puts the controller on the capture path: its outage would stop saving. |
-| **Shard 0's leader as the reference** | Chosen. The price is that a long outage of shard 0 alone stops the others: 50 ms at 100 ppm is 500 s. |
+| **Shard 0's leader as the reference** | Chosen. The price is that a long outage of shard 0 alone stops the others: 50 ms at 200 ppm is 250 s. |
 
 Only the chosen one was built.
 
@@ -57,6 +57,26 @@ The first version started from the leader's wall clock. A review found that one 
 ahead would then make retention purge the whole log. It now takes the median of the nodes. The
 timeline's number is its start time and not a counter, so that an agent which outlives a `teardown`
 sees the new cluster's timeline as newer.
+
+## A simulated overload
+
+The fault test's [255 reversed requests](fault-test.md) could not be repeated at will, so
+`tests/clock_overload.rs` simulates that case with the real sampling rounds: every log host reboots, one
+direction of each host's round trips takes 1 to 30 ms, the reference fails, and agents drain every 3 s. It
+stamps requests that are 0.4 ms apart on three hosts. It confirmed three defects, and fails without each fix.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A first round ended after 400 ms | 3,686 reversed pairs in an overload of 2 s, with the first seed | It continues while round trips vary, for as long as captures can wait. None is reversed. |
+| A new reference declared its own error to be 0 | Hosts that had measured different references were further apart than their bounds, so a worker would not have seen the reversal | Every bound includes the handover's step |
+| A slew began at the measurement, and the backlog before it was stamped with the offset at its start | One host's timestamps stepped back. Workers never suspect a pair from one tee. | Each producer slews from the last time that it stamped, which it commits with its cursor |
+
+The handover's error cannot stay forever, since elections would add up to `max_clock_error`. It cannot be
+dropped after a fixed time either: an agent that is cut off from shard 0 keeps its estimate for minutes. So it
+decays at 100 ppm, and a stale estimate gains error at the same rate. The price is that an outage of shard 0
+stops the other shards after 250 s and not 500 s.
+
+A longer overload still reverses requests between hosts. Each such pair is within its recorded bounds.
 
 ## Closing
 

@@ -39,6 +39,12 @@ The size is a trade-off. A small lease makes `gateway_lost` tight, and turns a b
 into `no_lease`. 16,384 is about what a 64 MiB ring holds, so an absent agent loses little more to the
 lease than it would to the ring. At 100 requests/s it overstates a lost host's loss a hundredfold.
 
+A renewal used to apply only once it was committed, so a log outage that outlasted the lease dropped copies
+as `no_lease` beside an empty queue. A lease of the queue's size would have made `gateway_lost` five times
+looser. Now the agent applies its renewal at once. The ledger loses nothing by that: if the host is lost in such an
+outage, its count of `no_lease` drops was lost too, so the same requests are uncounted either way. And every
+append carries the newest report, so no saved record is outside a committed lease.
+
 ## Growth
 
 The first version kept every producer forever. At one deployment a day on 300 gateways, that is 110,000

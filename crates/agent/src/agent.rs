@@ -112,12 +112,13 @@ impl Agent {
         let control_transport = create_transport()?;
         let controller = ControllerClient::new(config, &control_transport);
         let time_source = LogClient::new(&control_transport, config);
+        let max_clock_wait = config.storage.closing_lag / 4;
         Ok(Self {
             name: name.into(),
             key,
             storage: config.storage.clone(),
             log: LogClient::new(&create_transport()?, config).with_timeout(APPEND_TIMEOUT),
-            control: Control::start(name, controller, time_source, &directory)
+            control: Control::start(name, controller, time_source, &directory, max_clock_wait)
                 .map_err(AgentError::ControlThread)?,
             listener,
             producers: BTreeMap::new(),
@@ -381,9 +382,9 @@ impl Agent {
 fn send_append(log: &LogClient, append: Append) -> BoxFuture<'static, Event> {
     let (log, Append { tee, shard, header, batch }) = (log.clone(), append);
     let producer = header.producer;
-    let report = header.report.as_ref().map(|report| (report.version, report.lease_limit));
+    let report_version = header.report.as_ref().map(|report| report.version);
     Box::pin(async move {
         let reply = log.append(shard, header, batch).await;
-        Event::Append(tee, AppendResult { producer, shard, report, reply })
+        Event::Append(tee, AppendResult { producer, shard, report_version, reply })
     })
 }

@@ -34,17 +34,20 @@ pub(crate) struct Control {
 
 impl Control {
     /// The clients must have their own transport, whose connections then run on the new thread.
+    /// `max_clock_wait` limits the sampling for the host's first clock estimate.
     pub fn start(
         name: &str,
         controller: ControllerClient,
         log: LogClient,
         directory: &Path,
+        max_clock_wait: Duration,
     ) -> io::Result<Self> {
         let (cache_path, clock_path) = (directory.join("settings.json"), directory.join("clock"));
         let (settings_sender, settings) = watch::channel(None);
         let (clock_sender, clock) = watch::channel(None);
         let (heartbeat, heartbeat_receiver) =
             watch::channel(AgentHeartbeat { name: name.into(), ..AgentHeartbeat::default() });
+        let log = log.with_timeout(CLOCK_TIMEOUT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("control".into()).spawn(move || {
             runtime.block_on(async {
@@ -54,7 +57,7 @@ impl Control {
                 );
                 tokio::select! {
                     _ = follow_settings => {}
-                    () = measure_clock(log.with_timeout(CLOCK_TIMEOUT), &clock_sender, &clock_path) => {}
+                    () = measure_clock(log, &clock_sender, &clock_path, max_clock_wait) => {}
                     () = clock_sender.closed() => {}
                 }
             });
@@ -65,10 +68,15 @@ impl Control {
 
 /// A restarted agent continues from the estimate in `path`, so that the captures which waited in
 /// the rings are stamped like those before them.
-async fn measure_clock(log: LogClient, clock: &watch::Sender<Option<ClockEstimate>>, path: &Path) {
+async fn measure_clock(
+    log: LogClient,
+    clock: &watch::Sender<Option<ClockEstimate>>,
+    path: &Path,
+    max_first_duration: Duration,
+) {
     let (mut estimate, mut success_count) = (ClockEstimate::load(path), 0_u64);
     loop {
-        let result = log.measure_clock(estimate).await;
+        let result = log.measure_clock(estimate, max_first_duration).await;
         estimate = result.as_ref().ok().copied().or(estimate);
         clock.send_replace(estimate);
         match result {

@@ -39,8 +39,8 @@ pub(crate) struct Append {
 pub(crate) struct AppendResult {
     pub producer: ProducerId,
     pub shard: ShardId,
-    /// The version and the lease of the report that it carried.
-    pub report: Option<(u64, u64)>,
+    /// The version of the report that it carried.
+    pub report_version: Option<u64>,
     pub reply: Result<AppendReply, LogError>,
 }
 
@@ -51,8 +51,6 @@ pub(crate) struct Producer {
     shard_map: ShardMap,
     reporter: Reporter,
     senders: Vec<Sender>,
-    /// The highest lease that a shard has committed since this process started.
-    granted_lease_limit: u64,
     /// Every request that the tee had finished or dropped by this time is queued or counted.
     complete_through: Timestamp,
     /// One for each of `Accounts::deferred`.
@@ -87,7 +85,6 @@ impl Producer {
             shard_map,
             reporter: Reporter::new(Instant::now(), heartbeat_interval),
             senders: vec![Sender::default(); shard_count],
-            granted_lease_limit: 0,
             complete_through: Timestamp(0),
         };
         if producer.outbox.get_inbound_counts().len() != shard_count {
@@ -104,7 +101,6 @@ impl Producer {
         self.senders.fill(Sender::default());
         self.large_results.clear();
         self.reporter.reset();
-        self.granted_lease_limit = 0;
     }
 
     fn get_id(&self) -> ProducerId {
@@ -116,9 +112,10 @@ impl Producer {
         &mut self,
         encoder: &mut Encoder,
         large_thread: &LargeCaptureThread,
-        clock: &ClockEstimate,
+        estimate: &ClockEstimate,
         queue_capacity: usize,
     ) -> bool {
+        let clock = &self.outbox.state.update_clock(*estimate);
         self.outbox.capacity = queue_capacity;
         self.collect_large_results(encoder, clock);
         let started_at = read_monotonic_clock();
@@ -134,6 +131,7 @@ impl Producer {
             }
             let Some(capture) = self.reader.read_next() else { break false };
             capture_count += 1;
+            self.outbox.state.record_stamp(capture.responded_at);
             if is_large(&capture) {
                 let pending = describe_capture(&capture, encoder, clock);
                 match large_thread.submit(capture, encoder, *clock) {
@@ -246,7 +244,15 @@ impl Producer {
             ..self.outbox.state.build_counters(self.reader.read_counters())
         };
         if self.reporter.update(current, &mut self.outbox.state, now, occasion) {
-            self.outbox.commit();
+            self.commit_lease();
+        }
+    }
+
+    /// Commits the accounts, and lets the tee copy up to their lease.
+    fn commit_lease(&mut self) {
+        self.outbox.commit();
+        if let Some(limit) = self.outbox.state.get_tee_lease_limit() {
+            self.reader.set_lease_limit(limit);
         }
     }
 
@@ -296,8 +302,9 @@ impl Producer {
         };
         if self.outbox.state.known_timeline < Some(reply.timeline) {
             self.outbox.state.known_timeline = Some(reply.timeline);
-            self.outbox.commit();
+            self.commit_lease();
         }
+        let sender = &mut self.senders[shard_index];
         let (mut delay, queued_bytes) = (Duration::ZERO, self.outbox.get_queued_bytes(shard_index));
         if let Some(enqueued_at) = self.outbox.acknowledge(shard_index, reply.next_sequence) {
             self.outbox.commit();
@@ -307,11 +314,8 @@ impl Producer {
         sender.max_batch_bytes = Some(reply.max_batch_bytes);
         if reply.is_fenced {
             sender.reported_version = 0;
-        } else if let Some((version, lease_limit)) = result.report {
+        } else if let Some(version) = result.report_version {
             sender.reported_version = version;
-            self.granted_lease_limit = self.granted_lease_limit.max(lease_limit);
-            self.reader
-                .set_lease_limit(self.outbox.state.get_tee_lease_limit(self.granted_lease_limit));
         }
     }
 
@@ -334,7 +338,9 @@ impl Producer {
 
     /// Whether the tee has its configuration and a lease.
     pub fn is_copying(&self) -> bool {
-        self.granted_lease_limit > 0 && self.reader.is_configured() && !self.reader.is_finished()
+        self.senders.iter().any(|sender| sender.reported_version > 0)
+            && self.reader.is_configured()
+            && !self.reader.is_finished()
     }
 
     /// Whether every shard has committed every queued record and the latest report.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, ProducerId, Timestamp};
-use shadowtee_log::{ProducerReport, SessionGap};
+use shadowtee_capture::{DropCounts, DropReason, MonotonicTime, ProducerId, Timestamp};
+use shadowtee_log::{ClockEstimate, ProducerReport, SessionGap};
 use shadowtee_tee::{Cursor, TeeCounters};
 
 use crate::encoder::EncodeError;
@@ -16,7 +16,7 @@ const OTHER_ROUTES: &str = "(other)";
 /// Changed counters are reported with the first flush after this long.
 const REPORT_INTERVAL: Duration = Duration::from_millis(900);
 /// A lease covers this long at the current rate. It bounds `gateway_lost`, and how long a tee keeps
-/// copying without its agent or the log.
+/// copying without its agent.
 const LEASE_DURATION: Duration = Duration::from_secs(20);
 /// Covers a burst from idle until the next renewal.
 const MIN_LEASE_SIZE: u64 = 16_384;
@@ -43,6 +43,9 @@ pub(crate) struct Accounts {
     pub untraced_drop_counts: BTreeMap<usize, u64>,
     /// The captures before `cursor` that are with the thread for large ones, oldest first.
     pub deferred: VecDeque<PendingCapture>,
+    /// The estimate that stamps this producer's captures, and the latest time that it has stamped.
+    clock: Option<ClockEstimate>,
+    latest_stamped_at: u64,
     inbound_dropped: DropCounts,
     calls_dropped: DropCounts,
     masking_drops: BTreeMap<String, DropCounts>,
@@ -92,9 +95,22 @@ impl Accounts {
         ProducerId((u64::from_be_bytes(tee.0) ^ self.reset_count).to_be_bytes())
     }
 
-    /// Converts a lease from the log to the tee's counters.
-    pub fn get_tee_lease_limit(&self, lease_limit: u64) -> u64 {
-        self.baseline.copied - self.baseline.dropped.get(DropReason::NoLease) + lease_limit
+    /// Returns the lease in the tee's counters, once the log knows the producer.
+    ///
+    /// A renewal applies before it is committed, so that an outage of the log stops no copying. No
+    /// record reaches a shard before the report whose lease covers it.
+    pub fn get_tee_lease_limit(&self) -> Option<u64> {
+        let baseline_count = self.baseline.copied - self.baseline.dropped.get(DropReason::NoLease);
+        self.known_timeline.map(|_| baseline_count + self.lease_limit)
+    }
+
+    /// Returns the clock for the next captures, given the host's newest `estimate`.
+    pub fn update_clock(&mut self, estimate: ClockEstimate) -> ClockEstimate {
+        *self.clock.insert(estimate.slew_from(self.clock, MonotonicTime(self.latest_stamped_at)))
+    }
+
+    pub fn record_stamp(&mut self, time: MonotonicTime) {
+        self.latest_stamped_at = self.latest_stamped_at.max(time.0);
     }
 
     pub fn count_drop(&mut self, is_inbound: bool, error: EncodeError) {

@@ -9,6 +9,7 @@ use shadowtee_capture::{
 use shadowtee_rpc::{Method, Role, WithPayloads};
 use shadowtee_verdict::RunSummary;
 
+use crate::clock::Handover;
 use crate::{
     ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport,
     RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
@@ -127,10 +128,12 @@ pub struct ActiveDictionary {
 pub(crate) struct TimeSample {
     /// Times are comparable only within one timeline.
     pub timeline: u64,
+    /// Identifies the reference within the timeline.
+    pub handover: Handover,
     pub time: Timestamp,
     /// The node's monotonic clock at `time`, in nanoseconds.
     pub monotonic_time: u64,
-    /// The bound on the error of `time`, in nanoseconds.
+    /// The bound on the distance of `time` from the reference's, in nanoseconds.
     pub error: u64,
 }
 

@@ -1,5 +1,6 @@
 //! What an agent needs: appends, dictionaries and the clock.
 
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use shadowtee_rpc::WithPayloads;
 use tokio::time::{Instant, sleep};
 
 use super::{LogClient, LogError};
-use crate::clock::read_monotonic_clock;
+use crate::clock::{SamplingRound, read_monotonic_clock};
 use crate::{AppendHeader, AppendReply, ClockEstimate, protocol};
 
 /// A paused leader costs an append or a clock sample this long, which is about one election.
@@ -18,9 +19,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RESEND_DELAY: Duration = Duration::from_millis(100);
 /// An attempt gets additional time for its bytes at this rate per second.
 const MIN_THROUGHPUT: f64 = (1 << 20) as f64;
-/// After this many samples of one round, each further one is delayed, to spare the reference.
-const UNDELAYED_SAMPLE_COUNT: usize = 400;
-const SAMPLE_DELAY: Duration = Duration::from_millis(5);
 
 impl LogClient {
     /// Appends `batch`, which [`encode_record`](crate::encode_record) built. The reply may cover only
@@ -79,26 +77,23 @@ impl LogClient {
         self.call(ShardId(0), protocol::GET_DICTIONARY, id).await
     }
 
-    /// Measures this host's offset to cluster time. `previous` is the estimate in use, which the
-    /// result continues without a step unless it was far off.
+    /// Measures this host's offset to cluster time, and refines `previous` with it. Without
+    /// `previous`, it may sample for up to `max_first_duration` while round trips are slow.
     pub async fn measure_clock(
         &self,
         previous: Option<ClockEstimate>,
+        max_first_duration: Duration,
     ) -> Result<ClockEstimate, LogError> {
         let reference = self.shared.leaders[0].with_attempt_timeout(ATTEMPT_TIMEOUT);
-        let (mut samples, mut first_reply_at) = (Vec::new(), None);
+        let mut round = SamplingRound::new(previous, max_first_duration);
         loop {
             let sent_at = read_monotonic_clock();
             let result = reference.call(protocol::GET_REFERENCE_TIME, &(), self.timeout).await;
             let sample = result.map_err(|error| LogError::Call { shard: ShardId(0), error })?;
-            samples.push((sample, sent_at, read_monotonic_clock()));
-            let estimate = ClockEstimate::refine(previous, &samples).expect("there is a sample");
-            let elapsed = first_reply_at.get_or_insert_with(Instant::now).elapsed();
-            if estimate.ends_round(previous, samples.len(), elapsed) {
-                return Ok(estimate);
-            }
-            if samples.len() >= UNDELAYED_SAMPLE_COUNT {
-                sleep(SAMPLE_DELAY).await;
+            match round.add_sample(sample, sent_at, read_monotonic_clock()) {
+                ControlFlow::Break(estimate) => return Ok(estimate),
+                ControlFlow::Continue(delay) if !delay.is_zero() => sleep(delay).await,
+                ControlFlow::Continue(_) => {}
             }
         }
     }

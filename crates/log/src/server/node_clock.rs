@@ -1,5 +1,6 @@
 //! A log node's cluster clock.
 
+use std::mem::replace;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -49,13 +50,15 @@ impl NodeClock {
     ) {
         let client = client.with_timeout(SYNC_TIMEOUT);
         let mut last_save: Option<(u64, Instant)> = None;
+        let mut is_reference = false;
         loop {
             let previous = *self.estimate.lock();
-            let estimate = if shards[0].check_leader().is_ok() {
-                Some(define_time(previous, &shards, &peers).await)
+            let was_reference = replace(&mut is_reference, shards[0].check_leader().is_ok());
+            let estimate = if is_reference {
+                Some(define_time(previous, was_reference, &shards, &peers).await)
             } else {
                 tokio::select! {
-                    result = client.measure_clock(previous) => result.ok().or(previous),
+                    result = client.measure_clock(previous, Duration::ZERO) => result.ok().or(previous),
                     () = shards[0].wait_for_leadership() => continue,
                 }
             };
@@ -78,6 +81,7 @@ impl NodeClock {
 /// Continues the newest timeline that this node or a peer has a clock for, or starts one.
 async fn define_time(
     previous: Option<ClockEstimate>,
+    was_reference: bool,
     shards: &[Arc<Shard>],
     peers: &[Client],
 ) -> ClockEstimate {
@@ -100,7 +104,7 @@ async fn define_time(
     let (last_timeline, last_time) = ticks.max().unwrap_or_default();
     let now = read_monotonic_clock();
     if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
-        return ClockEstimate::define(estimate.timeline(), estimate.convert(now), now);
+        return estimate.redefine(now, !was_reference || !samples.is_empty());
     }
     let time = read_median_wall_time(peers).await.max(last_time + TIMELINE_MARGIN);
     tracing::info!(%time, "no log node has cluster time; starting a timeline");

@@ -6,16 +6,18 @@ use shadowtee_capture::{MonotonicTime, Timestamp};
 
 use super::replica::START;
 use crate::ClockEstimate;
+use crate::clock::SamplingRound;
+use crate::protocol::TimeSample;
 
 /// A host's monotonic clock, as a function of true time in nanoseconds.
 #[derive(Clone, Copy)]
-struct HostClock {
-    origin: u64,
-    drift_ppm: i64,
+pub(super) struct HostClock {
+    pub origin: u64,
+    pub drift_ppm: i64,
 }
 
 impl HostClock {
-    fn read(self, time: u64) -> MonotonicTime {
+    pub fn read(self, time: u64) -> MonotonicTime {
         let drift = time as i64 * self.drift_ppm / 1_000_000;
         MonotonicTime((self.origin + time).saturating_add_signed(drift))
     }
@@ -39,7 +41,7 @@ fn measure(
         *time += random.random_range(20_000..max_delay);
         (sample, sent_at, host.read(*time))
     });
-    ClockEstimate::refine(previous, &samples).unwrap()
+    ClockEstimate::refine(previous, &samples).unwrap().slew_from(previous, host.read(*time))
 }
 
 #[test]
@@ -87,15 +89,19 @@ fn follows_only_a_newer_timeline() {
 
 #[test]
 fn a_new_timeline_is_used_only_at_the_usual_precision() {
-    let measure_timeline = |previous, timeline, round_trip: u64| {
-        let (sent_at, now) = (MonotonicTime(1_000), MonotonicTime(1 << 40));
-        let sample = ClockEstimate::define(timeline, START, now).take_sample(now);
-        ClockEstimate::refine(previous, &[(sample, sent_at, MonotonicTime(sent_at.0 + round_trip))])
+    let take_sample = |timeline| {
+        let now = MonotonicTime(1 << 40);
+        ClockEstimate::define(timeline, START, now).take_sample(now)
     };
-    let previous = measure_timeline(None, 1, 400_000);
-    let ends_round = |round_trip, seconds| {
-        let estimate = measure_timeline(previous, 2, round_trip).unwrap();
-        estimate.ends_round(previous, 1_000, Duration::from_secs(seconds))
+    let previous =
+        ClockEstimate::refine(None, &[(take_sample(1), MonotonicTime(0), MonotonicTime(400_000))]);
+    let ends_round = |round_trip: u64, seconds: u64| {
+        let mut round = SamplingRound::new(previous, Duration::ZERO);
+        (0..=1_000).any(|index| {
+            let sent_at = MonotonicTime(1_000_000 + index * seconds * 1_000_000);
+            let sample = TimeSample { time: Timestamp(START.0 + sent_at.0), ..take_sample(2) };
+            round.add_sample(sample, sent_at, MonotonicTime(sent_at.0 + round_trip)).is_break()
+        })
     };
     assert!(!ends_round(14_000_000, 5));
     assert!(ends_round(500_000, 0));

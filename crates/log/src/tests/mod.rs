@@ -3,6 +3,7 @@
 mod append;
 mod client;
 mod clock;
+mod clock_overload;
 mod gaps;
 mod index;
 mod ledger;

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, ShardId};
 use shadowtee_log::{Ledger, ProducerState};
@@ -51,6 +53,25 @@ async fn no_copy_is_lost_when_log_leaders_are_killed_paused_or_wiped() {
     traffic.save_more(&cluster, 500).await;
     assert_all_saved(&cluster, traffic.stop()).await;
     LOG_NODES.iter().for_each(|name| assert!(cluster.stop(name, Signal::TERM).success()));
+}
+
+#[tokio::test]
+async fn a_pause_of_the_log_may_outlast_the_lease() {
+    // The lease of an idle tee is 16,384 requests.
+    const REQUEST_COUNT: u64 = 17_000;
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '10m'").await;
+    let tee = cluster.start_host("agent-1").await;
+    LOG_NODES.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    for number in 0..REQUEST_COUNT {
+        copy_request(&tee, number, 0);
+        if number % 100 == 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+    LOG_NODES.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    let ledger = cluster.wait_for_requests(REQUEST_COUNT).await.cluster;
+    assert_eq!(ledger.dropped.get(DropReason::NoLease), 0, "{ledger:#?}");
+    assert!(ledger.saved > 0, "{ledger:#?}");
 }
 
 #[tokio::test]

@@ -4,6 +4,8 @@
 //! clock is read after the start of a *timeline*. A new timeline begins only when no log node has
 //! an estimate, as after a reboot of all of them.
 
+mod round;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{MonotonicTime, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::round::SamplingRound;
 use crate::command::{decode_versioned, encode_versioned};
 use crate::protocol::TimeSample;
 
@@ -20,17 +23,8 @@ const DRIFT_DIVISOR: u64 = 10_000;
 const LIKELY_DRIFT_DIVISOR: u64 = 100_000;
 /// A correction is applied at 1 part in this many of elapsed time, so cluster time keeps increasing.
 const SLEW_DIVISOR: u64 = 100;
-/// A larger correction is applied at once, in nanoseconds. The estimate was unusable anyway.
-const MAX_SLEWED_CORRECTION: u64 = 50_000_000;
-/// Sampling stops at this error bound, in nanoseconds.
-const GOOD_PRECISION: u64 = 75_000;
-/// The first sample of a round wakes both ends, so the others have shorter round trips.
-const MIN_SAMPLE_COUNT: usize = 3;
-/// On a busy host few samples are fast. These limit the samples and the duration of a round.
-const ROUND_LIMITS: (usize, Duration) = (24, Duration::from_millis(100));
-const FIRST_ROUND_LIMITS: (usize, Duration) = (400, Duration::from_millis(400));
-/// A new timeline has no older offset to fall back on. The limit only covers a slower network.
-const NEW_TIMELINE_ROUND_LIMITS: (usize, Duration) = (usize::MAX, Duration::from_secs(10));
+/// A [`Handover`] starts to decay after this long. Estimates are normally refreshed sooner.
+const HANDOVER_HOLD_NANOSECONDS: u64 = 2_000_000_000;
 const FILE_VERSION: u8 = 1;
 
 /// Reads `CLOCK_MONOTONIC`.
@@ -45,17 +39,39 @@ fn read_clock_identity() -> Option<String> {
     Some(boot_id + &std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default())
 }
 
+/// The step in cluster time when a node became the reference, which is that node's own error.
+///
+/// Estimates of the new reference add it to their error. It then decays at the rate at which an
+/// estimate that is not refreshed gains additional error, so the sum for any two hosts covers the step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Handover {
+    time: Timestamp,
+    max_step: u64,
+}
+
+impl Handover {
+    fn get_error(self, time: Timestamp) -> u64 {
+        self.max_step.saturating_sub(compute_handover_decay(time.0.saturating_sub(self.time.0)))
+    }
+}
+
+fn compute_handover_decay(elapsed: u64) -> u64 {
+    elapsed.saturating_sub(HANDOVER_HOLD_NANOSECONDS) / DRIFT_DIVISOR
+}
+
 /// Converts one host's monotonic clock to cluster time.
 ///
 /// All fields are nanoseconds. An offset is cluster time minus monotonic time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockEstimate {
     timeline: u64,
+    handover: Handover,
     measured_at: u64,
-    /// The true offset was in `low..=high` at `measured_at`.
+    /// The offset to the reference's time was in `low..=high` at `measured_at`.
     low: i64,
     high: i64,
-    /// The offset in use moves from `start_offset`, at `measured_at`, to `target_offset`.
+    /// The offset in use moves from `start_offset`, at `slew_started_at`, to `target_offset`.
+    slew_started_at: u64,
     start_offset: i64,
     target_offset: i64,
     /// The likely error of `target_offset` at `measured_at`.
@@ -68,17 +84,31 @@ impl ClockEstimate {
         let offset = time.0.wrapping_sub(now.0) as i64;
         Self {
             timeline,
+            handover: Handover::default(),
             measured_at: now.0,
             low: offset,
             high: offset,
+            slew_started_at: 0,
             start_offset: offset,
             target_offset: offset,
             precision: 0,
         }
     }
 
-    /// Refines `previous`, the estimate in use, with `samples`. Another node took each of them
-    /// between the two local times. Samples of an older timeline are ignored.
+    /// Returns the reference's estimate at `now`. `is_new_reference` is false if this estimate is
+    /// already the reference's.
+    pub(crate) fn redefine(&self, now: MonotonicTime, is_new_reference: bool) -> Self {
+        let (time, mut handover) = (self.convert(now), self.handover);
+        if is_new_reference {
+            // Drift is left out: every other estimate allows for it since its own measurement.
+            let max_step = self.get_measured_error(now) + handover.get_error(time);
+            handover = Handover { time, max_step };
+        }
+        Self { handover, ..Self::define(self.timeline, time, now) }
+    }
+
+    /// Refines `previous` with `samples`. Another node took each of them between the two local
+    /// times. Samples of an older timeline are ignored.
     pub(crate) fn refine(
         previous: Option<Self>,
         samples: &[(TimeSample, MonotonicTime, MonotonicTime)],
@@ -89,14 +119,19 @@ impl ClockEstimate {
                 refined = Some(Self::add_sample(refined, sample, sent_at, received_at));
             }
         }
-        let mut refined = refined?;
-        let offset_in_use = previous
-            .filter(|previous| previous.timeline == refined.timeline)
-            .map(|previous| previous.get_offset(MonotonicTime(refined.measured_at)));
-        refined.start_offset = offset_in_use
-            .filter(|offset| offset.abs_diff(refined.target_offset) <= MAX_SLEWED_CORRECTION)
-            .unwrap_or(refined.target_offset);
-        Some(refined)
+        refined
+    }
+
+    /// Returns the estimate that replaces `in_use`, which has converted times up to `latest`. It
+    /// continues from there without a step, so no later time is converted to an earlier timestamp.
+    pub fn slew_from(self, in_use: Option<Self>, latest: MonotonicTime) -> Self {
+        match in_use.filter(|in_use| in_use.timeline == self.timeline) {
+            None => self,
+            Some(in_use) if in_use.measured_at == self.measured_at => in_use,
+            Some(in_use) => {
+                Self { slew_started_at: latest.0, start_offset: in_use.get_offset(latest), ..self }
+            }
+        }
     }
 
     fn add_sample(
@@ -111,10 +146,10 @@ impl ClockEstimate {
         let mut low = get_offset(received_at.0).saturating_sub_unsigned(error);
         let mut high = get_offset(sent_at.0).saturating_add_unsigned(error);
         let previous = previous.filter(|previous| previous.timeline == sample.timeline);
-        if let Some(previous) = previous {
+        if let Some(previous) = previous.filter(|previous| previous.handover == sample.handover) {
             let drift = previous.get_drift(received_at) as i64;
             let intersection = (low.max(previous.low - drift), high.min(previous.high + drift));
-            // An empty intersection means that the reference moved to another node.
+            // An empty intersection means that a clock drifted by more than is assumed.
             if intersection.0 <= intersection.1 {
                 (low, high) = intersection;
             }
@@ -134,33 +169,15 @@ impl ClockEstimate {
         let offset = if (low..=high).contains(&remote_offset) { remote_offset } else { offset };
         Self {
             timeline: sample.timeline,
+            handover: sample.handover,
             measured_at: received_at.0,
             low,
             high,
+            slew_started_at: 0,
             start_offset: offset,
             target_offset: offset,
             precision,
         }
-    }
-
-    /// Whether a round that began with `previous` can end with this estimate: its interval is about as
-    /// narrow as this host's usually is, or the round has reached its limits.
-    pub(crate) fn ends_round(
-        &self,
-        previous: Option<Self>,
-        sample_count: usize,
-        elapsed: Duration,
-    ) -> bool {
-        let (max_count, max_duration) = match previous {
-            None => FIRST_ROUND_LIMITS,
-            Some(previous) if previous.timeline == self.timeline => ROUND_LIMITS,
-            Some(_) => NEW_TIMELINE_ROUND_LIMITS,
-        };
-        let usual_precision = previous.map_or(0, |previous| previous.precision);
-        let max_error = GOOD_PRECISION.max(usual_precision + usual_precision / 2);
-        let is_precise = self.low.abs_diff(self.high) / 2 <= max_error;
-        sample_count >= MIN_SAMPLE_COUNT
-            && (is_precise || sample_count >= max_count || elapsed >= max_duration)
     }
 
     /// Returns the estimate that [`ClockEstimate::save`] wrote to `path` during this boot.
@@ -200,22 +217,29 @@ impl ClockEstimate {
 
     /// Returns the bound on the error of [`ClockEstimate::convert`] for `time`.
     pub fn get_error(&self, time: MonotonicTime) -> Duration {
-        let offset = self.get_offset(time);
-        let measured_error = offset.abs_diff(self.low).max(offset.abs_diff(self.high));
-        Duration::from_nanos(measured_error + self.get_drift(time))
+        // The reference may have changed since the measurement.
+        let missed_decay = compute_handover_decay(time.0.abs_diff(self.measured_at));
+        let handover_error = self.handover.get_error(self.convert(time)) + missed_decay;
+        Duration::from_nanos(self.get_measured_error(time) + self.get_drift(time) + handover_error)
     }
 
     pub(crate) fn take_sample(&self, now: MonotonicTime) -> TimeSample {
         TimeSample {
             timeline: self.timeline,
+            handover: self.handover,
             time: self.convert(now),
             monotonic_time: now.0,
-            error: self.get_error(now).as_nanos() as u64,
+            error: self.get_measured_error(now) + self.get_drift(now),
         }
     }
 
+    fn get_measured_error(&self, time: MonotonicTime) -> u64 {
+        let offset = self.get_offset(time);
+        offset.abs_diff(self.low).max(offset.abs_diff(self.high))
+    }
+
     fn get_offset(&self, time: MonotonicTime) -> i64 {
-        let max_slew = (time.0.saturating_sub(self.measured_at) / SLEW_DIVISOR) as i64;
+        let max_slew = (time.0.saturating_sub(self.slew_started_at) / SLEW_DIVISOR) as i64;
         self.start_offset + (self.target_offset - self.start_offset).clamp(-max_slew, max_slew)
     }
 
