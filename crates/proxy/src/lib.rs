@@ -19,5 +19,6 @@ mod watchdog;
 mod worker;
 
 pub use error::StartError;
+pub use http1::ClientConnection;
 pub use route::BaseUrl;
 pub use server::{Mode, Proxy, ProxyOptions};

@@ -3,11 +3,13 @@
 //! Ambiguous framing is refused, and framing is always written anew, so the proxy and its upstream
 //! cannot disagree about where a message ends.
 
+mod client;
 mod head;
 mod reader;
 mod server;
 mod writer;
 
+pub use client::ClientConnection;
 pub(crate) use reader::Reader;
 pub(crate) use server::serve_connection;
 pub(crate) use writer::Writer;
