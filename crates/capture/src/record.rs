@@ -169,6 +169,12 @@ impl Record {
     pub fn get_dictionary_id(&self) -> Option<DictionaryId> {
         zstd_safe::get_dict_id_from_frame(self.payload.get(1..)?)
     }
+
+    /// The size of the payload after decompression, unless it is unknown or above the limit.
+    pub fn get_decoded_size(&self) -> Option<usize> {
+        let size = zstd_safe::get_frame_content_size(self.payload.get(1..)?).ok()??;
+        (size <= MAX_PAYLOAD_BYTES).then_some(size as usize)
+    }
 }
 
 /// The dictionaries of a [`PayloadDecoder`]. Clones share them. Only the newest 512 are kept.
@@ -258,11 +264,9 @@ impl PayloadDecoder {
         let Some((&PAYLOAD_VERSION, frame)) = record.payload.split_first() else {
             return Err(FormatError::UnsupportedVersion(record.payload.first().copied()));
         };
-        let Ok(Some(size @ ..=MAX_PAYLOAD_BYTES)) = zstd_safe::get_frame_content_size(frame) else {
-            return Err(FormatError::InvalidSize);
-        };
+        let size = record.get_decoded_size().ok_or(FormatError::InvalidSize)?;
         self.buffer.clear();
-        self.buffer.reserve(size as usize);
+        self.buffer.reserve(size);
         let result = match record.get_dictionary_id() {
             Some(id) => {
                 let dictionary =

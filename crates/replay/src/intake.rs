@@ -50,6 +50,11 @@ impl RecordedRequest {
     pub fn byte_count(&self) -> usize {
         get_record_size(&self.record) + self.calls.iter().map(get_record_size).sum::<usize>()
     }
+
+    /// Returns the size of the request and its calls after decompression.
+    pub fn get_decoded_size(&self) -> usize {
+        self.calls.iter().chain([&self.record]).flat_map(Record::get_decoded_size).sum()
+    }
 }
 
 fn get_record_size(record: &Record) -> usize {

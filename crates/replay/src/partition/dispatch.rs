@@ -11,8 +11,12 @@ use super::Partition;
 use crate::ReplayError;
 use crate::environment::{Environment, Execution, Settlement};
 use crate::intake::{CALL_RETENTION, RecordedRequest};
-use crate::scheduler::{Backlog, Sequence, Step};
+use crate::scheduler::{Backlog, JobSize, Sequence, Step};
 use crate::session::Session;
+
+/// An executing request holds each body as production's and as each side's, which may be rewritten
+/// and encoded too.
+const BODY_COPY_COUNT: usize = 4;
 
 /// An admitted request.
 pub(super) struct Job {
@@ -21,6 +25,15 @@ pub(super) struct Job {
     pub is_first_of_session: bool,
     /// The session's earlier requests, whose writes the overlay lacks.
     pub history: Vec<RecordedRequest>,
+}
+
+impl Job {
+    pub fn estimate_size(&self) -> JobSize {
+        let requests = || self.history.iter().chain([&self.request]);
+        let waiting = requests().map(RecordedRequest::byte_count).sum();
+        let decoded_byte_count = requests().map(RecordedRequest::get_decoded_size).max();
+        JobSize { waiting, executing: waiting + decoded_byte_count.unwrap_or(0) * BODY_COPY_COUNT }
+    }
 }
 
 /// The memory that an executed request holds, or why it was not executed.

@@ -108,9 +108,7 @@ impl Partition {
             *last_gap_at =
                 gaps.find_untraced_gap(after, timestamp).unwrap_or_default().max(*last_gap_at);
         }
-        let byte_count =
-            job.history.iter().chain([&job.request]).map(RecordedRequest::byte_count).sum();
-        self.scheduler.borrow_mut().admit(timestamp, id, byte_count, job);
+        self.scheduler.borrow_mut().admit(timestamp, id, job.estimate_size(), job);
         Ok(())
     }
 

@@ -26,8 +26,16 @@ const MIN_BOTTLENECK_QUEUE_LENGTH: usize = 16;
 /// The index of a request among those that one scheduler has admitted.
 pub(crate) type Sequence = u64;
 
+/// The memory of a request, in bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct JobSize {
+    pub waiting: usize,
+    pub executing: usize,
+}
+
 enum Stage<Job, Outcome> {
-    Waiting(Job),
+    /// The job, and the memory that it needs while it executes.
+    Waiting(Job, usize),
     Executing,
     Executed,
     Settled(Outcome),
@@ -35,12 +43,13 @@ enum Stage<Job, Outcome> {
 
 impl<Job, Outcome> Stage<Job, Outcome> {
     const WAITING_INDEX: usize = 0;
+    const EXECUTING_INDEX: usize = 1;
     const EXECUTED_INDEX: usize = 2;
 
     fn index(&self) -> usize {
         match self {
-            Self::Waiting(_) => Self::WAITING_INDEX,
-            Self::Executing => 1,
+            Self::Waiting(..) => Self::WAITING_INDEX,
+            Self::Executing => Self::EXECUTING_INDEX,
             Self::Executed => Self::EXECUTED_INDEX,
             Self::Settled(_) => 3,
         }
@@ -128,7 +137,7 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
     }
 
     /// Adds a request. Requests must be admitted in `(timestamp, id)` order.
-    pub fn admit(&mut self, timestamp: Timestamp, session: SessionId, byte_count: usize, job: Job) {
+    pub fn admit(&mut self, timestamp: Timestamp, session: SessionId, size: JobSize, job: Job) {
         let sequence = self.first_sequence + self.entries.len() as Sequence;
         let empty_queue = SessionQueue { last_sequence: sequence, length: 0 };
         let queue = self.session_queues.entry(session).or_insert(empty_queue);
@@ -139,8 +148,8 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             _ => self.get_entry_mut(previous).next_in_session = Some(sequence),
         }
         self.unexecuted_count += 1;
-        let stage = Stage::Waiting(job);
-        let byte_count = Self::ENTRY_SIZE + byte_count;
+        let stage = Stage::Waiting(job, size.executing);
+        let byte_count = Self::ENTRY_SIZE + size.waiting;
         self.byte_counts[stage.index()] += byte_count;
         self.entries.push_back(Entry {
             timestamp,
@@ -163,9 +172,11 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
 
     /// Starts the oldest request that may start at `now`.
     pub fn poll(&mut self, now: Instant) -> Step<Job> {
-        // Executed requests settle without any other's help, so waiting for them cannot deadlock.
+        // Started requests settle without any other's help, so waiting for them cannot deadlock.
+        let started_byte_count = self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX]
+            + self.byte_counts[Stage::<Job, Outcome>::EXECUTED_INDEX];
         let has_room = self.executing_count < self.concurrency
-            && self.byte_counts[Stage::<Job, Outcome>::EXECUTED_INDEX] <= self.byte_limit / 4 * 3;
+            && started_byte_count <= self.byte_limit / 4 * 3;
         let Some(&Reverse(sequence)) = self.ready.peek().filter(|_| has_room) else {
             return Step::Wait;
         };
@@ -177,9 +188,12 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         self.ready.pop();
         self.executing_count += 1;
         self.newest_started = self.newest_started.max(timestamp);
-        let Stage::Waiting(job) = self.replace_stage(sequence, Stage::Executing, 0) else {
+        let Stage::Waiting(job, byte_count) = self.replace_stage(sequence, Stage::Executing, 0)
+        else {
             unreachable!("ready request {sequence} is not waiting")
         };
+        self.get_entry_mut(sequence).byte_count += byte_count;
+        self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX] += byte_count;
         let is_bottleneck = self.newest_started.duration_since(timestamp) > MAX_TRAILING_TIME
             || self.is_filling_buffer(sequence);
         Step::Start { sequence, job, is_bottleneck }

@@ -4,6 +4,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 const REORDER_WINDOW: Duration = Duration::from_millis(100);
+const JOB_SIZE: JobSize = JobSize { waiting: 100, executing: 500 };
 
 /// Both the job and the outcome are the request's sequence number.
 type TestScheduler = Scheduler<Sequence, Sequence>;
@@ -21,7 +22,7 @@ fn build_scheduler(
     let gate = OrderGate::new(REORDER_WINDOW, speed);
     let mut scheduler = Scheduler::new(Timestamp(0), concurrency, gate);
     for (sequence, &(milliseconds, session)) in (0..).zip(requests) {
-        scheduler.admit(to_timestamp(milliseconds), SessionId([session; 16]), 100, sequence);
+        scheduler.admit(to_timestamp(milliseconds), SessionId([session; 16]), JOB_SIZE, sequence);
     }
     scheduler.set_admitted_through(Timestamp::MAX);
     scheduler
@@ -106,6 +107,16 @@ fn memory_blocks_admission_and_starts_until_results_are_taken() {
     assert!(!scheduler.can_admit(0));
     scheduler.take_settled(Timestamp::MAX, usize::MAX);
     assert!(scheduler.can_admit(0));
+}
+
+#[test]
+fn executing_requests_count_toward_the_byte_limit() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 2), (3, 3)]);
+    scheduler.set_byte_limit(JOB_SIZE.executing * 2);
+    assert_eq!(start_all(&mut scheduler, now), [0, 1]);
+    scheduler.finish_execution(0, 0);
+    assert_eq!(start_all(&mut scheduler, now), [2]);
 }
 
 /// Starts every request that can start. Returns those whose session is a bottleneck.
