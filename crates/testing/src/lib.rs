@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 /// How long a test waits for anything. It is generous, because the machine may be small and busy.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
+/// The interpreter of the tests' services, which is also visible in a sandbox.
+pub const PYTHON: &str = "/usr/bin/python3";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Calls `poll` until it returns a value. Panics after [`TIMEOUT`].
@@ -57,4 +59,17 @@ pub fn allocate_address() -> SocketAddr {
     let host =
         Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}
+
+/// Formats the table `[service.NAME]` for a Python script that listens on `LISTEN_ADDRESS`.
+pub fn format_python_service(name: &str, script: &str, environment: &[(&str, &str)]) -> String {
+    let mut table = format!(
+        "[service.{name}]
+         command = ['{PYTHON}', '{script}']
+         mounts = ['{script}']
+         port = 8080
+         environment.LISTEN_ADDRESS = '127.0.0.1:8080'\n"
+    );
+    table.extend(environment.iter().map(|(key, value)| format!("environment.{key} = '{value}'\n")));
+    table
 }

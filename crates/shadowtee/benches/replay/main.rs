@@ -39,6 +39,12 @@ struct Arguments {
     /// The items in each response, of about 65 bytes each.
     #[arg(long, default_value_t = 12)]
     item_count: u64,
+    /// The items in each request, in its call and in the provider's answer.
+    #[arg(long, default_value_t = 0)]
+    request_item_count: u64,
+    /// A further line of the configuration, such as "replay.concurrency = 8".
+    #[arg(long = "setting", value_name = "LINE")]
+    settings: Vec<String>,
     #[arg(long, default_value_t = 3)]
     repeat_count: usize,
     /// Keeps every session live, and reports memory instead of speed.
@@ -62,13 +68,14 @@ fn main() {
     if !arguments.serve.is_empty() {
         return workload::serve(&arguments.serve);
     }
-    let mut cluster = start_cluster(!arguments.reports.is_empty());
+    let mut cluster = start_cluster(!arguments.reports.is_empty(), &arguments.settings);
     let traffic = Traffic {
         first_session: 0,
         session_count: arguments.session_count,
         request_rate: arguments.request_rate,
         customer_count: arguments.customer_count,
         item_count: arguments.item_count,
+        request_item_count: arguments.request_item_count,
         is_one_request_per_session: arguments.memory,
     };
     if arguments.memory {
@@ -82,14 +89,22 @@ fn main() {
     cluster.read_output(&["run", "stop"]);
     cluster.read_output(&["run", "stop", "--cancel"]);
 
+    let request_count = traffic.session_count * traffic.get_requests_per_session();
+    let expected_verdicts =
+        json!({ "match": request_count - wrong_count, "mismatch": wrong_count, "inconclusive": 0 });
     let mut rates: BTreeMap<bool, Vec<u64>> = BTreeMap::new();
     let own_program = env!("CARGO_BIN_EXE_shadowtee").to_owned();
     for _ in 0..arguments.repeat_count {
         for has_control in [true, false] {
             for program in arguments.baseline.iter().chain([&own_program]) {
-                let mut result = measure_speed(&mut cluster, program, has_control);
-                result["expected_mismatch"] = wrong_count.into();
+                let result = measure_speed(&mut cluster, program, has_control);
                 eprintln!("{program}: {result}");
+                assert_eq!(
+                    result["verdicts"],
+                    expected_verdicts,
+                    "{}",
+                    cluster.read_output(&["ledger"])
+                );
                 if *program == own_program {
                     let rate = result["compared_per_core_second"].as_u64().unwrap();
                     rates.entry(has_control).or_default().push(rate);
@@ -107,7 +122,7 @@ fn main() {
     println!("{result}");
 }
 
-fn start_cluster(has_ui: bool) -> Cluster {
+fn start_cluster(has_ui: bool, other_settings: &[String]) -> Cluster {
     let mut cluster = Cluster::create();
     let program = std::env::current_exe().unwrap().display().to_string();
     let (service, provider) = (allocate_address(), allocate_address());
@@ -126,6 +141,7 @@ fn start_cluster(has_ui: bool) -> Cluster {
          replay.idle_timeout = '{SESSION_LIFETIME:?}'
          replay.max_age = '{SESSION_LIFETIME:?}'\n",
     );
+    settings.extend(other_settings.iter().map(|line| format!("{line}\n")));
     if has_ui {
         settings += "cluster.credentials_directory = 'credentials'\n";
         settings += &format!("controller.only.ui_listen = '{}'\n", allocate_address());

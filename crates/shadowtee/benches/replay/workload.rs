@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use axum::extract::Path;
+use axum::extract::{DefaultBodyLimit, Path};
 use axum::http::{HeaderMap, Request};
 use axum::routing::post;
 use axum::serve::ListenerExt;
@@ -59,18 +59,30 @@ fn is_wrong_total(seed: u64) -> bool {
     seed.is_multiple_of(100)
 }
 
-fn describe_cart(cart_id: u64, request: &Value, is_faulty: bool) -> Json<Value> {
-    let seed = request["seed"].as_u64().unwrap_or_default();
-    let items = (0..request["item_count"].as_u64().unwrap_or_default()).map(|index| {
+fn build_items(seed: u64, item_count: u64) -> Value {
+    let build_item = |index| {
         let sku = (seed + index * 7919) % 100_000;
         json!({ "sku": sku, "title": format!("Dish number {sku}"), "cents": sku % 2000, "stock": true })
-    });
+    };
+    (0..item_count).map(build_item).collect()
+}
+
+/// Adds the items of `source` to `target`, if it has any.
+fn copy_items(source: &Value, mut target: Value) -> Value {
+    if let Some(items) = source.get("items") {
+        target["items"] = items.clone();
+    }
+    target
+}
+
+fn describe_cart(cart_id: u64, request: &Value, is_faulty: bool) -> Json<Value> {
+    let seed = request["seed"].as_u64().unwrap_or_default();
     let total_cents = seed % 9000 + u64::from(is_faulty && is_wrong_total(seed));
     Json(json!({
         "cart_id": cart_id,
         "total_cents": total_cents,
         "customer": request["customer"],
-        "items": Vec::from_iter(items),
+        "items": build_items(seed, request["item_count"].as_u64().unwrap_or_default()),
     }))
 }
 
@@ -89,18 +101,22 @@ pub async fn serve(arguments: &[String]) {
         move |Path(id), Json(request)| async move { describe_cart(id, &request, is_faulty) };
     let check_out = move |Path(id), headers: HeaderMap, Json(request): Json<Value>| async move {
         let baggage = headers.get("baggage").map_or("", |value| value.to_str().unwrap());
-        let charge = json!({ "cart_id": id, "customer": request["customer"] });
+        let charge =
+            copy_items(&request, json!({ "cart_id": id, "customer": request["customer"] }));
         let receipt = post_json(&client, charge_url, &[("baggage", baggage)], &charge).await;
         let mut cart = describe_cart(id, &request, is_faulty);
         cart["receipt"] = receipt["id"].clone();
         cart
     };
-    let create_charge = async || Json(json!({ "id": format!("ch_{:x}", rand::random::<u64>()) }));
+    let create_charge = async |Json(charge)| {
+        Json(copy_items(&charge, json!({ "id": format!("ch_{:x}", rand::random::<u64>()) })))
+    };
     let router = Router::new()
         .route("/carts", post(create_cart))
         .route("/carts/{cart_id}/items", post(add_item))
         .route("/carts/{cart_id}/checkout", post(check_out))
-        .route("/charges", post(create_charge));
+        .route("/charges", post(create_charge))
+        .layer(DefaultBodyLimit::disable());
     let listener = tokio::net::TcpListener::bind(address).await.unwrap();
     axum::serve(listener.tap_io(|stream| stream.set_nodelay(true).unwrap()), router).await.unwrap();
 }
@@ -113,6 +129,7 @@ pub struct Traffic {
     pub request_rate: u64,
     pub customer_count: u64,
     pub item_count: u64,
+    pub request_item_count: u64,
     /// If set, each session has a customer of its own and only creates its cart.
     pub is_one_request_per_session: bool,
 }
@@ -126,7 +143,7 @@ impl Traffic {
     #[tokio::main(worker_threads = 2)]
     pub async fn send(self, gateway: SocketAddr) -> u64 {
         let (client, started_at) = (create_client(), Instant::now());
-        let session_rate = (self.request_rate / self.get_requests_per_session()) as f64;
+        let session_rate = self.request_rate as f64 / self.get_requests_per_session() as f64;
         let mut tasks = tokio::task::JoinSet::new();
         for client_index in 0..CLIENT_COUNT {
             let client = client.clone();
@@ -163,12 +180,15 @@ impl Traffic {
                 _ => format!("/carts/{cart_id}/items"),
             };
             let seed = rng.random_range(0..1_000_000);
-            let body = json!({
+            let mut body = json!({
                 "seed": seed,
                 "item_count": self.item_count,
                 "customer": { "name": "Maria Keller", "email": format!("user{customer}@example.com") },
                 "note": "Please ring twice and leave the bag at the door",
             });
+            if self.request_item_count > 0 {
+                body["items"] = build_items(seed, self.request_item_count);
+            }
             let cart = post_json(client, format!("http://{gateway}{path}"), &headers, &body).await;
             cart_id = cart["cart_id"].as_u64().unwrap();
             wrong_count += u64::from(is_wrong_total(seed));

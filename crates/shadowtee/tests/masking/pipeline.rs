@@ -10,13 +10,12 @@ use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use shadowtee_database::find_programs;
-use shadowtee_testing::{allocate_address, assert_contains};
+use shadowtee_testing::{PYTHON, allocate_address, assert_contains, format_python_service};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, build_command, wait_until};
 use crate::production::Production;
 
-const PYTHON: &str = "/usr/bin/python3";
 const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/masking/service.py");
 const POLICY: &str = r#"
     shared.keep = ["header.x-label", "response.label", "response.id", "request.note", "request.user.*"]
@@ -96,16 +95,12 @@ impl Deployment {
             production.format_url("reader"),
         );
         for variant in ["correct", "faulty"] {
-            config += &format!(
-                "[service.{variant}]
-                 command = ['{PYTHON}', '{SERVICE_PATH}']
-                 mounts = ['{SERVICE_PATH}']
-                 port = 8080
-                 environment.LISTEN_ADDRESS = '127.0.0.1:8080'
-                 environment.PROVIDER_URL = 'http://{recorder}'
-                 environment.DATABASE_URL = 'postgresql://app:any@db.shop.test/shop'
-                 environment.VARIANT = '{variant}'\n"
-            );
+            let environment = [
+                ("PROVIDER_URL", &*format!("http://{recorder}")),
+                ("DATABASE_URL", "postgresql://app:any@db.shop.test/shop"),
+                ("VARIANT", variant),
+            ];
+            config += &format_python_service(variant, SERVICE_PATH, &environment);
         }
         let directory = cluster.path().to_owned();
         fs::write(directory.join("shadowtee.toml"), config).unwrap();

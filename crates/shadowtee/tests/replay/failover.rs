@@ -5,9 +5,10 @@
 
 use rustix::process::Signal;
 use serde_json::json;
+use shadowtee_testing::PYTHON;
 
 use crate::cluster::{find_processes, wait_until};
-use crate::fixture::{Fixture, PYTHON, SERVICE_PATH};
+use crate::fixture::{Fixture, SERVICE_PATH};
 
 const SESSION_COUNT: usize = 16;
 

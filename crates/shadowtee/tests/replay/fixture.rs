@@ -4,19 +4,19 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use serde_json::Value;
-use shadowtee_testing::allocate_address;
+use shadowtee_testing::{PYTHON, allocate_address, format_python_service};
 
 use crate::cluster::{Cluster, build_command, wait_until};
 
 pub const JWT_SECRET: &str = "production-secret";
 pub const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/replay/service.py");
-pub const PYTHON: &str = "/usr/bin/python3";
 
 const POLICY: &str = r#"
     [shared]
     keep = [
         "header.x-label", "path.action", "path.note_id", "body.note_id", "body.count", "body.fault",
         "body.has_context", "body.is_valid", "body.rejection_status", "body.seconds",
+        "body.lines.*",
     ]
     [inbound."POST /{action}"]
     [inbound."POST /read/{note_id}"]
@@ -54,20 +54,16 @@ impl Fixture {
             "cluster.shard_count = 2
              capture.session_key.cookie = 'sid'
              capture.context_free_routes = ['POST /provider/flags']
-             storage.closing_lag = '3s'
              service.broken = { command = ['sh', '-c', 'echo no such table; exit 7'], port = 8080 }\n",
         );
         settings += &format!("{root_settings}\n");
+        if !root_settings.contains("closing_lag") {
+            settings += "storage.closing_lag = '3s'\n";
+        }
         for variant in ["correct", "faulty", "slow"] {
-            settings += &format!(
-                "[service.{variant}]
-                 command = ['{PYTHON}', '{SERVICE_PATH}']
-                 mounts = ['{SERVICE_PATH}']
-                 port = 8080
-                 environment.LISTEN_ADDRESS = '127.0.0.1:8080'
-                 environment.PROVIDER_URL = 'http://{recorder}'
-                 environment.VARIANT = '{variant}'\n"
-            );
+            let environment =
+                [("PROVIDER_URL", &*format!("http://{recorder}")), ("VARIANT", variant)];
+            settings += &format_python_service(variant, SERVICE_PATH, &environment);
         }
         settings += "[replay]\ncandidate = 'correct'\ncontrol = 'correct'\ncall_window = '2s'\n";
         cluster.start(service, provider, &(settings + replay_settings), POLICY);
@@ -123,6 +119,20 @@ impl Fixture {
         self.cluster.wait_for_report(self.request_count)
     }
 
+    /// Returns the newest run's verdicts as `LABEL VERDICT REASON`, once there are `count` of them.
+    pub fn list_verdicts(&self, count: usize) -> Vec<String> {
+        self.cluster.wait_for_report(count);
+        let describe = |line: &str| {
+            let line: Value = line.parse().unwrap();
+            let fields = [&line["headers"]["x-label"], &line["verdict"], &line["reason"]];
+            fields.iter().filter_map(|field| field.as_str()).collect::<Vec<_>>().join(" ")
+        };
+        let lines = self.cluster.read_output(&["report", "--format", "jsonl"]);
+        let mut verdicts: Vec<_> = lines.lines().map(describe).collect();
+        verdicts.sort();
+        verdicts
+    }
+
     /// Waits for every verdict, and returns those that are not a match as `LABEL VERDICT`, sorted.
     pub fn list_non_matches(&self) -> Vec<String> {
         self.wait_for_report();
@@ -141,7 +151,7 @@ impl Fixture {
     }
 }
 
-fn send_post(address: SocketAddr, path: &str, headers: &[(&str, &str)], body: &str) -> String {
+pub fn send_post(address: SocketAddr, path: &str, headers: &[(&str, &str)], body: &str) -> String {
     let mut request = format!(
         "POST {path} HTTP/1.1\r\nhost: service.test\r\nconnection: close\r\n\
          content-type: application/json\r\ncontent-length: {}\r\n",

@@ -1,27 +1,9 @@
 //! Sessions with a request that was dropped before it was saved.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::cluster::wait_until;
 use crate::fixture::Fixture;
-
-/// Returns the newest run's verdicts as `LABEL VERDICT REASON`, once there are `count` of them.
-fn list_verdicts(fixture: &Fixture, count: usize) -> Vec<String> {
-    fixture.cluster.wait_for_report(count);
-    let describe = |line: &str| {
-        let line: Value = line.parse().unwrap();
-        let fields = [&line["headers"]["x-label"], &line["verdict"], &line["reason"]];
-        fields.iter().filter_map(|field| field.as_str()).collect::<Vec<_>>().join(" ")
-    };
-    let mut verdicts: Vec<_> = fixture
-        .cluster
-        .read_output(&["report", "--format", "jsonl"])
-        .lines()
-        .map(describe)
-        .collect();
-    verdicts.sort();
-    verdicts
-}
 
 #[test]
 fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
@@ -47,7 +29,7 @@ fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
     fixture.post("complete", "/pay", repeat_charge);
     let gap_verdicts = ["agent inconclusive session_gap", "tee inconclusive session_gap"];
     assert_eq!(
-        list_verdicts(&fixture, 4),
+        fixture.list_verdicts(4),
         [gap_verdicts[0], "complete mismatch", gap_verdicts[1], "tee mismatch"]
     );
 
@@ -57,5 +39,5 @@ fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
     for session in ["tee", "agent"] {
         fixture.post(session, "/count", json!({}));
     }
-    assert_eq!(list_verdicts(&fixture, 2), gap_verdicts);
+    assert_eq!(fixture.list_verdicts(2), gap_verdicts);
 }

@@ -5,6 +5,8 @@ mod cluster;
 mod failover;
 mod fixture;
 mod gaps;
+mod large;
+mod order;
 mod report_lines;
 mod reports;
 mod verdicts;

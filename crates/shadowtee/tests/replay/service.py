@@ -88,7 +88,19 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(content)
 
     def handle_provider(self):
+        if "lines" in self.body:
+            return self.body
         return {"receipt": uuid.uuid4().hex}
+
+    def handle_relay(self):
+        """Sends the body to the provider, which echoes it. The faulty variant changes a last line."""
+        fault = self.body["fault"] if VARIANT == "faulty" else None
+        if fault == "call":
+            self.body["lines"][-1]["count"] += 1
+        answer = call_provider("/provider/message", self.body, self.baggage)
+        if fault == "response":
+            answer["lines"][-1]["count"] += 1
+        return answer
 
     def handle_login(self):
         self.response_headers["set-cookie"] = f"sid={uuid.uuid4().hex}; Path=/"
