@@ -30,7 +30,7 @@ fn start_asymmetric_link(server: String) -> SocketAddr {
 
 fn relay_stream(mut source: TcpStream, mut sink: TcpStream, delay: Duration) {
     sink.set_nodelay(true).unwrap();
-    let (sender, receiver) = std::sync::mpsc::channel();
+    let (sender, receiver) = std::sync::mpsc::sync_channel(1024);
     std::thread::spawn(move || {
         let mut buffer = [0; 4096];
         while let Ok(length @ 1..) = source.read(&mut buffer) {
