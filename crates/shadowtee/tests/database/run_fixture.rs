@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use shadowtee_cluster::Generation;
-use shadowtee_testing::run_expecting;
+use shadowtee_testing::{PYTHON, format_python_service, run_expecting};
 use tokio::runtime::Runtime;
 
 use crate::cluster::{Cluster, build_command, wait_until};
@@ -18,7 +18,6 @@ use crate::production::Production;
 pub const FOLLOW_ITEMS: &str = "database.snapshot.method = 'follow'
                                 database.snapshot.live_tables = ['items']\n";
 const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/database/service.py");
-const PYTHON: &str = "/usr/bin/python3";
 const SCHEMA: &str = "SET ROLE app;
     CREATE TABLE items (id serial PRIMARY KEY, price int, supplier text);
     CREATE TABLE visits (id serial PRIMARY KEY, label text);
@@ -71,27 +70,24 @@ impl RunFixture {
             production.address,
             allocate_address(),
         );
-        for (name, variable, migration) in [
-            ("correct", "VARIANT = 'correct'", ""),
-            ("faulty", "VARIANT = 'faulty'", ""),
-            ("slow", "HOLD_SECONDS = '1.5'", ""),
-            ("slow_faulty", "VARIANT = 'faulty'\nenvironment.HOLD_SECONDS = '1.5'", ""),
-            ("early_refresh", "CACHE_USE_COUNT = '1'", ""),
-            ("late_refresh", "CACHE_USE_COUNT = '3'", ""),
-            ("locking", "VARIANT = 'locking'", ""),
-            ("constrained", "VARIANT = 'correct'", "ALTER TABLE items ADD CHECK (price < 1000)"),
-            ("triggered", "VARIANT = 'correct'", CREATE_TRIGGER),
+        for (name, variables, migration) in [
+            ("correct", &[("VARIANT", "correct")][..], ""),
+            ("faulty", &[("VARIANT", "faulty")], ""),
+            ("slow", &[("HOLD_SECONDS", "1.5")], ""),
+            ("slow_faulty", &[("VARIANT", "faulty"), ("HOLD_SECONDS", "1.5")], ""),
+            ("early_refresh", &[("CACHE_USE_COUNT", "1")], ""),
+            ("late_refresh", &[("CACHE_USE_COUNT", "3")], ""),
+            ("locking", &[("VARIANT", "locking")], ""),
+            (
+                "constrained",
+                &[("VARIANT", "correct")],
+                "ALTER TABLE items ADD CHECK (price < 1000)",
+            ),
+            ("triggered", &[("VARIANT", "correct")], CREATE_TRIGGER),
         ] {
-            settings += &format!(
-                "[service.{name}]
-                 command = ['{PYTHON}', '{SERVICE_PATH}']
-                 mounts = ['{SERVICE_PATH}']
-                 port = 8080
-                 environment.LISTEN_ADDRESS = '127.0.0.1:8080'
-                 environment.DATABASE_URL = '{url}'
-                 environment.PSQL = {psql:?}
-                 environment.{variable}\n"
-            );
+            let database = [("DATABASE_URL", url.as_str()), ("PSQL", psql.to_str().unwrap())];
+            settings +=
+                &format_python_service(name, SERVICE_PATH, &[&database, variables].concat());
             if !migration.is_empty() {
                 settings +=
                     &format!("migration_command = [{psql:?}, '-Xc', '{migration}', '{url}']\n");
