@@ -93,7 +93,7 @@ class Handler(BaseHTTPRequestHandler):
         return {"receipt": uuid.uuid4().hex}
 
     def handle_relay(self):
-        """Sends the body to the provider, which echoes it. The faulty variant changes a last line."""
+        """The provider echoes the body. The faulty variant changes the last line."""
         fault = self.body["fault"] if VARIANT == "faulty" else None
         if fault == "call":
             self.body["lines"][-1]["count"] += 1
