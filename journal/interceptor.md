@@ -90,13 +90,3 @@ At load averages of 55 to 115, a serial call cost 48 to 94 µs. On a nearly idle
 call added, it costs 171 to 213 µs, while concurrent calls went only from 31 to 54 µs to 41 to 60. The likely cause is
 that every hop wakes an idle virtual CPU. That is not confirmed: an alternating comparison with the older commit hit its
 time limit of 70 s for both commits. Two thirds of the profile are the kernel, and one read per call is avoidable.
-
-## Open: a call whose response body is not read
-
-The scan test's service closed each provider response without reading it. On two cores, 3 of its 7 requests
-then failed on both sides, after making their call. The tee saves a call that its caller abandons as a timeout, even
-after the response head, so the replay gives a reset to a service that had seen a success. With a control the verdict is
-inconclusive. Without one it would be a false mismatch. The test's service now reads the body, and passed 12 of 12 runs.
-
-**The product is not fixed.** Saving the head as a success would invent one for a real timeout in the body. The recording
-needs a third outcome: the head and the bytes received, then a stall.

@@ -35,7 +35,8 @@ pub(crate) struct LargeCaptureThread {
 
 /// Sums `measure` over the headers and body of each message of `capture`.
 fn sum_messages(capture: &RawCapture, measure: impl Fn(&Headers, &[u8]) -> usize) -> usize {
-    let (request, response) = (&capture.exchange.request, capture.exchange.outcome.response());
+    let (request, response) =
+        (&capture.exchange.request, capture.exchange.outcome.received_response());
     measure(&request.headers, &request.body)
         + response.map_or(0, |response| measure(&response.headers, &response.body))
 }

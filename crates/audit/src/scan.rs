@@ -146,7 +146,7 @@ impl Scanner {
         let request = &capture.exchange.request;
         let mut parts =
             vec![request.authority.as_bytes(), request.target.as_bytes(), &request.body];
-        let response = capture.exchange.outcome.response();
+        let response = capture.exchange.outcome.received_response();
         parts.extend(response.map(|response| &response.body[..]));
         let header_lists =
             response.into_iter().flat_map(|response| [&response.headers, &response.trailers]);

@@ -1,5 +1,7 @@
 //! One HTTP request and what came back, independent of the HTTP version.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +75,19 @@ pub enum Outcome {
     Response(Response),
     /// No complete response arrived.
     Failure(Failure),
+    /// The head of the response to an outbound call arrived, but not the end of its body.
+    Partial(Box<PartialResponse>),
+}
+
+/// A response that was interrupted after its head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartialResponse {
+    /// The head and the start of the body. Masking keeps only the body's complete documents.
+    pub response: Response,
+    /// [`Failure::Timeout`] if the caller closed the call, whether or not it was reading the body.
+    pub failure: Failure,
+    /// The time from the head to the failure.
+    pub body_duration: Duration,
 }
 
 impl Outcome {
@@ -80,7 +95,33 @@ impl Outcome {
     pub fn response(&self) -> Option<&Response> {
         match self {
             Self::Response(response) => Some(response),
+            Self::Failure(_) | Self::Partial(_) => None,
+        }
+    }
+
+    /// The response as far as it arrived, if its head did.
+    pub fn received_response(&self) -> Option<&Response> {
+        match self {
+            Self::Partial(partial) => Some(&partial.response),
+            _ => self.response(),
+        }
+    }
+
+    /// The mutable form of [`Self::received_response`].
+    pub fn received_response_mut(&mut self) -> Option<&mut Response> {
+        match self {
+            Self::Response(response) => Some(response),
+            Self::Partial(partial) => Some(&mut partial.response),
             Self::Failure(_) => None,
+        }
+    }
+
+    /// Why no complete response arrived.
+    pub fn failure(&self) -> Option<Failure> {
+        match self {
+            Self::Response(_) => None,
+            Self::Failure(failure) => Some(*failure),
+            Self::Partial(partial) => Some(partial.failure),
         }
     }
 }

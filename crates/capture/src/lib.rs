@@ -13,7 +13,7 @@ mod slot;
 mod time;
 
 pub use baggage::{BAGGAGE_HEADER, CallContext};
-pub use exchange::{Exchange, Failure, Outcome, Request, Response, Scheme};
+pub use exchange::{Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme};
 pub use headers::Headers;
 pub use id::{
     CaptureId, Epoch, Fingerprint, GenerationId, ProducerId, RunId, SessionHash, SessionId,

@@ -128,7 +128,7 @@ impl Capture {
             + request.headers.as_bytes().len()
             + request.body.len()
             + outcome
-                .response()
+                .received_response()
                 .map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
     }
 }

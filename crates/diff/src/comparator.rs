@@ -107,7 +107,7 @@ impl PendingComparison {
     pub fn byte_count(&self) -> usize {
         let count_outcome = |outcome: &Outcome| {
             outcome
-                .response()
+                .received_response()
                 .map_or(0, |response| response.headers.as_bytes().len() + response.body.len())
         };
         let count_capture = |Capture { exchange: Exchange { request, outcome }, .. }: &Capture| {
@@ -181,7 +181,7 @@ impl Comparator {
         call: &Request,
     ) -> Outcome {
         let mut outcome = recording.outcome.clone();
-        if let Outcome::Response(response) = &mut outcome {
+        if let Some(response) = outcome.received_response_mut() {
             // An echoed value comes first, because its token may equal a mapped value by chance.
             echo_generated_values(&recording.request, call, response);
             if session.mapping_count() > 0 {
@@ -400,7 +400,7 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
         || caveats.assumed_signature;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
-            _ if caveats.unequal_answers => true,
+            _ if caveats.unequal_answers || caveats.missing_answer_body => true,
             Channel::Calls if caveats.ambiguous_calls => true,
             // A control would have suffered in the same way as the candidate.
             _ => {
@@ -436,6 +436,7 @@ fn decide_verdict(
     let has_control_failed =
         pending.control.as_ref().is_some_and(|side| side.outcome.response().is_none());
     let reasons = [
+        (caveats.missing_answer_body, InconclusiveReason::IncompleteRecording),
         (has_control_failed, InconclusiveReason::ControlFailed),
         (
             !candidate.ambiguous_tables.is_empty() && first.channel == Channel::Rows,

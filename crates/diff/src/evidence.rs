@@ -70,6 +70,11 @@ impl EvidenceBuilder<'_> {
             Outcome::Response(response) => {
                 self.render_message(&response.status.to_string(), &response.headers, &response.body)
             }
+            Outcome::Partial(partial) => {
+                let (response, failure) = (&partial.response, partial.failure);
+                let start_line = format!("{}, then {failure:?}", response.status);
+                self.render_message(&start_line, &response.headers, &response.body)
+            }
             Outcome::Failure(failure) => MessageView {
                 start_line: format!("no response: {failure:?}"),
                 ..MessageView::default()

@@ -82,7 +82,8 @@ impl Production {
     pub(crate) fn has_input(&self, text: &str) -> bool {
         let finder = memchr::memmem::Finder::new(text);
         let request = &self.capture.exchange.request;
-        let answers = self.calls.iter().filter_map(|call| call.exchange.outcome.response());
+        let answers =
+            self.calls.iter().filter_map(|call| call.exchange.outcome.received_response());
         [request.target.as_bytes(), request.headers.as_bytes(), &request.body]
             .into_iter()
             .chain(answers.map(|response| &*response.body))
@@ -146,6 +147,9 @@ pub struct Caveats {
     pub stale_state: bool,
     /// One of production's calls may be missing.
     pub incomplete_recording: bool,
+    /// For this request or an earlier one of its session, a side waited for a part of a response
+    /// body that production did not receive. Any difference may follow from that.
+    pub missing_answer_body: bool,
     /// A call without context could belong to another request.
     pub ambiguous_calls: bool,
     /// For this request or an earlier one of its session, the candidate and the control were given

@@ -11,6 +11,7 @@ use crate::config::FilterConfig;
 pub struct Filter {
     config: Arc<FilterConfig>,
     pub copy: ExchangeCopy,
+    has_response_head: bool,
 }
 
 fn find_field<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a [u8]> {
@@ -19,7 +20,7 @@ fn find_field<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a [u8]> {
 
 impl Filter {
     pub fn new(config: Arc<FilterConfig>) -> Self {
-        Self { config, copy: ExchangeCopy::default() }
+        Self { config, copy: ExchangeCopy::default(), has_response_head: false }
     }
 
     pub fn handle_request_headers(&mut self, stream: &mut EnvoyStream, has_ended: bool) {
@@ -75,6 +76,7 @@ impl Filter {
             .copied()
             .filter(|field| !(is_inbound && field.0.starts_with(b"x-envoy-")));
         self.copy.set_response_head(status, headers);
+        self.has_response_head = true;
         if has_ended {
             self.copy.end_response();
         }
@@ -98,6 +100,8 @@ impl Filter {
     /// Envoy answers in the upstream's place. A calling service really gets that answer, so it is
     /// recorded. For a user's request it is not production's answer, so it must not be compared.
     pub fn handle_local_reply(&mut self, details: &str, is_reset: bool) {
+        // After the upstream's head, Envoy can only reset the stream.
+        let is_reset = is_reset || self.has_response_head;
         if self.config.direction == Direction::Outbound && !is_reset {
             return;
         }

@@ -174,6 +174,30 @@ fn envoys_own_replies_are_not_saved_as_productions() {
 }
 
 #[test]
+fn an_exchange_that_ends_after_the_response_head_keeps_it_only_in_a_call() {
+    let mut agent = TestAgent::start();
+    let envoy = Envoy::start(&agent.socket);
+    let mut reader = agent.accept(&build_config());
+    let start_response = |address, upstream: &Upstream| {
+        let mut client = Wire::connect(address);
+        client.send(REQUEST);
+        let mut server = upstream.accept();
+        server.read_until("ping");
+        server.send(support::wire::PARTIAL_RESPONSE);
+        client.read_until("start");
+        (client, server)
+    };
+    for failure in [Failure::Timeout, Failure::Reset] {
+        let (client, server) = start_response(envoy.calls, &envoy.provider);
+        drop(if failure == Failure::Timeout { client } else { server });
+        assert_partial_response(wait_for_capture(&mut reader), failure);
+    }
+    let (user, _service) = start_response(envoy.users, &envoy.service);
+    drop(user);
+    envoy.wait_for_counter("inbound.dropped.aborted", 1);
+}
+
+#[test]
 fn an_invalid_filter_config_is_rejected_by_name() {
     let mut command = build_command(&EXAMPLE_CONFIG.replace("agent_socket", "agent_sock"));
     assert_contains(

@@ -29,6 +29,14 @@ pub enum InterceptorEvent {
         /// The request that caused the call, if the call carried one in its baggage.
         context: Option<CallContext>,
     },
+    /// A client stayed connected after a partial response that production's client had closed, and so
+    /// may be waiting for the rest of the body.
+    BodyAwaited {
+        /// As given to [`Responder::answer`].
+        recording_id: CaptureId,
+        /// The request that caused the call, if the call carried one in its baggage.
+        context: Option<CallContext>,
+    },
     /// An attempt that was refused.
     Refused(Refusal),
     /// The destination of a packet that the kernel has just refused. The kernel's counters include it.
@@ -56,9 +64,14 @@ pub struct Responder {
 impl Responder {
     /// Reproduces `outcome`. A response is sent at once, and a reset or failed connection closes
     /// the connection. A timeout stalls the call until the client cancels it, or for
-    /// `recorded_latency` plus a margin.
-    pub fn answer(mut self, outcome: &Outcome, recorded_latency: Duration) {
-        self.send_reply(Reply::Recorded { outcome, latency: recorded_latency });
+    /// `recorded_latency` plus a margin. A partial response is sent at once, and then fails likewise.
+    pub fn answer(
+        mut self,
+        recording_id: CaptureId,
+        outcome: &Outcome,
+        recorded_latency: Duration,
+    ) {
+        self.send_reply(Reply::Recorded { recording_id, outcome, latency: recorded_latency });
     }
 
     /// Responds with status 501 and an explanation of `reason`.
@@ -178,6 +191,9 @@ impl InterceptorEvents {
                     let (request, context) = call.unzip();
                     let context = to_context(context.flatten());
                     InterceptorEvent::Refused(Refusal { destination, reason, context, request })
+                }
+                ServerMessage::BodyAwaited { recording_id, context } => {
+                    InterceptorEvent::BodyAwaited { recording_id, context: to_context(context) }
                 }
                 ServerMessage::PacketRefused(destination) => {
                     InterceptorEvent::PacketRefused(destination)

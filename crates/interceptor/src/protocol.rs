@@ -60,6 +60,10 @@ pub(crate) enum ServerMessage {
         reason: RefusalReason,
         call: Option<(Request, WireContext)>,
     },
+    BodyAwaited {
+        recording_id: CaptureId,
+        context: WireContext,
+    },
     PacketRefused(String),
     NameAssigned(String),
     /// Every delay that ended before `running_at` has been sent.
@@ -78,6 +82,6 @@ pub(crate) fn read_monotonic_clock() -> Duration {
 /// `O` is a reference when encoding and an [`Outcome`] when decoding.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply<O = Outcome> {
-    Recorded { outcome: O, latency: Duration },
+    Recorded { recording_id: CaptureId, outcome: O, latency: Duration },
     Refused(RefusalReason),
 }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use shadowtee_capture::{
     Capture, CaptureKind, DropReason, Exchange, Fingerprint, FormatError, Headers, Outcome,
-    PayloadEncoder, RawCapture, RawOrigin, Record, RecordHeader, Request, Response, SessionHash,
-    SessionId, Slot, Timestamp,
+    PartialResponse, PayloadEncoder, RawCapture, RawOrigin, Record, RecordHeader, Request,
+    Response, SessionHash, SessionId, Slot, Timestamp,
 };
 
 use crate::cache::Caches;
 use crate::error::Result;
 use crate::fields::FieldLog;
+use crate::format::body::find_complete_prefix;
 use crate::format::coding::decode_content;
 use crate::format::header::Message;
 use crate::policy::{Route, get_template};
@@ -281,21 +282,39 @@ impl<'a> Walker<'a> {
         self.write_authority(&request.authority, &mut authority)?;
         self.write_target(route, &request.target, &mut target)?;
         let (headers, body) =
-            self.mask_message(message, "request", &request.headers, &request.body)?;
+            self.mask_message(message, "request", &request.headers, &request.body, false)?;
         let request = Request { method, scheme: request.scheme, authority, target, headers, body };
         let outcome = match &exchange.outcome {
             Outcome::Failure(failure) => Outcome::Failure(*failure),
             Outcome::Response(response) => {
-                let (headers, body) =
-                    self.mask_message(message, "response", &response.headers, &response.body)?;
-                let trailers = match response.trailers.as_bytes() {
-                    [] => Headers::default(),
-                    _ => self.mask_headers(message, &response.trailers)?,
-                };
-                Outcome::Response(Response { status: response.status, headers, body, trailers })
+                Outcome::Response(self.mask_response(message, response, false)?)
+            }
+            Outcome::Partial(partial) => {
+                let response = self.mask_response(message, &partial.response, true)?;
+                Outcome::Partial(Box::new(PartialResponse { response, ..**partial }))
             }
         };
         Ok(Exchange { request, outcome })
+    }
+
+    fn mask_response(
+        &mut self,
+        message: Message<'a, '_>,
+        response: &Response,
+        is_truncated: bool,
+    ) -> Result<Response> {
+        let (headers, body) = self.mask_message(
+            message,
+            "response",
+            &response.headers,
+            &response.body,
+            is_truncated,
+        )?;
+        let trailers = match response.trailers.as_bytes() {
+            [] => Headers::default(),
+            _ => self.mask_headers(message, &response.trailers)?,
+        };
+        Ok(Response { status: response.status, headers, body, trailers })
     }
 
     fn mask_message(
@@ -304,6 +323,7 @@ impl<'a> Walker<'a> {
         root_name: &str,
         headers: &Headers,
         body: &[u8],
+        is_truncated: bool,
     ) -> Result<(Headers, Bytes)> {
         if body.is_empty() {
             return Ok((self.mask_headers(message, headers)?, Bytes::new()));
@@ -318,9 +338,16 @@ impl<'a> Walker<'a> {
                 _ => {}
             }
         }
+        let mut content = decode_content(body, &codings);
+        if is_truncated {
+            let decoded = content.unwrap_or_default();
+            content = match find_complete_prefix(&decoded, &content_type) {
+                [] => return Ok((self.mask_headers(message, headers)?, Bytes::new())),
+                prefix => Ok(prefix.to_vec().into()),
+            };
+        }
         let cursor = self.enter_root(message.root, root_name);
-        let body = decode_content(body, &codings)
-            .and_then(|content| self.mask_body(cursor, &content, &content_type));
+        let body = content.and_then(|content| self.mask_body(cursor, &content, &content_type));
         let body = body.map_err(|mut error| {
             error.detail = format!("{root_name} body: {}", error.detail);
             error

@@ -30,6 +30,8 @@ pub(crate) struct Session {
     snapshot_timestamp: Timestamp,
     /// Whether a side may have been given the wrong answer to a call without context.
     pub has_unequal_answers: Cell<bool>,
+    /// Whether a side has waited for a part of a response body that is not recorded.
+    pub has_missing_answer_body: Cell<bool>,
     /// Whether a re-signed token may have let a side execute a request that production refused.
     has_executed_refused_request: Cell<bool>,
     /// Whether a stall of shadowtee has changed what the candidate did.
@@ -53,6 +55,7 @@ impl Session {
             drop_reason: Cell::new(None),
             has_gap: Cell::new(false),
             has_unequal_answers: Cell::new(false),
+            has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
             has_raced_with_change: Cell::new(false),
             has_executed_refused_request: Cell::new(false),

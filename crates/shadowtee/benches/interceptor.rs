@@ -99,7 +99,8 @@ async fn run_calls(sandbox: &Sandbox, events: &mut InterceptorEvents, scheme: &s
         };
         let index =
             find_recording(&call.request, recordings.iter().map(|recording| (recording, false)));
-        call.responder.answer(&recordings[index.unwrap()].exchange.outcome, Duration::ZERO);
+        let recording = &recordings[index.unwrap()];
+        call.responder.answer(recording.header.id, &recording.exchange.outcome, Duration::ZERO);
     }
     assert!(client.wait().await.unwrap().success(), "the client did not get every answer");
 }

@@ -67,6 +67,8 @@ pub(crate) struct Summary {
     pub started_at: u64,
     pub responded_at: u64,
     pub status: Result<u16, Failure>,
+    /// What ended an outbound call after its response head, and how many nanoseconds after it.
+    pub interruption: Option<(Failure, u64)>,
 }
 
 /// `RawOrigin`, which deliberately has no serialized form of its own.

@@ -206,6 +206,15 @@ impl Observer {
     }
 }
 
+/// A caller that drops a response before its end has stopped waiting, as in [`CancelOnDrop`].
+impl Drop for Observer {
+    fn drop(&mut self) {
+        if self.is_response {
+            self.copy.update(ExchangeCopy::cancel);
+        }
+    }
+}
+
 pin_project! {
     /// A body whose frames are copied as they pass.
     pub struct TeeBody<B> {

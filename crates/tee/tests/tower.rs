@@ -77,3 +77,24 @@ async fn a_dropped_future_is_a_timed_out_call_or_an_aborted_request() {
     assert_eq!(reader.read_next().unwrap().exchange.outcome, Outcome::Failure(Failure::Timeout));
     assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
 }
+
+#[tokio::test]
+async fn a_response_that_is_dropped_or_fails_keeps_its_head_only_in_a_call() {
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), 1 << 20);
+    let provider = service_fn(async |_| {
+        let frames = futures::stream::iter([Ok("start"), Err(std::io::Error::other("reset"))]);
+        Response::builder().status(202).header("x-id", "7").body(Body::from_stream(frames))
+    });
+    for (frame_count, failure) in [(1, Failure::Timeout), (2, Failure::Reset)] {
+        for layer in [TeeLayer::outbound(tee.clone()), TeeLayer::inbound(tee.clone())] {
+            let mut response =
+                layer.layer(provider).call(Request::new(Body::empty())).await.unwrap();
+            for _ in 0..frame_count {
+                response.frame().await;
+            }
+        }
+        assert_partial_response(reader.read_next().unwrap(), failure);
+    }
+    assert_eq!(reader.read_next().unwrap().exchange.outcome, Outcome::Failure(Failure::Reset));
+    assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
+}

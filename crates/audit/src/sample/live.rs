@@ -37,7 +37,10 @@ pub fn record_live_samples(
                 let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
                 let exchange = capture.exchange;
                 byte_count += exchange.request.body.len()
-                    + exchange.outcome.response().map_or(0, |response| response.body.len());
+                    + exchange
+                        .outcome
+                        .received_response()
+                        .map_or(0, |response| response.body.len());
                 samples.push(Sample { direction, template: None, exchange });
                 if samples.len() >= max_count || byte_count >= MAX_SAMPLE_BYTES {
                     return Ok(samples);

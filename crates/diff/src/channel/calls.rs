@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use shadowtee_capture::{Capture, Outcome, Request};
+use shadowtee_capture::{Capture, Failure, Outcome, Request};
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -38,8 +38,11 @@ struct Call<'a> {
     has_failed: bool,
 }
 
+/// A caller that closes a call after a successful head has no reason to repeat it.
 fn is_retryable(outcome: &Outcome) -> bool {
-    outcome.response().is_none_or(|response| matches!(response.status, 408 | 429 | 500..))
+    let response = outcome.received_response();
+    outcome.failure() == Some(Failure::Reset)
+        || response.is_none_or(|response| matches!(response.status, 408 | 429 | 500..))
 }
 
 /// Returns the header value by which a provider recognizes a retry of `request`.
@@ -233,5 +236,23 @@ pub(crate) fn list_changed_terms(
         for term in align_terms(reference, actual, &mut |_| false).unwrap_or_default() {
             visit(get_name(delta, &term, term.range.len() == reference.len()), &term);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::{PartialResponse, Response};
+
+    use super::*;
+
+    #[test]
+    fn closing_a_successful_response_early_does_not_make_a_repeat_a_retry() {
+        let cases = [(200, Failure::Timeout), (503, Failure::Timeout), (200, Failure::Reset)];
+        let outcomes = cases.map(|(status, failure)| {
+            let response = Response { status, ..Response::default() };
+            let body_duration = Default::default();
+            Outcome::Partial(PartialResponse { response, failure, body_duration }.into())
+        });
+        assert_eq!(outcomes.each_ref().map(is_retryable), [false, true, true]);
     }
 }

@@ -130,6 +130,7 @@ fn describe_status(outcome: &Outcome) -> Result<u16, &'static str> {
         Outcome::Failure(Failure::ConnectFailed) => Err("connection failed"),
         Outcome::Failure(Failure::Reset) => Err("connection reset"),
         Outcome::Failure(Failure::Timeout) => Err("timeout"),
+        Outcome::Partial(_) => Err("incomplete response"),
     }
 }
 

@@ -8,12 +8,13 @@ use http::header::{HOST, UPGRADE};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, Request, Response, Scheme,
+    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Response,
+    Scheme,
 };
 use shadowtee_config::{Origin, Stub};
 
 use super::connection::Connection;
-use super::delays::Wait;
+use super::delays::{MIN_ABANDONED_DELAY, Wait};
 use super::response::{ResponseBody, build_refusal, convert_response};
 use super::worker_link::{BytePermit, WorkerLink};
 use crate::RefusalReason;
@@ -107,16 +108,29 @@ pub(super) async fn handle_call(
     if let Some(stub) = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request)) {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
         wait.finish();
-        return convert_response(stub.response.clone(), is_head);
+        return convert_response(stub.response.clone(), is_head, None);
     }
     let reply = server.worker.forward_call(request, context, body_permit).await;
     wait.finish();
     match reply {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc)),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
-            convert_response(response, is_head)
+            convert_response(response, is_head, None)
         }
-        Reply::Recorded { outcome: Outcome::Failure(failure), latency } => {
+        Reply::Recorded { recording_id, outcome: Outcome::Partial(partial), .. } => {
+            let PartialResponse { response, failure, body_duration } = *partial;
+            let worker = server.worker.clone();
+            let stall = async move {
+                // The client gets to see the head, and to close the call if it needs no more.
+                tokio::time::sleep(MIN_ABANDONED_DELAY).await;
+                if failure == Failure::Timeout {
+                    worker.report(ServerMessage::BodyAwaited { recording_id, context }, None).await;
+                    tokio::time::sleep(body_duration.saturating_add(TIMEOUT_MARGIN)).await;
+                }
+            };
+            convert_response(response, is_head, Some(Box::pin(stall)))
+        }
+        Reply::Recorded { outcome: Outcome::Failure(failure), latency, .. } => {
             if failure == Failure::Timeout {
                 tokio::time::sleep(latency.saturating_add(TIMEOUT_MARGIN)).await;
             }

@@ -13,7 +13,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// How many ticks pass between two [`ServerMessage::Progress`] messages.
 const PROGRESS_TICK_COUNT: u32 = 3;
 /// A client that stops waiting after less than this has not timed out.
-const MIN_ABANDONED_DELAY: Duration = Duration::from_millis(20);
+pub(super) const MIN_ABANDONED_DELAY: Duration = Duration::from_millis(20);
 /// A client may have stopped waiting for a later answer without closing its connection.
 const MIN_ANSWERED_DELAY: Duration = Duration::from_millis(250);
 /// The delays beyond this count are merged until they are sent.

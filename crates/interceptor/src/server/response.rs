@@ -1,11 +1,12 @@
 //! Converts recorded responses and refusals to HTTP.
 
-use std::convert::Infallible;
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::{Frame, SizeHint};
 use shadowtee_capture::{Headers, Response};
@@ -22,17 +23,24 @@ const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 pub(super) struct ResponseBody {
     data: Bytes,
     trailers: Option<HeaderMap>,
+    /// If set, the body has no end: it fails once `data` is sent and this has completed.
+    stall: Option<BoxFuture<'static, ()>>,
 }
 
 impl http_body::Body for ResponseBody {
     type Data = Bytes;
-    type Error = Infallible;
+    type Error = io::Error;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let frame = if self.data.is_empty() {
+            if let Some(stall) = &mut self.stall {
+                ready!(stall.as_mut().poll(context));
+                self.stall = None;
+                return Poll::Ready(Some(Err(io::ErrorKind::ConnectionReset.into())));
+            }
             self.trailers.take().map(Frame::trailers)
         } else {
             Some(Frame::data(std::mem::take(&mut self.data)))
@@ -41,29 +49,32 @@ impl http_body::Body for ResponseBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.data.is_empty() && self.trailers.is_none()
+        self.data.is_empty() && self.trailers.is_none() && self.stall.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
         // HTTP/1.1 sends trailers only in a chunked body, which needs an unknown size.
-        match self.trailers {
-            Some(_) => SizeHint::default(),
-            None => SizeHint::with_exact(self.data.len() as u64),
+        match self.trailers.is_some() || self.stall.is_some() {
+            true => SizeHint::default(),
+            false => SizeHint::with_exact(self.data.len() as u64),
         }
     }
 }
 
-/// Masking changes a body's length, so the recorded `Content-Length` is kept only for `HEAD`.
+/// Masking changes a body's length, so the recorded `Content-Length` is kept only if none of the body
+/// is sent. With `stall`, the body is reset when that completes.
 pub(super) fn convert_response(
     response: Response,
     is_head: bool,
+    stall: Option<BoxFuture<'static, ()>>,
 ) -> io::Result<http::Response<ResponseBody>> {
     let trailers = Some(convert_fields(&response.trailers)).filter(|fields| !fields.is_empty());
-    let mut converted = http::Response::new(ResponseBody { data: response.body, trailers });
+    let is_body_omitted = is_head || (stall.is_some() && response.body.is_empty());
+    let mut converted = http::Response::new(ResponseBody { data: response.body, trailers, stall });
     *converted.status_mut() = StatusCode::from_u16(response.status).map_err(io::Error::other)?;
     *converted.headers_mut() = convert_fields(&response.headers);
-    if !is_head {
-        converted.headers_mut().remove(http::header::CONTENT_LENGTH);
+    if !is_body_omitted {
+        converted.headers_mut().remove(CONTENT_LENGTH);
     }
     Ok(converted)
 }

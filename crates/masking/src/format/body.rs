@@ -55,6 +55,27 @@ fn find_format(content_type: &str) -> Option<Format> {
     })
 }
 
+/// Returns the complete documents with which the truncated body `content` starts. The rest cannot be
+/// masked, because no detector recognizes the first half of a card number or an email address.
+pub(crate) fn find_complete_prefix<'b>(content: &'b [u8], content_type: &str) -> &'b [u8] {
+    let find_end = |separator: &[u8]| {
+        memchr::memmem::rfind(content, separator).map_or(0, |index| index + separator.len())
+    };
+    let is_event_stream = get_main_value(content_type).eq_ignore_ascii_case("text/event-stream");
+    // A number may have more digits to come.
+    let is_json_complete = || {
+        matches!(content.trim_ascii_end().last(), Some(b'}' | b']'))
+            && serde_json::from_slice::<serde::de::IgnoredAny>(content).is_ok()
+    };
+    let length = match find_format(content_type) {
+        Some(Format::Json) if is_json_complete() => content.len(),
+        Some(Format::JsonLines) => find_end(b"\n"),
+        _ if is_event_stream => find_end(b"\n\n").max(find_end(b"\n\r\n")),
+        _ => 0,
+    };
+    &content[..length]
+}
+
 impl<'a> Walker<'a> {
     /// Masks the `content` of a message or part, which has no content coding.
     pub(crate) fn mask_body(

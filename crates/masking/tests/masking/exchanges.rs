@@ -1,8 +1,8 @@
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use shadowtee_capture::{
-    CaptureId, CaptureKind, DropReason, Exchange, Headers, MonotonicTime, Outcome, PayloadDecoder,
-    RawCapture, RawOrigin, Response, SessionHash, Slot, Timestamp,
+    CaptureId, CaptureKind, DropReason, Exchange, Failure, Headers, MonotonicTime, Outcome,
+    PartialResponse, PayloadDecoder, RawCapture, RawOrigin, Response, SessionHash, Slot, Timestamp,
 };
 use shadowtee_masking::Direction;
 
@@ -73,6 +73,48 @@ fn masks_headers_and_trailers() {
     let response = masked.outcome.response().unwrap();
     assert_eq!(masked.request.headers, expected);
     assert_eq!([&response.headers, &response.trailers], [&expected; 2]);
+}
+
+#[test]
+fn a_truncated_body_keeps_only_its_complete_documents() {
+    let mut masker = create_masker("shared.keep = ['body.note']");
+    let mut mask_partial = |content_type: &str, coding: &str, body: &[u8]| {
+        let fields =
+            [("content-type", content_type), ("content-encoding", coding), ("x-user", "Ann")];
+        let (headers, body) = (Headers::from_iter(fields), body.to_vec().into());
+        let response = Response { status: 202, headers, body, ..Response::default() };
+        let (failure, body_duration) = (Failure::Timeout, Default::default());
+        let mut exchange = build_exchange("GET /", &[], b"");
+        exchange.outcome =
+            Outcome::Partial(PartialResponse { response, failure, body_duration }.into());
+        let outcome = masker.mask_exchange(Direction::Outbound, &exchange).unwrap().outcome;
+        let response = outcome.received_response().unwrap();
+        assert_eq!((response.status, outcome.failure()), (202, Some(failure)));
+        assert_eq!(response.headers.get("x-user"), Some(tokenize("Ann").as_bytes()));
+        String::from_utf8(response.body.to_vec()).unwrap()
+    };
+    let document = r#"{"note":"«ann@shop.test»","items":[{"name":"«Ann»"}]}"#;
+    for (content_type, unit, unit_count) in [
+        ("application/json", document.to_owned(), 1),
+        ("application/x-ndjson", format!("{document}\n"), 2),
+        ("text/event-stream", "«data»: «Ann»\n«data»: «Lee»\n\n".to_owned(), 2),
+        ("text/event-stream", "«data»: «Ann»\r\n\r\n".to_owned(), 2),
+    ] {
+        let (unit, masked_unit) = expand_template(&unit);
+        let body = unit.repeat(unit_count);
+        for length in 0..=body.len() {
+            let masked = mask_partial(content_type, "identity", &body.as_bytes()[..length]);
+            assert_eq!(masked, masked_unit.repeat(length / unit.len()), "{:?}", &body[..length]);
+        }
+    }
+    for (content_type, coding, body) in [
+        ("application/json", "identity", &b"42424242"[..]),
+        ("application/x-www-form-urlencoded", "identity", b"note=42424242"),
+        ("image/png", "identity", b"\x89PNG"),
+        ("application/json", "gzip", b"\x1f\x8b\x08"),
+    ] {
+        assert_eq!(mask_partial(content_type, coding, body), "", "{content_type} {coding}");
+    }
 }
 
 #[test]

@@ -16,8 +16,8 @@ use shadowtee_proxy::{Mode, Proxy, ProxyOptions, StartError};
 use shadowtee_testing::{allocate_address, assert_contains};
 
 use crate::harness::*;
-use crate::support::wait_for_capture;
-use crate::support::wire::{Upstream, Wire};
+use crate::support::wire::{PARTIAL_RESPONSE, Upstream, Wire};
+use crate::support::{assert_partial_response, wait_for_capture};
 
 fn build_recorder(url: &str) -> ProxyOptions {
     build_options(Mode::Recorder(url.parse().unwrap()))
@@ -137,6 +137,20 @@ fn a_call_that_the_service_abandons_or_that_cannot_connect_is_recorded_as_a_fail
         (exchange.outcome, &exchange.request.body[..]),
         (Outcome::Failure(Failure::ConnectFailed), &b"ping"[..])
     );
+}
+
+#[test]
+fn a_call_that_either_side_closes_after_the_response_head_keeps_what_arrived() {
+    let upstream = Upstream::bind();
+    let (recorder, mut reader) = RunningProxy::start_with_tee(build_recorder(&upstream.url()));
+    for failure in [Failure::Timeout, Failure::Reset] {
+        let (mut client, mut server) = recorder.open(&upstream, POST);
+        server.read_until("ping");
+        server.send(PARTIAL_RESPONSE);
+        client.read_until("start");
+        drop(if failure == Failure::Timeout { client } else { server });
+        assert_partial_response(wait_for_capture(&mut reader), failure);
+    }
 }
 
 #[test]

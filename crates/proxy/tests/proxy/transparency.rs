@@ -121,8 +121,15 @@ fn an_abort_by_either_side_reaches_the_other() {
         drop(client);
         assert!(server.read_to_close().len() <= 1);
     }
-    wait_until("two aborts", || {
-        (reader.read_counters().inbound.dropped.get(DropReason::Aborted) == 2).then_some(())
+    let (mut client, mut server) = proxy.open(&upstream, GET);
+    server.read_head();
+    server.send(crate::support::wire::PARTIAL_RESPONSE);
+    client.read_until("start");
+    drop(client);
+    server.read_to_close();
+    drop(server);
+    wait_until("three aborts", || {
+        (reader.read_counters().inbound.dropped.get(DropReason::Aborted) == 3).then_some(())
     });
 
     let (mut client, mut server) = proxy.open(&upstream, GET);

@@ -185,7 +185,7 @@ impl UncorrelatedRecordings {
             call_tokens: Tokens::from_request(&exchange.request),
             answer_tokens: exchange
                 .outcome
-                .response()
+                .received_response()
                 .map(Tokens::from_response)
                 .unwrap_or_default(),
             usages: Default::default(),

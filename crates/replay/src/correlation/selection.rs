@@ -307,7 +307,7 @@ fn has_interchangeable_answer(
     owner: Option<&OpenRequest>,
 ) -> bool {
     let get_answer = |entry: &Entry| {
-        let response = entry.recording.exchange.outcome.response();
+        let response = entry.recording.exchange.outcome.received_response();
         response.map(|response| (response.status, response.body.clone()))
     };
     let hash = (route.count_entries(entry.content_hash) > 1).then_some(entry.content_hash);

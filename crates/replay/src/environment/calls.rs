@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use shadowtee_capture::{Capture, Outcome, Request};
-use shadowtee_diff::{CallAnswer, ObservedCall, echo_generated_values, get_idempotency_key};
+use shadowtee_capture::{CallContext, Capture, CaptureId, Failure, Outcome, Request};
+use shadowtee_diff::{
+    CallAnswer, Caveats, ObservedCall, echo_generated_values, get_idempotency_key,
+};
 use shadowtee_interceptor::{
     InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
 };
@@ -39,6 +41,17 @@ impl OpenRequest {
             is_retry.then_some(index)
         })
     }
+
+    /// Adds the caveats that follow from recordings with only a part of their response.
+    pub(super) fn add_partial_answer_caveats(&self, caveats: &mut Caveats) {
+        let session_flag = &self.session.has_missing_answer_body;
+        session_flag.update(|is_set| is_set || self.has_missing_answer_body);
+        caveats.missing_answer_body = session_flag.get();
+        // Production may have used bytes before the reset that masking could not keep.
+        caveats.incomplete_recording |= self.recordings.iter().any(|recording| {
+            matches!(&recording.exchange.outcome, Outcome::Partial(partial) if partial.failure == Failure::Reset)
+        });
+    }
 }
 
 impl Environment {
@@ -52,7 +65,27 @@ impl Environment {
                     instance.inspect(|instance| instance.discount_refusal(destination));
                 }
             }
+            InterceptorEvent::BodyAwaited { recording_id, context } => {
+                self.record_awaited_body(recording_id, context);
+            }
             InterceptorEvent::Stubbed { .. } => {}
+        }
+    }
+
+    /// Marks the requests that may depend on the missing body of the recording `recording_id`.
+    fn record_awaited_body(&self, recording_id: CaptureId, context: Option<CallContext>) {
+        let mut open_requests = self.open_requests.borrow_mut();
+        if let Some(parent) = context.and_then(|context| open_requests.get_mut(&context.parent)) {
+            parent.has_missing_answer_body = true;
+            return;
+        }
+        let is_owner = |request: &OpenRequest| {
+            request.recordings.iter().any(|recording| recording.header.id == recording_id)
+        };
+        // Any request may depend on a context-free call, such as a token refresh.
+        let is_shared = !open_requests.values().any(is_owner);
+        for request in open_requests.values_mut() {
+            request.has_missing_answer_body |= is_shared || is_owner(request);
         }
     }
 
@@ -97,11 +130,11 @@ impl Environment {
         responder: Responder,
     ) {
         let mut outcome = recording.exchange.outcome.clone();
-        if let Outcome::Response(response) = &mut outcome {
+        if let Some(response) = outcome.received_response_mut() {
             echo_generated_values(&recording.exchange.request, call, response);
         }
         self.sign_answer(&mut outcome, recording);
-        responder.answer(&outcome, recording.latency);
+        responder.answer(recording.header.id, &outcome, recording.latency);
     }
 
     /// Answers with a recording of `parent`, in which production's identifiers become the side's.
@@ -118,18 +151,20 @@ impl Environment {
         let mut outcome =
             self.context.comparator.rewrite_answer(&state, side, &recording.exchange, call);
         self.sign_answer(&mut outcome, recording);
-        responder.answer(&outcome, recording.latency);
+        responder.answer(recording.header.id, &outcome, recording.latency);
         if let Some(window) = parent.window {
             let mut attribution = self.attribution.borrow_mut();
             attribution.add_request(window, side, call);
-            if let Some(response) = outcome.response() {
+            if let Some(response) = outcome.received_response() {
                 attribution.add_answer(window, side, response);
             }
         }
     }
 
     fn sign_answer(&self, outcome: &mut Outcome, recording: &Capture) {
-        if let (Some(signer), Outcome::Response(response)) = (&self.context.signer, outcome) {
+        if let (Some(signer), Some(response)) =
+            (&self.context.signer, outcome.received_response_mut())
+        {
             signer.sign_response(response, super::get_replay_time(recording));
         }
     }

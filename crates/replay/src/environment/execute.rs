@@ -114,6 +114,7 @@ impl Environment {
             effects: Default::default(),
             correlation: CorrelationState::new(request_index, production.calls.len()),
             late_calls,
+            has_missing_answer_body: false,
             last_effect_at: None,
             window,
         };

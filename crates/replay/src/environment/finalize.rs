@@ -158,6 +158,7 @@ impl Environment {
         let disputes = self.collect_rows(&mut open_request);
         self.mark_overtaking_requests(&open_request);
         self.close_correlation(&mut open_request, &mut request);
+        open_request.add_partial_answer_caveats(&mut request.caveats);
         // Work that outlasts the response may have read a live table before a change on one side, and
         // after it on the other.
         let spans_change = self.live_tables.get().is_some_and(|tables| {

@@ -86,6 +86,8 @@ struct OpenRequest {
     effects: [Effects; 2],
     correlation: CorrelationState,
     late_calls: LateCallState,
+    /// Whether a side has waited for a part of a response body that is not recorded.
+    has_missing_answer_body: bool,
     /// When either side last made a call or committed a transaction for it.
     last_effect_at: Option<Instant>,
     window: Option<WindowId>,

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
-use shadowtee_capture::{Capture, CaptureKind, Headers, Outcome, Scheme, SessionId, Timestamp};
+use shadowtee_capture::{Capture, CaptureKind, Headers, Scheme, SessionId, Timestamp};
 use shadowtee_log::{LogClient, TimeRange};
 use shadowtee_rpc::{Role, Transport};
 
@@ -106,10 +106,7 @@ fn format_capture(capture: &Capture) -> Value {
         CaptureKind::ContextFreeCall => ("context_free_call", None, None),
         CaptureKind::UncorrelatedCall => ("uncorrelated_call", None, None),
     };
-    let (response, failure) = match &capture.exchange.outcome {
-        Outcome::Response(response) => (Some(response), None),
-        Outcome::Failure(failure) => (None, Some(failure)),
-    };
+    let outcome = &capture.exchange.outcome;
     json!({
         "id": header.id,
         "time": header.timestamp.to_string(),
@@ -128,13 +125,13 @@ fn format_capture(capture: &Capture) -> Value {
             "headers": format_headers(&request.headers),
             "body": format_bytes(&request.body),
         },
-        "response": response.map(|response| json!({
+        "response": outcome.received_response().map(|response| json!({
             "status": response.status,
             "headers": format_headers(&response.headers),
             "body": format_bytes(&response.body),
             "trailers": format_headers(&response.trailers),
         })),
-        "failure": failure,
+        "failure": outcome.failure(),
     })
 }
 

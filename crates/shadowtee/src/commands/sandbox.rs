@@ -208,7 +208,9 @@ impl RefusalCounts {
                 InterceptorEvent::Refused(refusal) => {
                     self.add(refusal.destination, refusal.reason, 1)
                 }
-                InterceptorEvent::Stubbed { .. } | InterceptorEvent::PacketRefused(_) => {}
+                InterceptorEvent::Stubbed { .. }
+                | InterceptorEvent::BodyAwaited { .. }
+                | InterceptorEvent::PacketRefused(_) => {}
             }
         }
         std::future::pending().await

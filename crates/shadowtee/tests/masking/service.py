@@ -52,8 +52,8 @@ class Handler(BaseHTTPRequestHandler):
         url = os.environ["PROVIDER_URL"] + "/provider"
         request = urllib.request.Request(url, json.dumps({"text": text}).encode(), headers)
         # Masking changes the constants in production's text, so its recording may not match.
-        with contextlib.suppress(urllib.error.HTTPError), urllib.request.urlopen(request) as answer:
-            answer.read()
+        with contextlib.suppress(urllib.error.HTTPError):
+            urllib.request.urlopen(request).close()
         return {"label": f"{os.environ['VARIANT']} {label}", "text": text}
 
 

@@ -123,3 +123,19 @@ fn a_call_that_times_out_while_the_interceptor_or_the_worker_is_paused_is_no_mis
         .map(|name| format!("{name} inconclusive"));
     assert_eq!(fixture.list_non_matches(), expected);
 }
+
+#[test]
+fn a_call_whose_body_production_did_not_read_matches_unless_the_candidate_reads_it() {
+    for (run_options, has_context) in [(&[][..], true), (&["--no-control"], false)] {
+        let (mut fixture, _) = start_faulty_run(run_options);
+        for (fault, order) in [("none", 7_310_000), ("read", 8_420_000)] {
+            let body = json!({ "fault": fault, "order": order, "has_context": has_context });
+            fixture.post(fault, "/export", body);
+            // The count is one too low in a candidate that failed to read the body.
+            fixture.post(fault, "/count", json!({}));
+        }
+        assert_eq!(fixture.list_non_matches(), ["read inconclusive"; 2]);
+        let lines = fixture.cluster.read_output(&["report", "--format", "jsonl"]);
+        assert_eq!(lines.matches("incomplete_recording").count(), 2, "{lines}");
+    }
+}

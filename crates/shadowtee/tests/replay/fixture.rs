@@ -21,6 +21,7 @@ const POLICY: &str = r#"
     [inbound."POST /{action}"]
     [inbound."POST /read/{note_id}"]
     [outbound."POST /provider/charge"]
+    [outbound."POST /provider/export"]
     [outbound."POST /provider/flags"]
     [outbound."POST /provider/message"]
     [outbound."POST /provider/welcome"]

@@ -29,7 +29,7 @@ notified_sessions = set()
 resume_event = threading.Event()
 
 
-def call_provider(path, body, baggage, idempotency_key=None, timeout=None):
+def open_call(path, body, baggage, idempotency_key=None, timeout=None):
     headers = {"content-type": "application/json"}
     if baggage:
         headers["baggage"] = baggage
@@ -37,8 +37,12 @@ def call_provider(path, body, baggage, idempotency_key=None, timeout=None):
         headers["idempotency-key"] = idempotency_key
     url = os.environ["PROVIDER_URL"] + path
     request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+    return urllib.request.urlopen(request, timeout=timeout)
+
+
+def call_provider(*arguments, **options):
     try:
-        with urllib.request.urlopen(request, timeout=timeout) as response:
+        with open_call(*arguments, **options) as response:
             return json.load(response)
     except urllib.error.HTTPError as error:
         return {"error": error.code}
@@ -85,7 +89,11 @@ class Handler(BaseHTTPRequestHandler):
         for name, value in self.response_headers.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(content)
+        if self.path == "/provider/export":
+            # The body is never sent. This waits until the client closes the connection.
+            self.rfile.read()
+        else:
+            self.wfile.write(content)
 
     def handle_provider(self):
         if "lines" in self.body:
@@ -130,6 +138,14 @@ class Handler(BaseHTTPRequestHandler):
         if VARIANT == "faulty" and self.body["fault"] == "repeat":
             call_provider("/provider/charge", self.body, baggage, uuid.uuid4().hex)
         return answer
+
+    def handle_export(self):
+        """Uses only the head of the provider's response. The faulty variant may read the body."""
+        baggage = self.baggage if self.body["has_context"] else None
+        with open_call("/provider/export", self.body, baggage) as response:
+            if VARIANT == "faulty" and self.body["fault"] == "read":
+                response.read()
+        return self.handle_count() | {"status": response.status}
 
     def handle_leak(self):
         """The faulty variant ignores the errors of a datagram and a connection."""

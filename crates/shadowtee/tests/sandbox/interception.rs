@@ -20,6 +20,7 @@ headers = { x-source = "stub" }
 body = "enabled"
 "#;
 const PROXY_URL: &str = "http://user:password@proxy.test:3128";
+const RECORDING_ID: CaptureId = CaptureId([9; 16]);
 
 struct Harness {
     sandbox: Sandbox,
@@ -90,7 +91,7 @@ fn build_outcome(status: u16, body: String) -> Outcome {
 fn echo_call(call: PendingCall) {
     let Request { method, scheme, authority, target, body, .. } = &call.request;
     let text = format!("{method} {scheme:?} {authority} {target} {}", body.len());
-    call.responder.answer(&build_outcome(200, text), Duration::ZERO);
+    call.responder.answer(RECORDING_ID, &build_outcome(200, text), Duration::ZERO);
 }
 
 #[tokio::test]
@@ -178,7 +179,7 @@ async fn reproduces_recorded_failures_and_trailers() {
                 TIMEOUT,
             ),
         };
-        call.responder.answer(&outcome, latency);
+        call.responder.answer(RECORDING_ID, &outcome, latency);
     };
     let script = "
         curl -s http://pay.test/reset; echo $?
@@ -191,6 +192,37 @@ async fn reproduces_recorded_failures_and_trailers() {
         Harness::start().await.run_script(script, handle_call).await,
         "52\n92\n28\n52\ngrpc-status: 5\r\n"
     );
+}
+
+#[tokio::test]
+async fn a_partial_response_is_sent_and_then_stalls_or_is_reset() {
+    let handle_call = |call: PendingCall| {
+        let (failure, body) = match call.request.path() {
+            "/reset" => (Failure::Reset, "start "),
+            "/stall" => (Failure::Timeout, "start "),
+            _ => (Failure::Timeout, ""),
+        };
+        let headers = Headers::from_iter([("content-length", "6")]);
+        let response = Response { status: 202, headers, body: body.into(), ..Response::default() };
+        let partial = PartialResponse { response, failure, body_duration: TIMEOUT };
+        call.responder.answer(RECORDING_ID, &Outcome::Partial(partial.into()), Duration::ZERO);
+    };
+    let script = r#"
+        for url in http://pay.test https://pay.test; do
+            for path in reset stall head; do
+                curl -s -H "$BAGGAGE" --max-time 1 -w '%{http_code} [%header{content-length}] ' $url/$path
+                echo $?
+            done
+        done"#;
+    let mut harness = Harness::start().await;
+    // curl's statuses: 18 is a truncated body, 92 a reset stream and 28 a timeout.
+    let stalled = "start 202 [] 28\n202 [6] 28\n";
+    assert_eq!(
+        harness.run_script(script, handle_call).await,
+        format!("start 202 [] 18\n{stalled}start 202 [] 92\n{stalled}")
+    );
+    let is_expected = |event: &InterceptorEvent| matches!(event, InterceptorEvent::BodyAwaited { recording_id: RECORDING_ID, context } if *context == Some(build_context()));
+    assert_eq!(harness.other_events.iter().map(is_expected).collect::<Vec<_>>(), [true; 4]);
 }
 
 #[tokio::test]

@@ -1,10 +1,11 @@
 //! Turns the frames of a copy into a [`RawCapture`]. It trusts no index or length in the segment.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Exchange, Headers, MonotonicTime, Outcome, RawCapture, RawOrigin,
-    Request, Response, SessionHash,
+    BAGGAGE_HEADER, CallContext, Exchange, Headers, MonotonicTime, Outcome, PartialResponse,
+    RawCapture, RawOrigin, Request, Response, SessionHash,
 };
 
 use crate::frame::{FrameKind, Origin, PREFIX_BYTES, Prefix, Summary, is_hop_by_hop};
@@ -125,7 +126,12 @@ impl Builder {
         let request =
             Request { scheme: summary.scheme, body: self.request_body.into(), ..self.request };
         let outcome = summary.status.map_or_else(Outcome::Failure, |status| {
-            Outcome::Response(Response { status, body: self.response_body.into(), ..self.response })
+            let response = Response { status, body: self.response_body.into(), ..self.response };
+            let Some((failure, nanoseconds)) = summary.interruption else {
+                return Outcome::Response(response);
+            };
+            let body_duration = Duration::from_nanos(nanoseconds);
+            Outcome::Partial(Box::new(PartialResponse { response, failure, body_duration }))
         });
         let origin = match summary.origin {
             Origin::Inbound { session, call_slot } => {

@@ -192,7 +192,8 @@ impl ExchangeCopy {
         });
     }
 
-    /// Records that the upstream gave no complete response.
+    /// Records that the upstream gave no complete response. An outbound call keeps as much of its
+    /// response as has arrived, because the service may have acted on it.
     ///
     /// The copy is dropped as `Aborted` if its request is incomplete, or if it is an inbound
     /// request that production never received, whose replay would add writes that production lacks.
@@ -203,17 +204,21 @@ impl ExchangeCopy {
             if is_unreceived || !writer.has_request_ended {
                 return Err(Stop::Dropped(DropReason::Aborted));
             }
-            if writer.summary.status.is_err() {
-                writer.summary.responded_at = read_monotonic_clock().0;
+            let (summary, now) = (&mut writer.summary, read_monotonic_clock().0);
+            match (summary.status, writer.direction) {
+                (Err(_), _) => (summary.status, summary.responded_at) = (Err(failure), now),
+                (Ok(_), Direction::Inbound) => summary.status = Err(failure),
+                (Ok(_), Direction::Outbound) => {
+                    summary.interruption = Some((failure, now - summary.responded_at));
+                }
             }
-            writer.summary.status = Err(failure);
             writer.has_response_ended = true;
             writer.publish_if_complete()
         });
     }
 
-    /// Records that the caller stopped waiting. For an outbound call, that is the timeout which
-    /// production saw. An inbound request is dropped as `Aborted`.
+    /// Records that the caller stopped waiting. An outbound call fails with a timeout. An inbound
+    /// request is dropped as `Aborted`, because its response has no end to compare.
     pub fn cancel(&mut self) {
         match self.writer.as_ref().map(|writer| writer.direction) {
             Some(Direction::Outbound) => self.fail(Failure::Timeout),
@@ -310,7 +315,15 @@ impl Writer {
             shared: Arc::clone(shared),
             direction,
             chain: Chain::EMPTY,
-            summary: Summary { id, origin, scheme, started_at, responded_at: started_at, status },
+            summary: Summary {
+                id,
+                origin,
+                scheme,
+                started_at,
+                responded_at: started_at,
+                status,
+                interruption: None,
+            },
             is_provisional,
             has_cookie_key,
             admission,

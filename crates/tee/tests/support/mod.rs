@@ -98,3 +98,15 @@ pub fn copy_exchange(
     copy.end_response();
     copy
 }
+
+/// Asserts that `capture` has status 202, the header `x-id: 7` and the body `start`, then `failure`.
+pub fn assert_partial_response(capture: RawCapture, failure: shadowtee_capture::Failure) {
+    let shadowtee_capture::Outcome::Partial(partial) = capture.exchange.outcome else {
+        panic!("the outcome is {:?}", capture.exchange.outcome)
+    };
+    let response = partial.response;
+    assert_eq!(
+        (response.status, response.headers.get("x-id"), &response.body[..], partial.failure),
+        (202, Some(&b"7"[..]), &b"start"[..], failure)
+    );
+}

@@ -86,3 +86,7 @@ impl<S: Read + Write> Wire<S> {
         String::from_utf8(input).unwrap()
     }
 }
+
+/// A response that lacks the end of its body.
+pub const PARTIAL_RESPONSE: &str =
+    "HTTP/1.1 202 Accepted\r\nx-id: 7\r\ncontent-length: 9\r\n\r\nstart";

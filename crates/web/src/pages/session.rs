@@ -48,6 +48,7 @@ pub async fn render_session(
                 @match &capture.exchange.outcome {
                     Outcome::Response(response) => (response.status),
                     Outcome::Failure(failure) => (format!("{failure:?}")),
+                    Outcome::Partial(partial) => (partial.response.status),
                 }
             }
             td.figure { (format!("{:.1?}", capture.latency)) }
