@@ -7,6 +7,7 @@ mod database;
 mod joins;
 mod sample;
 mod scan;
+mod snapshots;
 mod suggest;
 
 use std::path::PathBuf;
@@ -35,6 +36,14 @@ pub enum AuditError {
         path: PathBuf,
         /// The position and the requirement.
         message: String,
+    },
+    /// A stored snapshot cannot be opened or queried.
+    #[error("cannot search the rows of the snapshot {}", path.display())]
+    Rows {
+        /// The snapshot's directory.
+        path: PathBuf,
+        /// The cause.
+        source: shadowtee_database::DatabaseError,
     },
     /// Production's schema cannot be read.
     #[error(transparent)]

@@ -42,6 +42,13 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Whether `directory` has the layout of a complete snapshot.
+    pub fn is_at(directory: &Path) -> bool {
+        !get_name(directory).starts_with('.')
+            && directory.join(MANIFEST_FILE).exists()
+            && directory.join(DATA_DIRECTORY).join("PG_VERSION").exists()
+    }
+
     /// Opens the snapshot in `directory`, and checks its manifest and the length of every file.
     pub fn open(directory: &Path) -> Result<Self> {
         let refuse =

@@ -18,8 +18,9 @@ use super::output::print_json;
 ///
 /// It finds the values that --values lists, in their usual encodings, and card numbers, signed JWTs
 /// and API credentials that are not tokens. Without a PATH, it searches the decoded captures and
-/// verdicts of the running log, and the cluster's data directory on this machine. The exit status
-/// is 1 if it finds a value. No value is printed.
+/// verdicts of the running log, and the cluster's data directory on this machine. It reads each
+/// snapshot's tables through PostgreSQL as well. The exit status is 1 if it finds a value. No value
+/// is printed.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   shadowtee scan --values planted.txt
@@ -71,8 +72,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         capture_count = runtime.block_on(scan_captures(admin, &mut scanner))?;
         verdict_count = runtime.block_on(scan_verdicts(admin, &mut scanner))?;
     }
+    let config = arguments.config.config.exists().then(|| arguments.config.load()).transpose()?;
+    let database = config.and_then(|config| config.database).unwrap_or_default();
+    let mut snapshot_count = 0;
     for path in &arguments.paths {
         file_count += scanner.scan_path(path, arguments.values.as_deref())?;
+        snapshot_count += runtime.block_on(scanner.scan_snapshots(path, &database))?;
     }
 
     let (leaks, leak_count, byte_count) =
@@ -80,7 +85,8 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.json {
         print_json(&json!({
             "file_count": file_count, "capture_count": capture_count, "verdict_count": verdict_count,
-            "byte_count": byte_count, "leak_count": leak_count, "leaks": leaks,
+            "snapshot_count": snapshot_count, "byte_count": byte_count,
+            "leak_count": leak_count, "leaks": leaks,
         }))?;
     } else {
         let mut output = std::io::stdout();
@@ -93,7 +99,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         writeln!(
             output,
-            "Searched {file_count} files, {capture_count} captures and {verdict_count} verdicts. Unmasked values: {leak_count}."
+            "Searched {file_count} files, {snapshot_count} snapshots, {capture_count} captures and {verdict_count} verdicts. Unmasked values: {leak_count}."
         )?;
     }
     Ok(if leak_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

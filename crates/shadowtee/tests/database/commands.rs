@@ -232,3 +232,31 @@ async fn serves_scheduled_generations_from_a_follower_until_teardown() {
     assert_eq!(query_text(&production, query).await, "");
     assert!(!cluster.directory.path().join("data/snapshots").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_finds_the_compressed_and_binary_values_of_a_snapshot() {
+    // The repeated syllable makes each compressor replace a part of the name with a reference.
+    let script = "CREATE TABLE notes (id bigint, inline text, external text COMPRESSION lz4);
+        INSERT INTO notes SELECT 48213977551, repeat('Zebediah ', 500) || 'ZebediahQuixote',
+            string_agg(md5(n::text) || repeat(' Marine Terrace', 9), '') || ' Marine TerraceEnd'
+        FROM generate_series(1, 500) n;
+        CREATE MATERIALIZED VIEW unpopulated AS SELECT 1 WITH NO DATA";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    let values = ["48213977551", "ZebediahQuixote", "Marine TerraceEnd"];
+    for value in values {
+        assert_eq!(find_files_containing(snapshot.directory(), value).len(), 0, "{value}");
+    }
+    fs::write(fixture.directory.path().join("values"), values.join("\n")).unwrap();
+
+    let mut command = Command::new(BINARY);
+    command.args(["scan", "--json", "--values", "values", "snapshots"]);
+    let output = command.current_dir(&fixture.directory).output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&result["snapshot_count"], &result["leak_count"]), (&1.into(), &3.into()));
+    for leak in result["leaks"].as_array().unwrap() {
+        assert_contains(leak["location"].as_str().unwrap(), "table public.notes from row 1");
+    }
+    snapshot.verify().unwrap();
+}
