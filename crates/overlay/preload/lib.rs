@@ -27,8 +27,8 @@ const PROT_READ: c_int = 1;
 const MAP_SHARED: c_int = 1;
 /// `struct statx` as 64-bit words, and the indexes of `stx_ino` and of `stx_dev_{major,minor}`.
 type Status = [u64; 32];
-const INODE_INDEX: usize = 4;
-const DEVICE_INDEX: usize = 17;
+const STATX_INO_WORD: usize = 4;
+const STATX_DEV_WORD: usize = 17;
 
 /// `struct iovec`
 #[repr(C)]
@@ -88,7 +88,7 @@ extern "C" fn open_map() {
         let address = mmap64(ptr::null_mut(), length, PROT_READ, MAP_SHARED, descriptor, 0);
         close(descriptor);
         if address as isize != -1 {
-            MOUNT_DEVICE.store(status[DEVICE_INDEX], Relaxed);
+            MOUNT_DEVICE.store(status[STATX_DEV_WORD], Relaxed);
             MAP_ADDRESS.store(address.cast(), Relaxed);
             MAP_LENGTH.store(length, Relaxed);
         }
@@ -110,12 +110,12 @@ fn read_from_base(
     // at a time. Each path in it ends with NUL.
     unsafe {
         if statx(descriptor, c"".as_ptr(), flags, STATX_INO, &raw mut status) != 0
-            || status[DEVICE_INDEX] != MOUNT_DEVICE.load(Relaxed)
+            || status[STATX_DEV_WORD] != MOUNT_DEVICE.load(Relaxed)
         {
             return None;
         }
         let map = slice::from_raw_parts(MAP_ADDRESS.load(Relaxed), MAP_LENGTH.load(Relaxed));
-        let path = find_base_path(map, status[INODE_INDEX], range)?;
+        let path = find_base_path(map, status[STATX_INO_WORD], range)?;
         let base @ 0.. = open(path.as_ptr().cast(), O_RDONLY_CLOEXEC) else { return None };
         let read_length = read(base);
         close(base);
