@@ -97,6 +97,16 @@ impl PendingComparison {
         &self.production
     }
 
+    /// How the candidate responded.
+    pub fn candidate(&self) -> Measurement {
+        self.candidate.measurement
+    }
+
+    /// Whether the candidate's response differs from production's.
+    pub fn has_differences(&self) -> bool {
+        !self.list.findings.is_empty()
+    }
+
     /// Appends a call that was correlated late, and returns its index in [`Production::calls`].
     pub fn add_recording(&mut self, recording: Capture) -> usize {
         self.production.calls.push(recording);
@@ -254,8 +264,13 @@ impl Comparator {
             VerdictKind::Match if has_unverified_rows => {
                 VerdictKind::Inconclusive(InconclusiveReason::UnverifiedRows)
             }
+            VerdictKind::Match if caveats.unverified_call => {
+                VerdictKind::Inconclusive(InconclusiveReason::AmbiguousCall)
+            }
             kind => kind,
         };
+        // The latency and errors of a stalled request are not the service's.
+        let is_measured = kind != VerdictKind::Inconclusive(InconclusiveReason::SandboxFailed);
         let evidence = self.needs_evidence(&pending.route, &differences).then(|| {
             let control = pending.control.as_ref().map(|side| &side.outcome).zip(control);
             let candidate = (&pending.candidate.outcome, candidate);
@@ -270,8 +285,8 @@ impl Comparator {
         Comparison {
             verdict: Verdict { capture_id, session, timestamp, route, kind, differences },
             production: Some(Measurement { latency, is_error: is_error(&exchange.outcome) }),
-            candidate: Some(pending.candidate.measurement),
-            control: pending.control.map(|side| side.measurement),
+            candidate: is_measured.then_some(pending.candidate.measurement),
+            control: pending.control.filter(|_| is_measured).map(|side| side.measurement),
             noise: list.noise,
             unconfirmed_fields: list.unconfirmed_fields,
             used_rules: list.used_rules,
@@ -398,9 +413,12 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
         || caveats.uncertain_order
         || caveats.stale_state
         || caveats.assumed_signature;
+    let is_timing_wrong =
+        caveats.sandbox_stall || caveats.background_race || caveats.live_table_race;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
             _ if caveats.unequal_answers || caveats.missing_answer_body => true,
+            _ if is_timing_wrong => true,
             Channel::Calls if caveats.ambiguous_calls => true,
             // A control would have suffered in the same way as the candidate.
             _ => {
@@ -437,17 +455,19 @@ fn decide_verdict(
         pending.control.as_ref().is_some_and(|side| side.outcome.response().is_none());
     let reasons = [
         (caveats.missing_answer_body, InconclusiveReason::IncompleteRecording),
+        (caveats.sandbox_stall, InconclusiveReason::SandboxFailed),
         (has_control_failed, InconclusiveReason::ControlFailed),
         (
             !candidate.ambiguous_tables.is_empty() && first.channel == Channel::Rows,
             InconclusiveReason::AmbiguousRows,
         ),
         (caveats.ambiguous_calls || caveats.unequal_answers, InconclusiveReason::AmbiguousCall),
+        (caveats.background_race, InconclusiveReason::ReplayRace),
         (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
         (caveats.assumed_signature, InconclusiveReason::UnknownSignature),
         (caveats.session_gap, InconclusiveReason::SessionGap),
         (caveats.uncertain_order, InconclusiveReason::UncertainOrder),
-        (caveats.stale_state, InconclusiveReason::StaleState),
+        (caveats.stale_state || caveats.live_table_race, InconclusiveReason::StaleState),
     ];
     let reason = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));
     VerdictKind::Inconclusive(reason.unwrap_or(InconclusiveReason::ControlDiffers))

@@ -136,7 +136,7 @@ pub enum CallAnswer {
     Unanswered,
 }
 
-/// What the caller knows to be imperfect about a replay. A caveat never changes a match.
+/// What the caller knows to be imperfect about a replay. Only `unverified_call` changes a match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Caveats {
     /// An earlier request of the session was not captured or not replayed.
@@ -158,6 +158,14 @@ pub struct Caveats {
     /// Production refused a request of the session that had a JSON Web Token, and the replay had to
     /// assume whether its signature was the reason.
     pub assumed_signature: bool,
+    /// A side may have made a call for this request that is not among its effects.
+    pub unverified_call: bool,
+    /// A pause of the worker, an interceptor or a database may have changed what a side did.
+    pub sandbox_stall: bool,
+    /// The sides may have run a request and a background task of the session in different orders.
+    pub background_race: bool,
+    /// The sides may have seen different versions of a live table.
+    pub live_table_race: bool,
 }
 
 /// Returns `METHOD template`, the route of a verdict.

@@ -37,7 +37,7 @@ pub(crate) async fn replay_serially(
     let mut results = Vec::new();
     let mut snapshot_timestamps = HashMap::default();
     context.watch_for_stalls();
-    for request in requests {
+    for (index, request) in requests.iter().enumerate() {
         let (id, timestamp) = (request.session, request.timestamp());
         let session = match sessions.continue_session(id, timestamp) {
             Continuation::SameSession(session) | Continuation::Rollover(Some(session)) => session,
@@ -50,6 +50,10 @@ pub(crate) async fn replay_serially(
                 session
             }
         };
+        // A task of any request in the last `call_window` can race with a compared one.
+        let is_paced = (requests[index..].iter())
+            .take_while(|later| later.timestamp() <= timestamp + log.call_window)
+            .any(|later| later.session == id && is_compared(later));
         let is_compared = is_compared(request);
         if !is_compared && timestamp <= snapshot_timestamps[&id] {
             continue;
@@ -59,7 +63,8 @@ pub(crate) async fn replay_serially(
         context.replay_position.set(timestamp);
         let result = match context.decode_request(request) {
             Ok(production) => {
-                let execution = Execution::new(request, production, session.clone(), sequence);
+                let mut execution = Execution::new(request, production, session.clone(), sequence);
+                execution.is_paced = is_paced;
                 environment.execute(execution).await?
             }
             Err(_) => Err(DropReason::Unreplayable),

@@ -1,8 +1,9 @@
 //! The state of one live session.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Capture, DropReason, GenerationId, Outcome, Timestamp};
 use shadowtee_diff::{Caveats, SessionState};
@@ -38,6 +39,12 @@ pub(crate) struct Session {
     pub was_stalled: Cell<bool>,
     /// Whether its sides may have seen different versions of a live table.
     pub has_raced_with_change: Cell<bool>,
+    /// Whether a write that overtook one of its background tasks has changed what the candidate did.
+    pub has_raced_with_task: Cell<bool>,
+    /// When its last request with an unsafe method was answered, in production and in the replay.
+    pub last_write: Cell<Option<(Timestamp, Instant)>>,
+    /// The time in which a task of an earlier request may have been complete on one side only.
+    task_interval: Cell<Option<(Instant, Instant)>>,
     /// Whether it began before its generation's snapshot.
     predates_snapshot: bool,
 }
@@ -58,6 +65,9 @@ impl Session {
             has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
             has_raced_with_change: Cell::new(false),
+            has_raced_with_task: Cell::new(false),
+            last_write: Cell::new(None),
+            task_interval: Cell::new(None),
             has_executed_refused_request: Cell::new(false),
             has_uncertain_order: Cell::new(false),
             snapshot_timestamp,
@@ -84,6 +94,20 @@ impl Session {
             // Production may have refused a valid token, with another message.
             AssumedSignature::Invalid => status.is_some_and(|status| (300..500).contains(&status)),
         }
+    }
+
+    /// Records the `interval` of a task whose request was answered at `answered_at`. Call it in the
+    /// session's order.
+    pub fn add_task_interval(&self, interval: Range<Instant>, answered_at: Instant) {
+        let unfinished = self.task_interval.get().filter(|&(_, end)| end > answered_at);
+        let (start, end) = unfinished.unwrap_or((interval.start, interval.end));
+        self.task_interval.set(Some((start.min(interval.start), end.max(interval.end))));
+    }
+
+    /// Whether a request that was `in_flight` may have seen a task's result on one side only.
+    pub fn overlaps_task(&self, in_flight: &Range<Instant>) -> bool {
+        (self.task_interval.get())
+            .is_some_and(|(start, end)| start < in_flight.end && in_flight.start < end)
     }
 
     /// Takes account of the next request, which took `latency` in production, and returns its caveats.

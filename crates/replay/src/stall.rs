@@ -35,12 +35,20 @@ pub(crate) struct StallDetector {
     stalls: VecDeque<Range<Instant>>,
     /// Those of the interceptors, newest first.
     delays: VecDeque<Delay>,
+    /// When the last of `delays` ended.
+    delayed_through: Instant,
 }
 
 impl StallDetector {
     pub fn new(now: Instant, request_timeout: Duration) -> Self {
         let min_stall = MIN_STALL.min(TICK_INTERVAL + request_timeout / TIMEOUT_RATIO);
-        Self { min_stall, last_tick: now, stalls: VecDeque::new(), delays: VecDeque::new() }
+        Self {
+            min_stall,
+            last_tick: now,
+            stalls: VecDeque::new(),
+            delays: VecDeque::new(),
+            delayed_through: now,
+        }
     }
 
     /// Records that the process is running. Call it every [`TICK_INTERVAL`].
@@ -65,12 +73,16 @@ impl StallDetector {
     }
 
     pub fn record_delay(&mut self, delay: Delay) {
+        self.delayed_through = self.delayed_through.max(delay.interval.end);
         self.delays.truncate(MAX_DELAY_COUNT - 1);
         self.delays.push_front(delay);
     }
 
     /// Whether a call of the request may have timed out because shadowtee kept it waiting.
     pub fn has_delayed_call(&self, activity: &CandidateActivity) -> bool {
+        if self.delayed_through < activity.in_flight.start {
+            return false;
+        }
         self.delays.iter().any(|Delay { interval, parent, is_abandoned }| {
             let is_own_call = match parent {
                 Some(id) => *id == activity.capture_id,

@@ -72,6 +72,8 @@ define_reasons! {
         SandboxFailed = "sandbox_failed",
         /// Two requests of the session, on different hosts, were too close to know their order.
         UncertainOrder = "uncertain_order",
+        /// The sides may have run the request and a background task or a concurrent write in different orders.
+        ReplayRace = "replay_race",
     }
 }
 

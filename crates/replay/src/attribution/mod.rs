@@ -12,6 +12,7 @@ mod tokens;
 mod window;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,6 +44,8 @@ pub(crate) struct AttributedEffects {
     pub disputes: Vec<Rc<Dispute>>,
     /// When the last of the transactions committed, on either side.
     pub last_committed_at: Option<Instant>,
+    /// If a side committed after its response, the time in which the sides' rows may have differed.
+    pub late_commit_times: Option<Range<Instant>>,
 }
 
 #[derive(Default)]
@@ -154,6 +157,7 @@ impl Attribution {
         let effects = window.sides.iter().flat_map(|side| &side.effects);
         AttributedEffects {
             last_committed_at: effects.map(|effect| effect.time).max(),
+            late_commit_times: window.find_late_commit_times(),
             rows: (window.sides)
                 .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
             ambiguous_tables: window.ambiguous_tables,

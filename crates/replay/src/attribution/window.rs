@@ -1,6 +1,7 @@
 //! The time during which a request can have effects, and the effects that it has been given.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
@@ -68,6 +69,18 @@ impl Window {
                 self.ambiguous_tables.push(table.clone());
             }
         }
+    }
+
+    /// If a side has an effect after its response, returns the range of all such effects and of
+    /// each side's last one.
+    pub fn find_late_commit_times(&self) -> Option<Range<Instant>> {
+        let late_times = self.sides.iter().flat_map(|side| {
+            let times = side.effects.iter().map(|effect| effect.time);
+            times.filter(|&time| Some(time) > side.responded_at)
+        });
+        let last_times = (self.sides.iter())
+            .filter_map(|side| side.effects.iter().map(|effect| effect.time).max());
+        Some(late_times.min()?.min(last_times.clone().min()?)..last_times.max()?)
     }
 
     /// Returns how many more effects of `shape` the side at `index` has than the other side.

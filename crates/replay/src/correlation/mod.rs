@@ -20,6 +20,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{Capture, CaptureId, Request, Response, SessionId, Timestamp};
 use shadowtee_diff::is_safe_method;
 use shadowtee_verdict::Side;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::recordings::UncorrelatedRecordings;
 use self::recordings::{Entry, RouteRecordings, Usage};
@@ -79,6 +80,8 @@ pub(crate) struct Correlator {
     known_patterns: HashSet<CallPattern>,
     /// The destinations of calls that were made while no request could have made them.
     background_destinations: HashSet<u64>,
+    /// The sides and undeclared destinations of refused HTTP calls.
+    undeclared_origins: HashSet<(usize, u64)>,
     /// By side, inbound route and call shape.
     generated_counts: HashMap<(usize, RouteKey, u64), GeneratedCounts>,
 }
@@ -92,6 +95,7 @@ impl Correlator {
             requests: OpenRequests::default(),
             known_patterns: HashSet::default(),
             background_destinations: HashSet::default(),
+            undeclared_origins: HashSet::default(),
             generated_counts: HashMap::default(),
         }
     }
@@ -205,6 +209,16 @@ impl Correlator {
     /// Whether `call` goes to a destination that a background job calls.
     pub fn is_background_call(&self, call: &Request) -> bool {
         self.background_destinations.contains(&hash_destination(call))
+    }
+
+    /// Records that `side` has made an HTTP call to `destination`, which is undeclared.
+    pub fn add_undeclared_origin(&mut self, side: Side, destination: &str) {
+        let key = (side as usize, xxh3_64(destination.as_bytes()));
+        insert_bounded(&mut self.undeclared_origins, key);
+    }
+
+    pub fn is_undeclared_origin(&self, side: Side, destination: &str) -> bool {
+        self.undeclared_origins.contains(&(side as usize, xxh3_64(destination.as_bytes())))
     }
 
     /// Returns the recordings that `side` has not used, and that a value ties to the request.

@@ -177,6 +177,9 @@ impl Environment {
             let cause = refusal.reason.description();
             self.context.summary.borrow_mut().add_refusal_cause(side, &destination, cause);
         }
+        if refusal.request.is_some() && refusal.reason == RefusalReason::UndeclaredDestination {
+            self.correlator.borrow_mut().add_undeclared_origin(side, &destination);
+        }
         match parent {
             Some(parent) => parent.add_refusal(side, destination),
             None => {

@@ -9,7 +9,7 @@ use shadowtee_diff::{Caveats, Production, Reply, Sides, is_safe_method};
 use shadowtee_verdict::Side;
 
 use super::instance::TimedOutcome;
-use super::late_calls::{LateCallState, LateCaller};
+use super::late_calls::LateCaller;
 use super::uncorrelated::CorrelationState;
 use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
 use crate::ReplayError;
@@ -36,6 +36,8 @@ pub(crate) struct Execution {
     pub sequence: Option<Sequence>,
     /// The uncorrelated calls of its time, if the partition no longer has them.
     pub fetched_calls: Vec<Record>,
+    /// Whether it gets production's think time, even if its route does not.
+    pub is_paced: bool,
 }
 
 impl Execution {
@@ -61,6 +63,7 @@ impl Execution {
             caveats,
             sequence,
             fetched_calls: Vec::new(),
+            is_paced: false,
         }
     }
 
@@ -79,13 +82,8 @@ impl Environment {
         mut execution: Execution,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let instances = self.get_instances();
-        let mut late_calls = LateCallState::default();
-        if self.late_callers.borrow().contains_key(&execution.session_id) {
-            late_calls.follows_late_call = Box::pin(
-                self.wait_for_session_calls(execution.session_id, &execution.production.capture),
-            )
-            .await;
-        }
+        let late_calls = self.wait_for_session_tasks(&execution).await;
+        let (route, is_early) = (late_calls.route, late_calls.is_early);
         let prepared = catch_unwind(AssertUnwindSafe(|| self.prepare_requests(&execution)));
         let Ok(Ok((requests, assumed_signature))) = prepared else {
             return Ok(Err(DropReason::Unreplayable));
@@ -101,7 +99,6 @@ impl Environment {
         };
 
         let sent_at = Instant::now();
-        late_calls.sent_at = Some(sent_at);
         let window = self.open_window(&execution, &requests, sent_at);
         let request_index = self.open_correlation(&mut execution);
         let Execution {
@@ -137,9 +134,12 @@ impl Environment {
         }
 
         if let Some(caller) =
-            LateCaller::new(&production, self.context.has_uncorrelated_calls.get())
+            LateCaller::new(&production, route, self.context.has_uncorrelated_calls.get())
         {
             self.late_callers.borrow_mut().entry(session_id).or_default().push(caller);
+        }
+        if !is_safe_method(&production.capture.exchange.request.method) {
+            session.last_write.set(Some((production.capture.header.timestamp, Instant::now())));
         }
 
         let mut byte_count = size_of::<OpenRequest>() + size_of::<AnsweredRequest>();
@@ -161,6 +161,9 @@ impl Environment {
         }));
         let mut pending = pending.ok().flatten().filter(|_| sequence.is_some());
         if let Some(pending) = &mut pending {
+            if is_early && pending.has_differences() {
+                self.paced_routes.borrow_mut().insert(route);
+            }
             self.context.comparator.release_messages(pending);
             // `AnsweredRequest` contains the value itself.
             byte_count += pending.byte_count() - size_of_val(pending);

@@ -1,22 +1,19 @@
 //! Turns answered requests into verdicts once their call windows have closed.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
-use shadowtee_diff::{CallAnswer, is_safe_method};
-use shadowtee_verdict::{
-    Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, Verdict, VerdictKind,
-};
+use shadowtee_diff::CallAnswer;
+use shadowtee_verdict::{Channel, Disposition, InconclusiveReason, Side, Suspect, VerdictKind};
 
-use super::late_calls::LATENESS_MARGIN;
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
 use crate::attribution::Dispute;
 use crate::scheduler::Sequence;
-use crate::stall::CandidateActivity;
 
 /// A verdict waits at least this long, so that a failure of the sandbox is noticed before the
 /// candidate is blamed for it.
@@ -99,48 +96,13 @@ impl Environment {
         complete_through
     }
 
-    /// Whether shadowtee's own timing may have caused a mismatch. If the candidate may have failed
-    /// because of it, that also excuses the rest of the session.
-    fn excuse_mismatch(
-        &self,
-        open_request: &OpenRequest,
-        request: &AnsweredRequest,
-        comparison: &Comparison,
-    ) -> bool {
-        let (stalls, session) = (self.context.stalls.borrow(), &open_request.session);
-        let responded_at = comparison
-            .candidate
-            .map_or(request.answered_at, |candidate| request.sent_at + candidate.latency);
-        let lateness = (open_request.recordings.iter().map(|call| call.header.timestamp).max())
-            .filter(|&timestamp| timestamp > request.record.header.timestamp)
-            .map(|timestamp| {
-                timestamp.duration_since(request.record.header.timestamp) + LATENESS_MARGIN
-            });
-        let has_delayed_call = stalls.has_delayed_call(&CandidateActivity {
-            capture_id: request.record.header.id,
-            in_flight: request.sent_at..responded_at,
-            last_call_at: responded_at + lateness.unwrap_or_default(),
-            has_calls: !open_request.recordings.is_empty(),
-        });
-        let was_stalled = stalls.overlaps(request.sent_at..request.answered_at);
-        let overtook_late_call = open_request.late_calls.overtook_late_call;
-        let method = comparison.verdict.route.split(' ').next().unwrap_or_default();
-        if has_delayed_call
-            || (overtook_late_call && !is_safe_method(method))
-            || (was_stalled && comparison.candidate.is_some_and(|candidate| candidate.is_error))
-        {
-            session.was_stalled.set(true);
-        }
-        // A control would usually lose the same race.
-        let may_have_raced =
-            open_request.late_calls.follows_late_call && self.context.run.spec.control.is_none();
-        session.was_stalled.get() || was_stalled || may_have_raced || overtook_late_call
-    }
-
     /// Moves the rows that attribution found for the request into `open_request.effects`.
-    /// Returns the disputes in which the request is a contender.
-    fn collect_rows(&self, open_request: &mut OpenRequest) -> Vec<Rc<Dispute>> {
-        let Some(window) = open_request.window else { return Vec::new() };
+    /// Returns the disputes in which the request is a contender, and the time of its late commits.
+    fn collect_rows(
+        &self,
+        open_request: &mut OpenRequest,
+    ) -> (Vec<Rc<Dispute>>, Option<Range<Instant>>) {
+        let Some(window) = open_request.window else { return Default::default() };
         let attributed = self.attribution.borrow_mut().close_window(window);
         open_request.effects[Side::Candidate as usize].ambiguous_tables =
             attributed.ambiguous_tables;
@@ -148,29 +110,31 @@ impl Environment {
         for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
             effects.rows = Some(rows);
         }
-        attributed.disputes
+        (attributed.disputes, attributed.late_commit_times)
     }
 
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
         let capture_id = request.record.header.id;
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
         self.forget_late_caller(request.session_id, capture_id);
-        let disputes = self.collect_rows(&mut open_request);
-        self.mark_overtaking_requests(&open_request);
+        let (disputes, late_commit_times) = self.collect_rows(&mut open_request);
         self.close_correlation(&mut open_request, &mut request);
         open_request.add_partial_answer_caveats(&mut request.caveats);
-        // Work that outlasts the response may have read a live table before a change on one side, and
-        // after it on the other.
-        let spans_change = self.live_tables.get().is_some_and(|tables| {
-            tables.was_changed_between(request.answered_at, open_request.last_effect_at)
+        let (mut caveats, pending) = (request.caveats, request.pending.take());
+        let lasting_causes = pending.as_ref().map(|pending| {
+            self.add_timing_caveats(&mut caveats, &open_request, &request, pending.candidate())
         });
-        let (sequence, mut caveats) = (request.sequence?, request.caveats);
+        let overtaken_interval = open_request.late_calls.find_overtaken_interval();
+        for interval in late_commit_times.into_iter().chain(overtaken_interval) {
+            open_request.session.add_task_interval(interval, request.answered_at);
+        }
+        let sequence = request.sequence?;
         // The control makes the calls that production made, so a recording of it is missing.
         let control_calls = &open_request.effects[Side::Control as usize].calls;
         caveats.incomplete_recording |=
             control_calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
         let [candidate, control] = &open_request.effects;
-        let comparison = request.pending.take().and_then(|mut pending| {
+        let comparison = pending.and_then(|mut pending| {
             let decode_exchange =
                 || self.context.decode_record(&request.record).map(|capture| capture.exchange);
             pending.restore_messages(&open_request.effects, decode_exchange).ok()?;
@@ -180,7 +144,7 @@ impl Environment {
                 || self.context.comparator.finish(state, pending, candidate, control, caveats);
             catch_unwind(AssertUnwindSafe(finish)).ok()
         });
-        let Some(mut comparison) = comparison else {
+        let Some((comparison, lasting_causes)) = comparison.zip(lasting_causes) else {
             return Some((sequence, Settlement::Dropped(DropReason::Unreplayable)));
         };
         if comparison.verdict.differences.iter().any(|difference| {
@@ -189,24 +153,7 @@ impl Environment {
         }) {
             disputes.iter().for_each(|dispute| dispute.mark_difference());
         }
-        let session = &open_request.session;
-        let reason = match comparison.verdict.kind {
-            VerdictKind::Mismatch if self.excuse_mismatch(&open_request, &request, &comparison) => {
-                Some(InconclusiveReason::SandboxFailed)
-            }
-            VerdictKind::Mismatch if spans_change || session.has_raced_with_change.get() => {
-                session.has_raced_with_change.set(true);
-                Some(InconclusiveReason::StaleState)
-            }
-            VerdictKind::Match if open_request.correlation.has_unverified_call => {
-                Some(InconclusiveReason::AmbiguousCall)
-            }
-            _ => None,
-        };
-        if let Some(kind) = reason.map(VerdictKind::Inconclusive) {
-            comparison =
-                Comparison::from(Verdict { kind, differences: Vec::new(), ..comparison.verdict });
-        }
+        self.record_timing_effects(&open_request, lasting_causes, comparison.verdict.kind);
         let refusals = (Side::ALL.iter().zip(open_request.effects))
             .flat_map(|(&side, effects)| effects.refusals.into_iter().map(move |to| (side, to)))
             .chain(open_request.correlation.into_refusals())

@@ -8,6 +8,7 @@ mod instance;
 mod late_calls;
 mod live_tables;
 mod service_log;
+mod timing;
 mod uncorrelated;
 
 use std::cell::{OnceCell, RefCell};
@@ -15,7 +16,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{Capture, CaptureId, DropReason, Record, SessionId};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
@@ -28,7 +29,7 @@ use self::late_calls::{LateCallState, LateCaller};
 use self::live_tables::LiveTables;
 use self::uncorrelated::CorrelationState;
 use crate::ReplayError;
-use crate::attribution::{Attribution, DisputedMatches, WindowId};
+use crate::attribution::{Attribution, DisputedMatches, RouteKey, WindowId};
 use crate::context::RunContext;
 use crate::correlation::Correlator;
 use crate::credentials::ReplayTime;
@@ -96,9 +97,7 @@ struct OpenRequest {
 impl OpenRequest {
     fn add_call(&mut self, side: Side, call: ObservedCall) {
         self.last_effect_at = Some(Instant::now());
-        if side == Side::Candidate {
-            self.late_calls.last_candidate_call_at = Some(Instant::now());
-        }
+        self.late_calls.last_call_at = self.last_effect_at;
         let calls = &mut self.effects[side as usize].calls;
         if calls.len() < self.recordings.len() + MAX_EFFECT_COUNT {
             calls.push(call);
@@ -136,6 +135,11 @@ pub(crate) struct Environment {
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
     /// For each session, the open requests that may still have calls to make.
     late_callers: RefCell<HashMap<SessionId, Vec<LateCaller>>>,
+    /// The routes whose requests get production's think time, because one differed without it.
+    paced_routes: RefCell<HashSet<RouteKey>>,
+    /// The routes for which a side has omitted a late call. Waiting `call_window` for each would
+    /// stop the replay.
+    call_omitting_routes: RefCell<HashSet<RouteKey>>,
     attribution: RefCell<Attribution>,
     disputed_matches: RefCell<DisputedMatches<(Sequence, Box<ComparedRequest>)>>,
     correlator: RefCell<Correlator>,
@@ -160,6 +164,8 @@ impl Environment {
             open_requests: RefCell::default(),
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
+            paced_routes: RefCell::default(),
+            call_omitting_routes: RefCell::default(),
             disputed_matches: RefCell::default(),
         });
         let startups = Side::ALL.iter().filter_map(|&side| {

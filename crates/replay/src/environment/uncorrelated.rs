@@ -33,7 +33,7 @@ pub(super) struct CorrelationState {
     /// Whether a call that it has may be another request's.
     has_ambiguous_call: bool,
     /// Whether it may have made a call that the comparison cannot check, and so is no match.
-    pub has_unverified_call: bool,
+    has_unverified_call: bool,
     /// The calls without context that it may have made, and that got no answer.
     unanswered_calls: Vec<Request>,
     refused_connections: Vec<RefusedConnection>,
@@ -230,6 +230,10 @@ impl Environment {
     /// Returns whether a refused connection or datagram has been added to one request. Only its time
     /// ties it to the request, so it never causes a mismatch.
     pub(super) fn attribute_connection(&self, side: Side, destination: &str) -> bool {
+        // A connection pool opens spare connections. Any call on one is refused with its own request.
+        if self.correlator.borrow().is_undeclared_origin(side, destination) {
+            return false;
+        }
         let owners = self.find_owners(side, &describe_connection(destination));
         let mut is_attributed = false;
         for id in &owners {
@@ -304,6 +308,7 @@ impl Environment {
         session.has_unequal_answers.update(|had_them| had_them || has_unequal_answers);
         request.caveats.unequal_answers = session.has_unequal_answers.get();
         request.caveats.ambiguous_calls = open_request.correlation.has_ambiguous_call;
+        request.caveats.unverified_call = open_request.correlation.has_unverified_call;
         let Some(pending) = &mut request.pending else { return };
         for recording in &open_request.recordings[pending.production().calls.len()..] {
             pending.add_recording(recording.clone());

@@ -192,14 +192,14 @@ impl Partition {
 
     /// Returns `settlement` unless a serial replay will replace it.
     fn handle_ambiguity(&self, sequence: Sequence, settlement: Settlement) -> Option<Settlement> {
-        use InconclusiveReason::{AmbiguousCall, AmbiguousRows};
+        use InconclusiveReason::{AmbiguousCall, AmbiguousRows, ReplayRace};
         let Settlement::Compared(request) = settlement else { return Some(settlement) };
         let verdict = &request.comparison.verdict;
-        if let VerdictKind::Inconclusive(reason @ (AmbiguousRows | AmbiguousCall)) = verdict.kind {
+        if let VerdictKind::Inconclusive(AmbiguousRows | AmbiguousCall) = verdict.kind {
             self.serial_routes.record_ambiguous_verdict(&verdict.route);
-            if reason == AmbiguousRows {
-                return self.queue_ambiguous_request(sequence, request).map(Settlement::Compared);
-            }
+        }
+        if let VerdictKind::Inconclusive(AmbiguousRows | ReplayRace) = verdict.kind {
+            return self.queue_ambiguous_request(sequence, request).map(Settlement::Compared);
         }
         Some(Settlement::Compared(request))
     }

@@ -1,4 +1,6 @@
-//! Rows that no value ties to one of several concurrent requests.
+//! Rows that no value ties to one of several concurrent requests, and rows that race with one.
+
+use std::time::Duration;
 
 use crate::run_fixture::RunFixture;
 
@@ -14,4 +16,16 @@ fn a_serial_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row()
     verdicts.retain(|verdict| !verdict.ends_with(" match"));
     assert_eq!(verdicts, ["twice mismatch"]);
     fixture.wait_for_stderr("first", "ambiguous verdicts were settled by a serial replay");
+}
+
+#[test]
+fn a_request_that_overtakes_a_late_write_is_replayed_with_its_think_time() {
+    let fixture = RunFixture::start("replay.call_window = '2s'");
+    fixture.post("reader", &["/audit"]);
+    std::thread::sleep(Duration::from_secs(1));
+    // The control's write is complete after the first of these, and the candidate's is not.
+    fixture.post("reader", &["/audits", "/audits", "/audits"]);
+    fixture.wait_for_verdicts("1", 4);
+    fixture.replay_again("lagging");
+    assert_eq!(fixture.wait_for_verdicts("2", 4), ["reader match"; 4]);
 }

@@ -75,6 +75,7 @@ impl RunFixture {
             ("faulty", &[("VARIANT", "faulty")], ""),
             ("slow", &[("HOLD_SECONDS", "1.5")], ""),
             ("slow_faulty", &[("VARIANT", "faulty"), ("HOLD_SECONDS", "1.5")], ""),
+            ("lagging", &[("HOLD_SECONDS", "0.4")], ""),
             ("early_refresh", &[("CACHE_USE_COUNT", "1")], ""),
             ("late_refresh", &[("CACHE_USE_COUNT", "3")], ""),
             ("locking", &[("VARIANT", "locking")], ""),

@@ -31,6 +31,7 @@ QUERIES = {
     # Runs after the response.
     "/audit": rf"""SELECT FROM pg_sleep(:delay) \gset
                   INSERT INTO blobs SELECT {AUDIT_ID}, sum(price) FROM items""",
+    "/audits": "SELECT count(*) FROM blobs",
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset

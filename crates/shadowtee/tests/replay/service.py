@@ -26,6 +26,7 @@ counters = collections.Counter()
 notes = {}
 request_times = {}
 notified_sessions = set()
+spare_connections = []
 resume_event = threading.Event()
 
 
@@ -50,6 +51,8 @@ def call_provider(*arguments, **options):
 
 def send_message(session, body, baggage):
     call_provider("/provider/message", body, baggage)
+    if VARIANT == "faulty" and body["fault"] == "slow_store":
+        time.sleep(0.4)
     notified_sessions.add(session)
 
 
@@ -154,6 +157,22 @@ class Handler(BaseHTTPRequestHandler):
             socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", ("192.0.2.1", 8125))
             socket.socket(socket.AF_INET6).connect_ex(("2001:db8::1", 443))
         return self.handle_flags()
+
+    def handle_track(self):
+        """The faulty variant calls an undeclared host, and opens a spare connection to it."""
+        if VARIANT == "faulty":
+            assert socket.if_nameindex() == [(1, "lo")]
+            request = urllib.request.Request("http://track.test", b"", {"baggage": self.baggage})
+            with contextlib.suppress(urllib.error.HTTPError):
+                urllib.request.urlopen(request)
+            spare_connections.append(socket.create_connection(("track.test", 80)))
+        return {}
+
+    def handle_disconnect(self):
+        for connection in spare_connections:
+            connection.shutdown(socket.SHUT_WR)
+            connection.recv(1)
+        return {}
 
     def handle_reserve(self):
         """Counts the reservations. The faulty variant calls after SIGUSR1, with a short timeout."""

@@ -1,6 +1,6 @@
 //! What a run concludes about correct and faulty candidates.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -53,6 +53,34 @@ fn sessions_that_begin_with_a_login_match_with_generated_cookies_identifiers_and
         assert_eq!(fixture.send_request("/authorize", &headers, json!({})).1["is_valid"], is_valid);
     }
     assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn a_request_does_not_overtake_a_slow_background_task_in_a_fast_replay() {
+    let mut fixture = start_live_run("", "correct");
+    // After the omitted call, the replay no longer waits `call_window` for that route's calls.
+    for (session, fault) in [("a", "slow_store"), ("b", "slow"), ("c", "omit"), ("c", "slow")] {
+        let headers = [("cookie", &*format!("sid={session}")), ("x-label", fault)];
+        fixture.send_request("/notify", &headers, json!({ "fault": fault }));
+        fixture.wait_for_production(session, "/delivery", "true");
+        // The user's think time, which the candidate's task needs.
+        std::thread::sleep(Duration::from_secs(1));
+        fixture.send_request("/delivery", &headers, json!({}));
+    }
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+    let arguments = ["run", "start", "--range-of", "1", "--candidate", "faulty", "--wait"];
+    fixture.cluster.read_output(&arguments);
+    assert_eq!(fixture.list_non_matches(), ["omit mismatch", "omit mismatch"]);
+}
+
+#[test]
+fn a_spare_connection_to_an_undeclared_host_is_counted_and_spoils_no_other_verdict() {
+    let mut fixture = start_live_run("", "faulty");
+    fixture.post("caller", "/track", json!({}));
+    fixture.post("caller", "/disconnect", json!({}));
+    assert_eq!(fixture.list_non_matches(), ["caller mismatch"]);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    assert_eq!(fixture.cluster.read_json(&["report"])["refusals"][0]["count"], 2);
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! Finds what shadowtee's own timing can explain in a request: a stall, or a race that it caused.
+
+use std::time::Instant;
+
+use shadowtee_diff::Caveats;
+use shadowtee_verdict::{InconclusiveReason, Measurement, VerdictKind};
+
+use super::late_calls::LATENESS_MARGIN;
+use super::{AnsweredRequest, Environment, OpenRequest};
+use crate::stall::CandidateActivity;
+
+/// The causes of a request's caveats that last for the rest of its session if it has a difference.
+pub(super) struct LastingCauses {
+    stall: bool,
+    background_race: bool,
+    live_table_race: bool,
+}
+
+impl Environment {
+    /// Sets the timing caveats of `request`, whose candidate responded with `candidate`.
+    pub(super) fn add_timing_caveats(
+        &self,
+        caveats: &mut Caveats,
+        open_request: &OpenRequest,
+        request: &AnsweredRequest,
+        candidate: Measurement,
+    ) -> LastingCauses {
+        let (session, late_calls) = (&open_request.session, &open_request.late_calls);
+        let in_flight = request.sent_at..request.answered_at;
+        let was_stalled = self.context.stalls.borrow().overlaps(in_flight.clone());
+        let has_overtaken_task = late_calls.is_early || session.overlaps_task(&in_flight);
+        let causes = LastingCauses {
+            stall: (was_stalled && candidate.is_error)
+                || self.has_delayed_call(
+                    open_request,
+                    request,
+                    request.sent_at + candidate.latency,
+                ),
+            background_race: has_overtaken_task && !late_calls.is_safe_method,
+            // Work that outlasts the response may have read a live table before a change on one side,
+            // and after it on the other.
+            live_table_race: self.live_tables.get().is_some_and(|tables| {
+                tables.was_changed_between(request.answered_at, open_request.last_effect_at)
+            }),
+        };
+        caveats.sandbox_stall = was_stalled || causes.stall || session.was_stalled.get();
+        caveats.background_race = has_overtaken_task
+            || late_calls.find_overtaken_interval().is_some()
+            || session.has_raced_with_task.get();
+        caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
+        causes
+    }
+
+    /// Applies what the verdict `kind` shows about `causes` to the requests that follow.
+    pub(super) fn record_timing_effects(
+        &self,
+        open_request: &OpenRequest,
+        causes: LastingCauses,
+        kind: VerdictKind,
+    ) {
+        let VerdictKind::Inconclusive(reason) = kind else { return };
+        if reason == InconclusiveReason::ReplayRace {
+            self.paced_routes.borrow_mut().insert(open_request.late_calls.route);
+        }
+        let session = &open_request.session;
+        session.was_stalled.update(|is_set| is_set || causes.stall);
+        session.has_raced_with_task.update(|is_set| is_set || causes.background_race);
+        session.has_raced_with_change.update(|is_set| is_set || causes.live_table_race);
+    }
+
+    fn has_delayed_call(
+        &self,
+        open_request: &OpenRequest,
+        request: &AnsweredRequest,
+        responded_at: Instant,
+    ) -> bool {
+        let header = &request.record.header;
+        let lateness = (open_request.recordings.iter().map(|call| call.header.timestamp).max())
+            .filter(|&timestamp| timestamp > header.timestamp)
+            .map(|timestamp| timestamp.duration_since(header.timestamp) + LATENESS_MARGIN);
+        self.context.stalls.borrow().has_delayed_call(&CandidateActivity {
+            capture_id: header.id,
+            in_flight: request.sent_at..responded_at,
+            last_call_at: responded_at + lateness.unwrap_or_default(),
+            has_calls: !open_request.recordings.is_empty(),
+        })
+    }
+}
