@@ -26,6 +26,6 @@ pub use format::coding::{MAX_BODY_BYTES, decode_content};
 pub use inspect::{RuleUsage, UnusedRule, find_unmasked_values};
 pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
-pub use names::is_secret_name;
+pub use names::{is_secret_name, is_sensitive_name, may_be_personal};
 pub use policy::{Action, Direction, Policy, format_selector};
 pub use token::{REDACTED_TEXT, redact_text, split_words};

@@ -1,5 +1,7 @@
 //! Judges a key by its text: whether it names a sensitive field, and whether it is itself data.
 
+use heck::ToSnakeCase;
+
 use crate::detect::decode_word;
 
 /// Endings of names of secrets, in lower case and without punctuation.
@@ -68,6 +70,14 @@ const PERSONAL_WORDS: &[&str] = &[
     "zip",
     "zipcode",
 ];
+/// Words that make a field and everything below it personal, even if its name ends in `id`.
+const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gender health iban \
+    income licence license medical national passport religion salary secret session sex sid ssn \
+    token vat";
+/// Words that are too common for [`NameClass::Personal`], but rule out advice to keep a field.
+const DOUBTFUL_WORDS: &str = "account address authorization card city comment cvc email firstname \
+    ip lastname lat latitude lng login lon longitude message mobile name note notes otp password \
+    phone postal postcode street surname text username zip";
 /// Only this many bytes at the end of a name are examined.
 const MAX_ENDING_LENGTH: usize = 32;
 /// A phone number, a date or a national ID has at least this many digits.
@@ -109,6 +119,22 @@ pub fn classify_name(name: &str) -> NameClass {
 /// Whether `name` is that of a password or a card security code.
 pub fn is_secret_name(name: &str) -> bool {
     classify_name(name) == NameClass::Secret
+}
+
+fn has_listed_word(list: &str, name: &str) -> bool {
+    name.to_snake_case().split('_').any(|word| list.split(' ').any(|listed| listed == word))
+}
+
+/// Whether any word of `name` makes the field personal, whatever its type and its other words.
+pub fn is_sensitive_name(name: &str) -> bool {
+    has_listed_word(SENSITIVE_WORDS, name)
+}
+
+/// Whether a field with `name` may be personal, so that no tool should propose to keep it.
+pub fn may_be_personal(name: &str) -> bool {
+    classify_name(name) != NameClass::Ordinary
+        || is_sensitive_name(name)
+        || has_listed_word(DOUBTFUL_WORDS, name)
 }
 
 /// Whether `key` is more likely a value than the name of a field: it has inner white space, as a

@@ -10,46 +10,14 @@ use serde::Serialize;
 use shadowtee_capture::{Exchange, Failure, Outcome, Request};
 use shadowtee_cluster::Run;
 use shadowtee_diff::{is_quantity_name, matches_pattern, split_name};
-use shadowtee_masking::{Direction, Key, Masker, Policy};
+use shadowtee_masking::{Direction, Key, Masker, Policy, may_be_personal};
 use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
 
 use crate::{FirstCause, Group};
 
 const MAX_SUSPECT_COUNT: usize = 3;
-/// A name with one of these words is never proposed for `keep`.
-const PERSONAL_WORDS: &[&str] = &[
-    "account",
-    "address",
-    "authorization",
-    "birth",
-    "body",
-    "card",
-    "city",
-    "cookie",
-    "email",
-    "iban",
-    "ip",
-    "lat",
-    "latitude",
-    "lng",
-    "longitude",
-    "message",
-    "name",
-    "note",
-    "otp",
-    "number",
-    "cvc",
-    "password",
-    "phone",
-    "postcode",
-    "secret",
-    "session",
-    "street",
-    "text",
-    "token",
-    "username",
-    "zip",
-];
+/// A name with one of these words is not proposed for `keep`, since no sample shows its values.
+const OPAQUE_WORDS: &[&str] = &["body", "cookie", "number"];
 /// A service usually branches on a value whose name ends with one of these words.
 const ENUM_WORDS: &[&str] = &[
     "code", "currency", "format", "id", "kind", "mode", "plan", "role", "sort", "state", "status",
@@ -277,8 +245,10 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
 /// Whether `field` is an input of the service whose name does not suggest personal data.
 pub(crate) fn may_be_kept(field: &MaskedField) -> bool {
     let output_root = if field.section.starts_with("outbound") { "request" } else { "response" };
-    let is_personal =
-        list_name_words(&field.selector).iter().any(|word| PERSONAL_WORDS.contains(&word.as_str()));
+    let is_personal = may_be_personal(get_last_key(&field.selector))
+        || list_name_words(&field.selector)
+            .iter()
+            .any(|word| OPAQUE_WORDS.contains(&word.as_str()));
     !is_personal && !field.selector.starts_with(output_root)
 }
 

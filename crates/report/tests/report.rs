@@ -261,9 +261,10 @@ fn calibration_names_the_masked_input_but_never_a_personal_one() {
     let request = MessageView {
         start_line: CHECKOUT.into(),
         headers: vec![("content-type".into(), "application/json".into())],
-        body: r#"{"email":"a@b.test","slot":"x","other":1}"#.into(),
+        body: r#"{"email":"a@b.test","slot":"x","other":1,"ssn":"1","dob":"2","salary":3}"#.into(),
     };
-    let response = MessageView { body: "invalid slot and email".into(), ..MessageView::default() };
+    let body = "invalid slot, email, ssn, dob and salary".into();
+    let response = MessageView { body, ..MessageView::default() };
     let control = Some(SideView { response, ..SideView::default() });
     let change = propose_change(
         "status",

@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
-use shadowtee_masking::{Action, has_sensitive_value, is_secret_name};
+use shadowtee_masking::{
+    Action, has_sensitive_value, is_secret_name, is_sensitive_name, may_be_personal,
+};
 
 use crate::sample::ENUM_PLACEHOLDER;
 
-/// Words that make a field and everything below it personal, even if its name ends in `id`.
-const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gender health iban income licence license medical \
-    national passport religion salary secret session sex sid ssn token vat";
-const PERSONAL_WORDS: &str = "account address card city comment email firstname ip lastname lat latitude lng login lon \
-    longitude message mobile name note notes phone postal postcode street surname text username zip";
 const IDENTIFIER_WORDS: &str = "id ids sku uuid";
 const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes month offset page pence points \
     percent position price qty quantity rate rating seconds size stock subtotal tax tip total version year";
@@ -82,7 +79,6 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
     let (snake_name, snake_path) = (name.to_snake_case(), keys.join("_").to_snake_case());
     let last_word = snake_name.rsplit('_').next().unwrap_or_default();
     let is_listed = |list: &str, word: &str| list.split(' ').any(|listed| listed == word);
-    let has_word = |list, text: &str| text.split('_').any(|word| is_listed(list, word));
     let keep = |reason| Suggestion(Action::Keep, reason);
 
     if values.boolean_count > 0 && values.boolean_count == values.value_count {
@@ -91,7 +87,7 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
         Suggestion(Action::Redact, "named like a secret")
     } else if values.has_sensitive_value {
         Suggestion(Action::Tokenize, "a detector matched its values")
-    } else if has_word(SENSITIVE_WORDS, &snake_path) || snake_name == "tax_id" {
+    } else if is_sensitive_name(&snake_path) || snake_name == "tax_id" {
         PERSONAL
     } else if values.has_enumeration {
         keep("enum")
@@ -106,11 +102,32 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
         keep("named like an enum")
     } else if is_listed(TIME_WORDS, last_word) {
         keep("timestamp")
-    } else if has_word(PERSONAL_WORDS, &snake_path) {
+    } else if may_be_personal(&snake_path) {
         PERSONAL
     } else if values.has_few_values() && keys[0] != "cookie" {
         FEW_VALUES
     } else {
         UNKNOWN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_personal_field_with_few_values_is_not_kept() {
+        let classify = |name: &str| {
+            let mut values = ValueSummary::default();
+            ["a1", "b2"]
+                .repeat(MIN_SAMPLES_PER_ENUM_VALUE)
+                .iter()
+                .for_each(|it| values.add_value(it));
+            classify_field(&["request".into(), name.into()], values)
+        };
+        assert_eq!(classify("slot"), FEW_VALUES);
+        for name in ["zipcode", "birthdate", "pin", "otp", "tel"] {
+            assert_eq!(classify(name), PERSONAL, "{name}");
+        }
     }
 }
