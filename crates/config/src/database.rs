@@ -9,9 +9,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::InvalidValue;
+use crate::{Endpoint, InvalidValue};
 
-const DEFAULT_PORT: u16 = 5432;
 const MAX_NAME_LENGTH: usize = 63;
 const MAX_STREAM_COUNT: usize = 64;
 
@@ -136,12 +135,6 @@ pub enum SnapshotMethod {
 }
 
 impl DatabaseConfig {
-    /// Returns the port on which a shadow database listens, on every address of its sandbox: the
-    /// port of the first of `addresses`.
-    pub fn get_listen_port(&self) -> u16 {
-        self.addresses.first().and_then(|address| parse_port(address)).unwrap_or(DEFAULT_PORT)
-    }
-
     pub(crate) fn validate(&self) -> Result<(), InvalidValue> {
         InvalidValue::check(
             !self.addresses.is_empty(),
@@ -150,7 +143,7 @@ impl DatabaseConfig {
             "it must list the HOST:PORT at which the service reaches its database",
         )?;
         for address in &self.addresses {
-            let is_valid = parse_port(address).is_some();
+            let is_valid = Endpoint::parse(address, None).is_some();
             InvalidValue::check(is_valid, "database.addresses", address, "it must be HOST:PORT")?;
         }
         for name in self.settings.keys() {
@@ -202,9 +195,4 @@ impl SnapshotConfig {
             "it must be positive",
         )
     }
-}
-
-fn parse_port(address: &str) -> Option<u16> {
-    let (host, port) = address.rsplit_once(':')?;
-    port.parse().ok().filter(|&port| port != 0 && !host.is_empty())
 }

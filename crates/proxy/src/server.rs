@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_config::{ForwardProxyConfig, ProxyConfig};
 use shadowtee_tee::Tee;
 use socket2::SockRef;
@@ -81,8 +80,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// Loads certificates, opens the listener and starts the threads. It also raises the process's
-    /// limit on open files to its hard limit.
+    /// Loads certificates, opens the listener and starts the threads.
     pub fn bind(options: ProxyOptions) -> Result<Self, StartError> {
         let ProxyOptions { listen: address, replace, mode, config, tee } = options;
         if matches!(&mode, Mode::ForwardRecorder(forward) if forward.allowed_hosts.is_empty())
@@ -93,8 +91,6 @@ impl Proxy {
         let tls = Tls::load(&config, &mode)?;
         let listeners = Listeners::open(address, replace)
             .map_err(|source| StartError::Listen { address, source })?;
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let thread_count = (config.thread_count)
             .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), |count| count.get().into());

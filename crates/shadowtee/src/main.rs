@@ -6,7 +6,6 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The exit status of a command that could not do its job. Status 1 is a negative result, such as
 /// a difference or a failed check.
@@ -46,10 +45,10 @@ fn main() -> ExitCode {
 }
 
 /// The usual soft limit of 1,024 is too low: a log node and a controller hold connections from every
-/// agent, and a worker holds `replay.concurrency` connections to each sandbox.
+/// agent, a proxy holds its clients', and a worker holds `replay.concurrency` connections to each
+/// sandbox and each file that is open on an overlay.
 fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

@@ -14,7 +14,6 @@ mod volume;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shadowtee_config::OverlayBackend;
 
 pub use self::direct_reads::DirectReads;
@@ -33,9 +32,6 @@ pub(crate) struct FuseImage {
 
 impl FuseImage {
     pub(crate) fn open(base_directory: &Path) -> Result<Self, OverlayError> {
-        // Each file that a server has open takes a descriptor here too.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let tree = Tree::scan(base_directory).describe_path("read", base_directory)?;
         Ok(Self { tree, base_directory: base_directory.into(), _layer: None })
     }

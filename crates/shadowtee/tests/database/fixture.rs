@@ -75,6 +75,8 @@ impl Fixture {
     }
 
     pub async fn create_with_programs(programs: &Programs, script: &str, policy: &str) -> Self {
+        // This process serves the overlays of every test, as a worker would.
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let production = Production::start(programs).await;
         production.execute(script).await;
         let directory = TempDir::with_prefix("shadowtee-database-").unwrap();
