@@ -195,6 +195,12 @@ impl Dictionaries {
         }
     }
 
+    /// Removes the dictionary `id`, if it was added.
+    pub fn remove(&self, id: DictionaryId) {
+        let mut newest_first = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        newest_first.retain(|(known_id, _)| *known_id != id);
+    }
+
     /// Whether the dictionary `id` was added.
     pub fn contains(&self, id: DictionaryId) -> bool {
         self.get(id).is_some()

@@ -1,6 +1,7 @@
 //! The client of all shards.
 
 mod append;
+mod dictionary_uses;
 mod merge;
 mod read;
 mod runs;
@@ -16,6 +17,7 @@ use shadowtee_capture::{Dictionaries, FormatError, ShardId, ShardMap, SlotRange,
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
+use self::dictionary_uses::DictionaryUses;
 pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;
@@ -71,6 +73,7 @@ struct Shared {
     /// Finds any node that has cluster time.
     time_source: LeaderClient,
     dictionaries: Dictionaries,
+    dictionary_uses: parking_lot::Mutex<DictionaryUses>,
 }
 
 impl LogClient {
@@ -91,6 +94,7 @@ impl LogClient {
             are_accepting: shard_map.shards().map(|_| AtomicBool::new(false)).collect(),
             time_source: create_client(ShardId(0)),
             dictionaries: Dictionaries::default(),
+            dictionary_uses: Default::default(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
     }

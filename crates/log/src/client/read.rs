@@ -61,7 +61,7 @@ impl Reader {
     pub async fn read_chunk(&mut self) -> Result<Chunk, LogError> {
         let shard = self.client.find_shard(self.request.slots)?;
         let page = self.client.call(shard, protocol::READ, self.request).await?;
-        let (records, header) = self.client.open_page(page).await?;
+        let (records, header) = self.client.open_page(shard, page).await?;
         let after = std::mem::replace(&mut self.request.range.after, header.through);
         Ok(Chunk {
             records,
@@ -166,7 +166,7 @@ impl LogClient {
         let mut result = Lookup::default();
         while !request.range.is_empty() {
             let page = self.call(shard, protocol::LOOK_UP, request.clone()).await?;
-            let (records, header) = self.open_page(page).await?;
+            let (records, header) = self.open_page(shard, page).await?;
             result.records.extend(records);
             result.session_gaps.extend(header.session_gaps);
             if header.purged_through > request.range.after {
@@ -177,12 +177,23 @@ impl LogClient {
         Ok(result)
     }
 
-    async fn open_page(&self, page: RecordPage) -> Result<(Vec<Record>, PageHeader), LogError> {
+    async fn open_page(
+        &self,
+        shard: ShardId,
+        page: RecordPage,
+    ) -> Result<(Vec<Record>, PageHeader), LogError> {
         let RecordPage { mut header, payloads } = page;
         let records = std::mem::take(&mut header.headers).into_iter().zip(payloads);
         let records: Vec<_> = records.map(|(header, payload)| Record { header, payload }).collect();
         let mut ids: Vec<_> = records.iter().filter_map(Record::get_dictionary_id).collect();
         ids.dedup();
+        {
+            let mut uses = self.shared.dictionary_uses.lock();
+            ids.iter().for_each(|&id| uses.record_use(id, shard, header.through));
+            for id in uses.take_unused(shard, header.purged_through) {
+                self.shared.dictionaries.remove(id);
+            }
+        }
         for id in ids {
             if !self.shared.dictionaries.contains(id) {
                 // A record that names an unknown dictionary fails alone, when it is decoded.

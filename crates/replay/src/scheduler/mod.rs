@@ -22,6 +22,7 @@ pub(crate) use self::shedding::{Backlog, LagLimit};
 const MAX_TRAILING_TIME: Duration = Duration::from_secs(2);
 /// A shorter queue can fill the buffer by the size of its requests alone.
 const MIN_BOTTLENECK_QUEUE_LENGTH: usize = 16;
+const MIN_ENTRY_CAPACITY: usize = 1024;
 
 /// The index of a request among those that one scheduler has admitted.
 pub(crate) type Sequence = u64;
@@ -273,6 +274,10 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             if let Stage::Settled(outcome) = entry.stage {
                 outcomes.push(outcome);
             }
+        }
+        // A ring buffer touches all of its capacity, so a backlog's peak would stay resident.
+        if self.entries.len() < self.entries.capacity() / 4 {
+            self.entries.shrink_to((self.entries.len() * 2).max(MIN_ENTRY_CAPACITY));
         }
         (cursor, outcomes)
     }

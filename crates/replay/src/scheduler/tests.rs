@@ -197,3 +197,14 @@ fn every_request_is_committed_once_and_in_session_order() {
         assert_eq!(scheduler.byte_count(), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn releases_the_capacity_of_a_backlog() {
+    let mut scheduler = build_scheduler(1, None, &[(1, 1); 10_000]);
+    while let [sequence] = start_all(&mut scheduler, Instant::now())[..] {
+        scheduler.finish_execution(sequence, 0);
+        scheduler.settle(sequence, sequence, 0);
+    }
+    assert_eq!(scheduler.take_settled(Timestamp::MAX, usize::MAX).1.len(), 10_000);
+    assert_eq!(scheduler.entries.capacity(), MIN_ENTRY_CAPACITY);
+}
