@@ -58,8 +58,17 @@ things are ours:
   That sampler inherited the candidate's niceness and CPUs, and slept 100 ms. It now keeps its own, and
   sleeps only as long as 32 GB/s would need to reach the limit. `RLIMIT_DATA` is the kernel's backstop.
   It ignores inaccessible reservations but counts whole thread stacks, so it is twice the limit plus
-  1 GiB. A cgroup for each service would be exact. It is not built, because the development machine
-  has no delegated cgroup to test it in.
+  1 GiB.
+- **A cgroup for each service**, where the worker is alone in a writable one. The sampler stays, since
+  it is all there is elsewhere, and it keeps `memory_bytes` the same on every host: `memory.max` also counts
+  written files, so it is `memory_bytes` plus `scratch_bytes`. The launcher stays outside, to report the
+  kill. `cpu.max` would add nothing to the affinity, but `cpu.weight` is needed, because niceness
+  does not count between cgroups. Being alone is the kernel's condition for enabling controllers, and it
+  keeps shadowtee from rearranging a cgroup that a shell or a job runner shares with it.
+  The development machine has its memory controller on cgroup v1, which systemd no longer supports and
+  which was not built for. So the test boots Debian's Linux 6.1 in QEMU. With the sampler paused, two
+  processes that would take 320 MiB peaked at the limit of 108 MiB. That boot also showed that 6.1 needs
+  the module `nft_objref`, which the error message did not list.
 
 The worker spawns each launcher itself and passes it the namespaces. Spawning through the holder would
 have needed a protocol for pipes, signals and exit statuses.

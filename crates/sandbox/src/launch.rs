@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shadowtee_config::ResourceLimits;
 
+use crate::cgroup::Cgroup;
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::filesystem::Filesystem;
 use crate::helpers::Helper;
@@ -113,14 +114,18 @@ impl Launch {
     pub(crate) async fn spawn(&self, stdin: Option<OwnedFd>) -> Result<Process> {
         let (launcher, control) =
             spawn_helper(&self.namespace.spec.helper_program, Helper::Launcher).await?;
-        let descriptors = self.namespace.descriptors.iter().cloned().chain(stdin.map(Arc::new));
+        let cgroup = self.request.limits.map_or(Ok(None), Cgroup::create)?;
+        let cgroup_files = cgroup.as_ref().map(Cgroup::open_files).transpose();
+        let files = cgroup_files.describe("open a cgroup")?.into_iter().flatten().chain(stdin);
+        let descriptors = self.namespace.descriptors.iter().cloned().chain(files.map(Arc::new));
         let ((), mut descriptors) =
-            control.call(self.request.clone(), descriptors.collect()).await?;
+            control.call((self.request.clone(), cgroup.is_some()), descriptors.collect()).await?;
         Ok(Process {
             launcher,
             stdin: None,
             fuse_device: descriptors.pop(),
             _image: self.image.clone(),
+            _cgroup: cgroup,
         })
     }
 

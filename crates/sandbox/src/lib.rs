@@ -9,6 +9,7 @@
 //!
 //! This crate knows neither the masking key nor production's network.
 
+mod cgroup;
 mod control;
 mod error;
 mod filesystem;
@@ -28,6 +29,7 @@ mod spec;
 mod trust;
 mod user;
 
+pub use cgroup::prepare_cgroups;
 pub use error::SandboxError;
 pub use logs::LogLines;
 pub use process::Process;

@@ -11,6 +11,7 @@ use tokio::net::unix::pipe;
 use tokio::process::{Child, ChildStderr, ChildStdout};
 
 use crate::SandboxError;
+use crate::cgroup::Cgroup;
 use crate::helpers::{FORWARDED_SIGNALS, KILL_REQUEST_SIGNAL};
 use crate::image::Image;
 
@@ -26,6 +27,7 @@ pub struct Process {
     pub(crate) stdin: Option<pipe::Sender>,
     pub(crate) fuse_device: Option<OwnedFd>,
     pub(crate) _image: Option<Arc<Image>>,
+    pub(crate) _cgroup: Option<Cgroup>,
 }
 
 impl Process {

@@ -43,6 +43,8 @@ impl Sandbox {
     ///
     /// The caller polls the returned events to answer calls, or drops them to refuse all calls.
     pub async fn create(spec: SandboxSpec) -> Result<(Self, InterceptorEvents)> {
+        // Without cgroups, the launcher's own limits still apply.
+        let _ = crate::prepare_cgroups();
         let (namespace, holder, listeners) = Namespace::create(spec).await?;
         let namespace = Arc::new(namespace);
         let ((), (interceptor, control, events)) =

@@ -25,9 +25,9 @@ const NICENESS_INCREMENT: i32 = 5;
 const MAPPING_ALLOWANCE_BYTES: u64 = 1 << 30;
 
 pub(super) fn run_launcher(worker: &WorkerSocket) -> Result<ExitCode> {
-    let (request, descriptors) = worker.receive_request::<LaunchRequest>()?;
+    let ((request, has_cgroup), descriptors) = worker.receive_request::<(LaunchRequest, bool)>()?;
     build_runtime()?.block_on(async {
-        let (supervisor, fuse_device) = start_process(worker, &request, descriptors)
+        let (supervisor, fuse_device) = start_process(worker, &request, has_cgroup, descriptors)
             .map_err(|error| worker.send_error(error))?;
         worker.send_reply((), fuse_device.as_slice())?;
         // If the worker closes its copy, the mount must fail instead of hanging.
@@ -39,6 +39,7 @@ pub(super) fn run_launcher(worker: &WorkerSocket) -> Result<ExitCode> {
 fn start_process(
     worker: &WorkerSocket,
     request: &LaunchRequest,
+    has_cgroup: bool,
     descriptors: Vec<OwnedFd>,
 ) -> Result<(Supervisor, Option<OwnedFd>)> {
     let mut descriptors = descriptors.into_iter();
@@ -46,6 +47,8 @@ fn start_process(
     else {
         return Err(SandboxError::Setup("the launcher received no namespaces".into()));
     };
+    let (cgroup_processes, memory_events) =
+        if has_cgroup { (descriptors.next(), descriptors.next()) } else { (None, None) };
     let stdin = descriptors.next();
     let bubblewrap = Bubblewrap::new(request)?;
     if request.limits.is_some() {
@@ -93,10 +96,13 @@ fn start_process(
             limits.cpu_count.map(select_cpus).transpose().describe("read the CPU affinity")?;
         syscalls::start_with_low_priority(&mut command, NICENESS_INCREMENT, cpus);
     }
+    if let Some(cgroup_processes) = cgroup_processes {
+        syscalls::start_in_cgroup(&mut command, cgroup_processes);
+    }
     // bubblewrap is PID 1 of an outer namespace, so its death kills the tree at any stage of set-up.
     let own_pidfd = pidfd_open(getpid(), PidfdFlags::empty()).describe("open a pidfd")?;
     syscalls::start_as_init(command.stdin(stdin.map_or_else(Stdio::null, Stdio::from)), own_pidfd);
-    Ok((Supervisor::spawn(command, request.limits)?, fuse_device))
+    Ok((Supervisor::spawn(command, request.limits, memory_events.map(Into::into))?, fuse_device))
 }
 
 fn apply_limits(limits: Option<ResourceLimits>) -> rustix::io::Result<()> {

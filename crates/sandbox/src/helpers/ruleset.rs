@@ -28,7 +28,7 @@ const LOGGED_PACKETS_PER_SECOND: u32 = 1000;
 /// Enough for the IP header and the ports.
 const LOGGED_PACKET_BYTES: u32 = 64;
 const MODULE_FIX: &str = "Load the kernel modules nf_tables, nft_socket, nft_tproxy, nft_reject_inet, \
-    nft_limit, nft_log, nfnetlink_log, nft_chain_nat and nft_nat";
+    nft_limit, nft_log, nft_objref, nfnetlink_log, nft_chain_nat and nft_nat";
 
 pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
     let pass_capability_to_children = || {

@@ -14,6 +14,7 @@ use shadowtee_config::ResourceLimits;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::cgroup::has_exceeded_memory;
 use crate::error::{Result, SetupContext};
 
 /// The launcher passes these on to the command.
@@ -34,12 +35,15 @@ pub(super) struct Supervisor {
     child: Child,
     signals: SelectAll<BoxStream<'static, Signal>>,
     limits: Option<ResourceLimits>,
+    /// Of the tree's cgroup, if it has one.
+    memory_events: Option<File>,
 }
 
 impl Supervisor {
     pub(super) fn spawn(
         command: std::process::Command,
         limits: Option<ResourceLimits>,
+        memory_events: Option<File>,
     ) -> Result<Self> {
         let mut signals = SelectAll::new();
         for number in FORWARDED_SIGNALS.into_iter().chain([KILL_REQUEST_SIGNAL]) {
@@ -52,7 +56,7 @@ impl Supervisor {
             "start bwrap with a new /proc",
             "In a container, leave /proc unmasked (--security-opt systempaths=unconfined)",
         )?;
-        Ok(Self { child, signals, limits })
+        Ok(Self { child, signals, limits, memory_events })
     }
 
     pub(super) async fn run(mut self) -> Result<ExitCode> {
@@ -62,6 +66,8 @@ impl Supervisor {
             let must_kill = tokio::select! {
                 status = self.child.wait() => {
                     let status = status.describe("wait for bwrap")?;
+                    let has_exceeded = self.memory_events.as_ref().is_some_and(has_exceeded_memory);
+                    memory_limit.filter(|_| has_exceeded).inspect(report_memory_kill);
                     let code = status.code().or(status.signal().map(|signal| 128 + signal));
                     return Ok(ExitCode::from(code.unwrap_or(1) as u8));
                 }
@@ -73,7 +79,7 @@ impl Supervisor {
                     if let Some(limit) = exceeded_limit {
                         // The message comes second, because a full pipe would block it.
                         let _ = self.child.start_kill();
-                        eprintln!("shadowtee: killed for exceeding limits.memory_bytes ({limit})");
+                        report_memory_kill(&limit);
                     }
                     false
                 }
@@ -83,6 +89,10 @@ impl Supervisor {
             }
         }
     }
+}
+
+fn report_memory_kill(limit: &impl std::fmt::Display) {
+    eprintln!("shadowtee: killed for exceeding limits.memory_bytes ({limit})");
 }
 
 fn list_processes() -> impl Iterator<Item = PathBuf> {

@@ -73,6 +73,13 @@ pub(super) fn start_with_low_priority(command: &mut Command, increment: i32, cpu
     unsafe { command.pre_exec(prepare) };
 }
 
+/// Makes `command` start in the cgroup whose `cgroup.procs` is open as `cgroup_processes`.
+pub(super) fn start_in_cgroup(command: &mut Command, cgroup_processes: OwnedFd) {
+    let prepare = move || Ok(rustix::io::write(&cgroup_processes, b"0").map(drop)?);
+    // SAFETY: the closure makes one system call and does not allocate.
+    unsafe { command.pre_exec(prepare) };
+}
+
 /// Prepares `command` to be PID 1 of a new namespace: it dies with the process that `parent_pidfd`
 /// refers to, and mounts that namespace's `/proc`.
 pub(super) fn start_as_init(command: &mut Command, parent_pidfd: OwnedFd) {

@@ -24,6 +24,10 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     let _lock = super::teardown::lock_data_directory(&config)?;
+    match shadowtee_sandbox::prepare_cgroups() {
+        Ok(directory) => tracing::info!(?directory, "each service gets a cgroup"),
+        Err(reason) => tracing::warn!(reason, "limits.memory_bytes is only sampled"),
+    }
     let transport = Transport::new(Role::Worker, config.cluster.credentials_directory.as_deref())?;
     let shutdown = listen_for_shutdown()?;
     let config_path = std::path::absolute(&arguments.config.config)?;

@@ -149,16 +149,27 @@ fn works_as_root_without_cap_sys_admin_and_with_a_private_binary() {
 
 /// Runs `exec` where `bwrap` is a script that starts with `prologue` and then runs the real one.
 fn run_with_changed_bubblewrap(prologue: &str) -> String {
+    run_with_replaced_program("bwrap", &format!("{prologue}\nexec /usr/bin/bwrap \"$@\""))
+}
+
+/// Runs `exec`, which must fail, where the program `name` is `script`. Returns its standard error.
+fn run_with_replaced_program(name: &str, script: &str) -> String {
     let workspace = Workspace::create(User::Root);
     enter_test_network(&workspace);
-    let script = format!("#!/bin/bash\n{prologue}\nexec /usr/bin/bwrap \"$@\"");
-    let directory = workspace.write_file("bin/bwrap", script).parent().unwrap().to_owned();
+    workspace.write_file(&format!("bin/{name}"), format!("#!/bin/bash\n{script}"));
+    let directory = workspace.path().join("bin");
     get_successful_stdout(
         &Command::new("mount").arg("--bind").arg(directory).arg("/usr/local/bin").output().unwrap(),
     );
     let output = workspace.run_script(&[], "echo started");
     assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0), "{output:?}");
     get_stderr(&output)
+}
+
+#[test]
+fn does_not_start_without_the_packet_filter() {
+    let stderr = run_with_replaced_program("nft", "cat >/dev/null; echo Not supported >&2; exit 1");
+    assert_contains(&stderr, "nftables rules: Not supported. Load the kernel modules nf_tables");
 }
 
 #[test]

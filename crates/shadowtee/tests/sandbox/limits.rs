@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use shadowtee_sandbox::{ProcessSpec, Sandbox};
-use shadowtee_testing::processes::{ChildGuard, list_process_tree};
+use shadowtee_testing::processes::{ChildGuard, ProcessHandle, list_process_tree};
 
 use crate::support::*;
 
-fn build_limited_command(workspace: &Workspace, limit: &str, script: &str) -> Command {
+pub fn build_limited_command(workspace: &Workspace, limit: &str, script: &str) -> Command {
     workspace.write_file("mounted/file", "");
     let service =
         "command = ['true']\nport = 80\nmounts = ['mounted']\nworking_directory = 'mounted'";
@@ -19,6 +19,16 @@ fn build_limited_command(workspace: &Workspace, limit: &str, script: &str) -> Co
         workspace.create_exec_command(&["--config", "shadowtee.toml", "--service", "v2"]);
     command.args([PYTHON, "-c", script]);
     command
+}
+
+/// Stops the launchers below `parent_id`, and with them the sampling of memory.
+pub fn pause_launchers(parent_id: u32) -> Vec<ProcessHandle> {
+    let mut launchers = list_process_tree(parent_id);
+    launchers
+        .retain(|process| process.command_line.starts_with("shadowtee sandbox helper launcher"));
+    assert!(!launchers.is_empty());
+    launchers.iter().for_each(|launcher| launcher.send_signal(Signal::STOP));
+    launchers
 }
 
 fn run_limited(limit: &str, script: &str) -> [Output; 2] {
@@ -47,12 +57,7 @@ print(len(chunks), len(set(resource.getrlimit(resource.RLIMIT_DATA))), flush=Tru
             ChildGuard(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
         let mut lines = BufReader::new(child.0.stdout.take().unwrap()).lines();
         assert_eq!(lines.next().unwrap().unwrap(), "ready");
-        let mut launchers = list_process_tree(child.0.id());
-        launchers.retain(|process| {
-            process.command_line.starts_with("shadowtee sandbox helper launcher")
-        });
-        assert!(!launchers.is_empty());
-        launchers.iter().for_each(|launcher| launcher.send_signal(Signal::STOP));
+        let launchers = pause_launchers(child.0.id());
         writeln!(child.0.stdin.as_ref().unwrap()).unwrap();
         // The limit is 1,224 MiB, and its soft value equals its hard one.
         assert_eq!(lines.next().unwrap().unwrap(), "12 1");

@@ -4,6 +4,7 @@
 //! their checks as an ordinary user.
 
 mod canaries;
+mod cgroups;
 mod containment;
 mod exec;
 mod image;

@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_shadowtee");
 pub const PYTHON: &str = "/usr/bin/python3";
-const ORDINARY_ID: u32 = 4242;
+pub const ORDINARY_ID: u32 = 4242;
 
 /// Who runs `shadowtee`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,6 +15,20 @@ pub async fn check_sandbox() -> anyhow::Result<String> {
     Ok("the kernel supports it, and no canary was reachable from inside".into())
 }
 
+pub fn check_cgroups() -> Check {
+    match shadowtee_sandbox::prepare_cgroups() {
+        Ok(_) => Check::new("memory limit", Outcome::Ok, "the kernel enforces it with a cgroup"),
+        Err(reason) => Check::new(
+            "memory limit",
+            Outcome::Warning,
+            format!(
+                "{reason}. A worker that is started like this command only samples limits.memory_bytes, which a \
+                 service can briefly exceed: give it a cgroup of its own, as shadowtee-worker@.service does"
+            ),
+        ),
+    }
+}
+
 pub async fn check_setup(config: &Config) -> Vec<Check> {
     let policy_file = &config.masking.policy_file;
     let policy = Policy::load(policy_file).map(|_| policy_file.display().to_string());

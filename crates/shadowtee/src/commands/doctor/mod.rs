@@ -79,7 +79,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn run_checks(option: &ConfigOption) -> Vec<Check> {
-    let mut checks = vec![Check::from_result("sandbox", host::check_sandbox().await)];
+    let mut checks =
+        vec![Check::from_result("sandbox", host::check_sandbox().await), host::check_cgroups()];
     let path = option.config.display();
     let config = match option.load() {
         Ok(config) => config,
