@@ -41,9 +41,13 @@ impl Signature {
         }
     }
 
+    /// Whether both have the same expected and the same actual value.
+    pub(crate) fn has_pair(self, other: Self) -> bool {
+        self.pair.is_some() && self.pair == other.pair
+    }
+
     fn matches(self, other: Self) -> bool {
-        (self.pair.is_some() && self.pair == other.pair)
-            || (self.error.is_some() && self.error == other.error)
+        self.has_pair(other) || (self.error.is_some() && self.error == other.error)
     }
 }
 

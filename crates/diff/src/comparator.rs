@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shadowtee_capture::{Capture, CaptureKind, Exchange, Outcome, Request, SessionId, Timestamp};
+use shadowtee_capture::{
+    Capture, CaptureKind, Exchange, Outcome, Request, RowChange, SessionId, Timestamp,
+};
 use shadowtee_config::CompareConfig;
 use shadowtee_verdict::{
     Channel, Comparison, Difference, Disposition, GroupKey, InconclusiveReason, MAX_EXAMPLE_COUNT,
@@ -18,7 +20,7 @@ use shadowtee_verdict::{
 
 use self::body_patch::BodyPatch;
 use crate::cause::assign_causes;
-use crate::channel::{RowComparison, compare_calls, compare_responses};
+use crate::channel::{RowComparison, compare_calls, compare_responses, is_write_race};
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
 use crate::findings::{Finding, FindingList, Findings};
 use crate::identifier::{
@@ -245,18 +247,22 @@ impl Comparator {
     }
 
     /// Compares the calls and rows, and returns the verdict. Call it in the session's order.
-    pub fn finish(
+    /// `concurrent_rows` are those that overlapping requests wrote on either side.
+    pub fn finish<'a>(
         &self,
         session: &mut SessionState,
         mut pending: PendingComparison,
         candidate: &Effects,
         control: Option<&Effects>,
-        caveats: Caveats,
+        concurrent_rows: impl Iterator<Item = &'a RowChange>,
+        mut caveats: Caveats,
     ) -> Comparison {
         let mut list = self.compare_effects(session, &mut pending, candidate, control);
         let has_unverified_rows = control.is_some_and(|control| {
             track_divergence(session, &pending, &list.findings, [candidate, control])
         });
+        let own_rows = control.into_iter().chain([candidate]).flat_map(|side| &side.rows).flatten();
+        caveats.replay_race |= is_write_race(&list.findings, own_rows, concurrent_rows);
         apply_caveats(&mut list.findings, &pending, caveats);
         assign_causes(session, &pending.route, &mut list.findings);
         let differences: Vec<_> = list.findings.into_iter().map(|found| found.difference).collect();
@@ -413,8 +419,7 @@ fn apply_caveats(findings: &mut [Finding], pending: &PendingComparison, caveats:
         || caveats.uncertain_order
         || caveats.stale_state
         || caveats.assumed_signature;
-    let is_timing_wrong =
-        caveats.sandbox_stall || caveats.background_race || caveats.live_table_race;
+    let is_timing_wrong = caveats.sandbox_stall || caveats.replay_race || caveats.live_table_race;
     for Finding { difference, .. } in findings {
         let is_affected = match difference.channel {
             _ if caveats.unequal_answers || caveats.missing_answer_body => true,
@@ -462,7 +467,7 @@ fn decide_verdict(
             InconclusiveReason::AmbiguousRows,
         ),
         (caveats.ambiguous_calls || caveats.unequal_answers, InconclusiveReason::AmbiguousCall),
-        (caveats.background_race, InconclusiveReason::ReplayRace),
+        (caveats.replay_race, InconclusiveReason::ReplayRace),
         (caveats.incomplete_recording, InconclusiveReason::IncompleteRecording),
         (caveats.assumed_signature, InconclusiveReason::UnknownSignature),
         (caveats.session_gap, InconclusiveReason::SessionGap),

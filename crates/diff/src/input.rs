@@ -162,8 +162,8 @@ pub struct Caveats {
     pub unverified_call: bool,
     /// A pause of the worker, an interceptor or a database may have changed what a side did.
     pub sandbox_stall: bool,
-    /// The sides may have run a request and a background task of the session in different orders.
-    pub background_race: bool,
+    /// The sides may have run a request of the session and concurrent work in different orders.
+    pub replay_race: bool,
     /// The sides may have seen different versions of a live table.
     pub live_table_race: bool,
 }

@@ -39,8 +39,8 @@ pub(crate) struct Session {
     pub was_stalled: Cell<bool>,
     /// Whether its sides may have seen different versions of a live table.
     pub has_raced_with_change: Cell<bool>,
-    /// Whether a write that overtook one of its background tasks has changed what the candidate did.
-    pub has_raced_with_task: Cell<bool>,
+    /// Whether a race has changed the result of one of its requests with an unsafe method.
+    pub has_raced_write: Cell<bool>,
     /// When its last request with an unsafe method was answered, in production and in the replay.
     pub last_write: Cell<Option<(Timestamp, Instant)>>,
     /// The time in which a task of an earlier request may have been complete on one side only.
@@ -65,7 +65,7 @@ impl Session {
             has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
             has_raced_with_change: Cell::new(false),
-            has_raced_with_task: Cell::new(false),
+            has_raced_write: Cell::new(false),
             last_write: Cell::new(None),
             task_interval: Cell::new(None),
             has_executed_refused_request: Cell::new(false),

@@ -86,8 +86,14 @@ impl Benchmark {
         });
         let pending = comparator.compare_responses(session, production, candidate, Some(control));
         let effects = Effects::default();
-        let comparison =
-            comparator.finish(session, pending, &effects, Some(&effects), Caveats::default());
+        let comparison = comparator.finish(
+            session,
+            pending,
+            &effects,
+            Some(&effects),
+            [].iter(),
+            Caveats::default(),
+        );
         assert_eq!(comparison.verdict.kind, self.expected, "{:?}", comparison.verdict.differences);
         summary.add(&comparison);
     }

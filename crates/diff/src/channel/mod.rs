@@ -9,7 +9,7 @@ use shadowtee_verdict::Side;
 
 pub(crate) use self::calls::{compare_calls, format_label, list_changed_terms};
 pub(crate) use self::response::compare_responses;
-pub(crate) use self::rows::{RowComparison, format_table_name};
+pub(crate) use self::rows::{RowComparison, format_table_name, is_write_race};
 use crate::findings::Findings;
 use crate::identifier::SessionState;
 use crate::walk::{Delta, Walker};

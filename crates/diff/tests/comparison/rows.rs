@@ -192,3 +192,34 @@ fn equal_children_are_paired_through_their_generated_parents() {
     ];
     assert_eq!(describe(&control, &candidate), "match");
 }
+
+#[test]
+fn a_value_that_a_concurrent_write_explains_is_no_mismatch() {
+    let describe = |concurrent: &[Change], control: Behavior, candidate: Behavior| {
+        let mut session = Session::new();
+        session.concurrent_rows = write(concurrent).rows;
+        let description = session.describe("POST /a", [control.clone(), control, candidate]);
+        description.split(';').next().unwrap().to_owned()
+    };
+    let sales = [("items", "id=1,n=10", "id=1,n=9"), ("items", "id=1,n=9", "id=1,n=8")];
+    let two_items = [sales[0], ("items", "id=2,n=9", "id=2,n=8")];
+    let sellout = [("items", "id=1,is_left=true", "id=1,is_left=false")];
+    for (concurrent, values, expected) in [
+        (&sales[..], ["10", "8"], "replay_race"),
+        (&sales, ["\"9 left\"", "\"8 left\""], "replay_race"),
+        (&sellout, ["true", "false"], "replay_race"),
+        (&sales, ["8", "7"], "mismatch"),
+        (&two_items, ["10", "8"], "mismatch"),
+        (&[], ["10", "8"], "mismatch"),
+    ] {
+        let [control, candidate] = values.map(|value| respond_ok(&format!("{{\"n\":{value}}}")));
+        assert_eq!(describe(concurrent, control, candidate), expected, "{values:?}");
+    }
+    // A status, or a value in a row, is excused only if the request updated the same row.
+    for (own_sale, expected) in [(sales[1], "replay_race"), (two_items[1], "mismatch")] {
+        assert_eq!(describe(&sales[..1], write(&[own_sale]), respond(409, "{}")), expected);
+        let [control, candidate] =
+            ["id=7,n=9", "id=7,n=10"].map(|entry| write(&[own_sale, ("ledger", "", entry)]));
+        assert_eq!(describe(&sales[..1], control, candidate), expected);
+    }
+}

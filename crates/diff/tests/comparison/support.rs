@@ -19,7 +19,7 @@ pub struct Behavior {
     /// Each call, and the status that production got for it.
     calls: Vec<(Request, u16)>,
     refusals: Vec<String>,
-    rows: Vec<RowChange>,
+    pub rows: Vec<RowChange>,
     ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
@@ -172,6 +172,7 @@ pub struct Session {
     pub masker: Option<Masker>,
     pub caveats: Caveats,
     pub has_control: bool,
+    pub concurrent_rows: Vec<RowChange>,
     /// What the last request held during its call window.
     pub pending_byte_count: usize,
 }
@@ -191,6 +192,7 @@ impl Session {
             masker: None,
             caveats: Caveats::default(),
             has_control: true,
+            concurrent_rows: Vec::new(),
             pending_byte_count: 0,
         }
     }
@@ -279,6 +281,7 @@ impl Session {
             pending,
             &effects[0],
             self.has_control.then_some(&effects[1]),
+            self.concurrent_rows.iter(),
             self.caveats,
         )
     }

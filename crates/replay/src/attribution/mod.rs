@@ -5,6 +5,7 @@
 //! the most of the effect's values wins. A close result is ambiguous.
 
 mod dispute;
+mod overlap;
 mod scoring;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use shadowtee_capture::{Request, Response, RowChange, TableSchema};
 use shadowtee_verdict::Side;
 
 pub(crate) use self::dispute::{Dispute, DisputedMatches};
+use self::overlap::ClosedRows;
 use self::scoring::Choice;
 pub(crate) use self::tokens::WriteHistory;
 use self::tokens::{Shape, TokenHash};
@@ -70,11 +72,17 @@ pub(crate) struct Attribution {
     call_window: Duration,
     windows: Windows,
     sides: [SideState; 2],
+    closed_rows: VecDeque<ClosedRows>,
 }
 
 impl Attribution {
     pub fn new(call_window: Duration) -> Self {
-        Self { call_window, windows: Windows::default(), sides: Default::default() }
+        Self {
+            call_window,
+            windows: Windows::default(),
+            sides: Default::default(),
+            closed_rows: VecDeque::new(),
+        }
     }
 
     /// Registers a request just before it is sent.

@@ -122,6 +122,10 @@ impl Windows {
         self.entries.get_mut(id.checked_sub(self.first_id)? as usize)?.as_mut()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Window> {
+        self.entries.iter().flatten()
+    }
+
     pub fn end_id(&self) -> WindowId {
         self.first_id + self.entries.len() as WindowId
     }

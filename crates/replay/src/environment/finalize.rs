@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
 use shadowtee_diff::CallAnswer;
-use shadowtee_verdict::{Channel, Disposition, InconclusiveReason, Side, Suspect, VerdictKind};
+use shadowtee_verdict::{
+    Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, VerdictKind,
+};
 
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
 use crate::ReplayError;
@@ -113,6 +115,33 @@ impl Environment {
         (attributed.disputes, attributed.late_commit_times)
     }
 
+    /// Returns `None` if the request needs no verdict, or cannot be compared.
+    fn compare_request(
+        &self,
+        open_request: &OpenRequest,
+        request: &mut AnsweredRequest,
+    ) -> Option<Comparison> {
+        let (mut pending, mut caveats) = (request.pending.take()?, request.caveats);
+        let causes =
+            self.add_timing_caveats(&mut caveats, open_request, request, pending.candidate());
+        let [candidate, control] = &open_request.effects;
+        // The control makes the calls that production made, so a recording of it is missing.
+        caveats.incomplete_recording |=
+            control.calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
+        let decode_exchange =
+            || self.context.decode_record(&request.record).map(|capture| capture.exchange);
+        pending.restore_messages(&open_request.effects, decode_exchange).ok()?;
+        let control = self.context.run.spec.control.is_some().then_some(control);
+        let state = &mut open_request.session.comparison_state.borrow_mut();
+        let attribution = self.attribution.borrow();
+        let rows = attribution.list_concurrent_rows(request.sent_at..request.answered_at);
+        let finish =
+            || self.context.comparator.finish(state, pending, candidate, control, rows, caveats);
+        let comparison = catch_unwind(AssertUnwindSafe(finish)).ok()?;
+        self.record_timing_effects(open_request, causes, comparison.verdict.kind);
+        Some(comparison)
+    }
+
     fn finalize_request(&self, mut request: AnsweredRequest) -> Option<(Sequence, Settlement)> {
         let capture_id = request.record.header.id;
         let mut open_request = self.open_requests.borrow_mut().remove(&capture_id)?;
@@ -120,31 +149,17 @@ impl Environment {
         let (disputes, late_commit_times) = self.collect_rows(&mut open_request);
         self.close_correlation(&mut open_request, &mut request);
         open_request.add_partial_answer_caveats(&mut request.caveats);
-        let (mut caveats, pending) = (request.caveats, request.pending.take());
-        let lasting_causes = pending.as_ref().map(|pending| {
-            self.add_timing_caveats(&mut caveats, &open_request, &request, pending.candidate())
-        });
+        let comparison = self.compare_request(&open_request, &mut request);
         let overtaken_interval = open_request.late_calls.find_overtaken_interval();
         for interval in late_commit_times.into_iter().chain(overtaken_interval) {
             open_request.session.add_task_interval(interval, request.answered_at);
         }
+        let rows = open_request.effects.each_mut().map(|side| side.rows.take().unwrap_or_default());
+        if let Some(ended_at) = open_request.last_effect_at {
+            self.attribution.borrow_mut().retain_rows(request.sent_at..ended_at, rows);
+        }
         let sequence = request.sequence?;
-        // The control makes the calls that production made, so a recording of it is missing.
-        let control_calls = &open_request.effects[Side::Control as usize].calls;
-        caveats.incomplete_recording |=
-            control_calls.iter().any(|call| call.answer == CallAnswer::Unanswered);
-        let [candidate, control] = &open_request.effects;
-        let comparison = pending.and_then(|mut pending| {
-            let decode_exchange =
-                || self.context.decode_record(&request.record).map(|capture| capture.exchange);
-            pending.restore_messages(&open_request.effects, decode_exchange).ok()?;
-            let control = self.context.run.spec.control.is_some().then_some(control);
-            let state = &mut open_request.session.comparison_state.borrow_mut();
-            let finish =
-                || self.context.comparator.finish(state, pending, candidate, control, caveats);
-            catch_unwind(AssertUnwindSafe(finish)).ok()
-        });
-        let Some((comparison, lasting_causes)) = comparison.zip(lasting_causes) else {
+        let Some(comparison) = comparison else {
             return Some((sequence, Settlement::Dropped(DropReason::Unreplayable)));
         };
         if comparison.verdict.differences.iter().any(|difference| {
@@ -153,7 +168,6 @@ impl Environment {
         }) {
             disputes.iter().for_each(|dispute| dispute.mark_difference());
         }
-        self.record_timing_effects(&open_request, lasting_causes, comparison.verdict.kind);
         let refusals = (Side::ALL.iter().zip(open_request.effects))
             .flat_map(|(&side, effects)| effects.refusals.into_iter().map(move |to| (side, to)))
             .chain(open_request.correlation.into_refusals())

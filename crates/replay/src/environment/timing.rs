@@ -9,10 +9,10 @@ use super::late_calls::LATENESS_MARGIN;
 use super::{AnsweredRequest, Environment, OpenRequest};
 use crate::stall::CandidateActivity;
 
-/// The causes of a request's caveats that last for the rest of its session if it has a difference.
+/// The causes of a request's caveats that affect later requests if it has a difference.
 pub(super) struct LastingCauses {
     stall: bool,
-    background_race: bool,
+    has_overtaken_task: bool,
     live_table_race: bool,
 }
 
@@ -36,7 +36,7 @@ impl Environment {
                     request,
                     request.sent_at + candidate.latency,
                 ),
-            background_race: has_overtaken_task && !late_calls.is_safe_method,
+            has_overtaken_task,
             // Work that outlasts the response may have read a live table before a change on one side,
             // and after it on the other.
             live_table_race: self.live_tables.get().is_some_and(|tables| {
@@ -44,9 +44,9 @@ impl Environment {
             }),
         };
         caveats.sandbox_stall = was_stalled || causes.stall || session.was_stalled.get();
-        caveats.background_race = has_overtaken_task
+        caveats.replay_race = has_overtaken_task
             || late_calls.find_overtaken_interval().is_some()
-            || session.has_raced_with_task.get();
+            || session.has_raced_write.get();
         caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
         causes
     }
@@ -59,12 +59,15 @@ impl Environment {
         kind: VerdictKind,
     ) {
         let VerdictKind::Inconclusive(reason) = kind else { return };
-        if reason == InconclusiveReason::ReplayRace {
+        if causes.has_overtaken_task {
             self.paced_routes.borrow_mut().insert(open_request.late_calls.route);
         }
         let session = &open_request.session;
         session.was_stalled.update(|is_set| is_set || causes.stall);
-        session.has_raced_with_task.update(|is_set| is_set || causes.background_race);
+        let has_raced = causes.has_overtaken_task || reason == InconclusiveReason::ReplayRace;
+        session
+            .has_raced_write
+            .update(|is_set| is_set || (has_raced && !open_request.late_calls.is_safe_method));
         session.has_raced_with_change.update(|is_set| is_set || causes.live_table_race);
     }
 

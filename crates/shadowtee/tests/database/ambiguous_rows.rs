@@ -29,3 +29,19 @@ fn a_request_that_overtakes_a_late_write_is_replayed_with_its_think_time() {
     fixture.replay_again("lagging");
     assert_eq!(fixture.wait_for_verdicts("2", 4), ["reader match"; 4]);
 }
+
+#[test]
+fn a_counter_that_sessions_change_in_another_order_is_no_mismatch_and_a_wrong_one_is() {
+    let fixture = RunFixture::start("replay.call_window = '2s'");
+    fixture.post("alone", &["/buy"]);
+    std::thread::sleep(Duration::from_secs(2));
+    fixture.post("first", &["/buy"]);
+    // The replay keeps this interval, which the candidate's first request outlasts.
+    std::thread::sleep(Duration::from_millis(800));
+    fixture.post("second", &["/buy"]);
+    fixture.wait_for_verdicts("1", 3);
+    fixture.replay_again("slow_faulty");
+    let mut verdicts = fixture.wait_for_verdicts("2", 3);
+    verdicts.retain(|verdict| verdict.ends_with(" mismatch"));
+    assert_eq!(verdicts, ["alone mismatch"]);
+}

@@ -32,6 +32,11 @@ QUERIES = {
     "/audit": rf"""SELECT FROM pg_sleep(:delay) \gset
                   INSERT INTO blobs SELECT {AUDIT_ID}, sum(price) FROM items""",
     "/audits": "SELECT count(*) FROM blobs",
+    # Returns the stock that is left. With HOLD_SECONDS, the session `first` buys after the others.
+    # The faulty variant is off by one for the session `alone`.
+    "/buy": rf"""SELECT FROM pg_sleep(:delay * (:'label' = 'first')::int) \gset
+                 UPDATE items SET price = price - 1
+                 RETURNING price + {SURCHARGE} * (:'label' = 'alone')::int""",
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset

@@ -43,7 +43,7 @@ pub(crate) fn format_table_name(table: &TableSchema) -> Cow<'_, str> {
 }
 
 /// Hashes the primary key, or every column of a table without one.
-fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
+pub(super) fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
     let has_key = table.columns.iter().any(|column| column.is_key);
     let key = table.columns.iter().zip(values).filter(|(column, _)| column.is_key || !has_key);
     let parts = key.map(|(_, value)| value.as_deref().unwrap_or("\0"));

@@ -4,6 +4,7 @@
 //! effect of a request on each row is compared, not its statements or transactions.
 
 mod fold;
+mod race;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(crate) use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
+pub(crate) use self::race::is_write_race;
 use crate::body::parse_json;
 use crate::findings::{Findings, Judgement};
 use crate::identifier::{
