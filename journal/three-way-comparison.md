@@ -100,11 +100,23 @@ the cause was a tokenized coupon code. A masked column spoils most requests that
 spoiled 2%. So columns are now suspects only above 25%, and the route's own inputs come first. It is
 still a guess from names.
 
-## Not done
+## Values that race between sessions
 
-A value that races between sessions can agree in the control and differ in the candidate by chance.
-Counting how often the control alone deviates would estimate that rate, but it would make a verdict
-depend on other requests. No service tested so far has such a field in a response.
+A stock level can agree in the control and differ in the candidate by chance. With two buyers whose order
+the candidate reverses, both were false mismatches.
+
+| Option | Result |
+|---|---|
+| Count how often the control alone deviates in the field | Rejected without building. It is a frequency threshold, and makes a verdict depend on unrelated requests. |
+| Excuse every request that updates a row together with another | Rejected without building. Popular products put many `pantry` checkouts in that class. It is kept for a status alone, which no column holds. |
+| Excuse a value if overlapping requests moved one column of one row through both sides' values | Chosen. An off-by-one in a request that overlaps no other stays a mismatch. |
+
+"Overlapping" cannot mean a commit during the request: the other request may commit before it on one side and after it
+on the other. So it is the other request's whole time, up to its last commit on either side.
+
+The rule can excuse a regression by coincidence, as when `2` becomes `3` while some counter does the same. The verdict
+therefore goes to the serial replay, where both sides have one order. A true race usually stays inconclusive there, since
+the other sessions' writes are missing and the control differs from production.
 
 ## The check on a loaded machine
 
@@ -128,8 +140,14 @@ value in the request that generated it.
 Accuracy on seed 2 was 99.995% before the rules against unverified matches. With them it is 99.910% on seed 1 and
 99.874% on seed 31, and no verdict is wrong.
 
-- Seed 1 has 74 `control_differs`. The `stripe` preset keeps `customer`, and the suggested policy tokenizes the column
-  that it comes from. It affects 2.85% of the checkouts, and why only those is not known. Tokenizing it in the preset is
-  untried. Seed 31 has none.
-- Seed 31 has 106 `ambiguous_call` in `checkout`, which propagates its context. All are 3 to 5 s into the run and have
-  no difference, so each was a possible owner of a call or connection without context. Which one is not known.
+- Seed 1 had 74 `control_differs`. The `stripe` preset keeps `customer`, and the suggested policy tokenized the column
+  that it comes from. By its name that column is kept, so a detector must have matched one of its sampled values. Those
+  are random and not seeded, which would explain why seed 31 had none. `policy check` knew that such fields are joined, and
+  `policy suggest` did not. Both now use one index, and the draft gives joined fields the strictest action. Tokenizing
+  `customer` in the preset would only have moved the break to every policy that keeps the column.
+- Seed 31 had 106 `ambiguous_call` in `checkout`, which propagates its context. The first guess was a late call that had
+  lost it. A 15-second run reproduced 44, and its gate gave the clue: 120 refusals of the undeclared host, and 119 requests
+  with one. hyper's pool races a new connection against an idle one, and keeps the loser. That connection sends nothing, so
+  the interceptor reported it after its 2 s timeout, without a context, and every write of that moment was a possible owner.
+  A connection without a request now belongs to nobody if that side has made HTTP calls to the same undeclared destination.
+  It is still counted, and each call is still its own request's mismatch.

@@ -1,0 +1,42 @@
+# A request and its session's background tasks
+
+## The problem
+
+A replay skips think time. The worker waited for a late call only 100 ms longer than production had, and then 10 to 100 ms
+for the task to store the answer. A process test flaked under load for that reason. Two deterministic cases showed wrong
+verdicts, both in a replay at full speed of a session with 1 s of think time:
+
+| Candidate | Before | Now |
+|---|---|---|
+| Stores the answer to its late call 0.4 s later than the control | 1 false mismatch | `match` |
+| Commits a late write 0.4 s later, and makes no call | 3 false mismatches in the 3 requests that follow | `match` |
+
+A live run hides both, because it receives requests at roughly the recorded pace.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Always reproduce think time | Rejected without building. A run that is behind could never catch up. |
+| Excuse every difference of a request that follows a late call | Rejected. In the example that is `GET /orders/{id}`, where a planted regression shows. |
+| Send a differing request again, later | Rejected. No request is retried on the same overlay. |
+| Excuse every request that was sent before an earlier one's late commit | Rejected. A service that writes an audit row 2 s after each request would never get a mismatch. |
+| Wait briefly, excuse only what got less time than production or overlapped the sides' commits, and settle that by a paced serial replay | Chosen. |
+
+Think time up to 100 ms is always reproduced after a late call, so that a client that does not pause needs no serial
+replay. Longer think time is paid only on a route that has had a difference without it.
+
+Waiting the whole `call_window` for a call is right for a slow task and ruinous for an omitted call: 32 slots and 5 s allow 6
+requests a second. So the first omission on a route brings the short deadline back for that route.
+
+## What went wrong on the way
+
+The serial replay first paced only the compared request, relative to the session's previous write. With a second write in
+between, that one overtook the task instead, and 2 of 3 verdicts stayed inconclusive. It now paces every request of the
+`call_window` before a compared one.
+
+## Where the verdict is decided
+
+The worker used to replace a finished mismatch with `sandbox_failed` or `stale_state`, and discard its differences. Races were
+reported as sandbox failures. All of these are now caveats that the comparator applies, so the differences stay in the
+verdict as unattributed.
