@@ -69,3 +69,13 @@ generated column. With the policy that `policy suggest` drafted, the row counts 
 schema dumps differed only by the replica identities and their event trigger, and none of its 999
 email addresses was in the snapshot's files. With an empty policy, a domain's check constraint
 refused a tokenized year, and the error named it.
+
+## A lost generation
+
+A fault test restarted the snapshot node on an empty disk. Each partition that needed a generation retried its fetch for
+ever, newer generations did not help, and the node would have cut none for a day, since the catalog still listed one.
+
+Marking a generation as lost in the catalog was considered. But loss differs by machine: a worker with a copy should keep
+using it, and a disk can come back. So each partition keeps its own list until it is reassigned, and only a definite answer
+counts: a missing file, a wrong length or a wrong checksum. An older generation is only staler. A newer one already has the
+session's writes, which a replay would repeat, so such a session is dropped.

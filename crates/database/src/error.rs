@@ -59,6 +59,14 @@ pub enum DatabaseError {
         /// What failed.
         reason: String,
     },
+    /// The snapshot's source does not have it, or has a damaged copy, so a retry would not help.
+    #[error("cannot get the snapshot {name}: {reason}")]
+    MissingSnapshot {
+        /// The snapshot's name.
+        name: String,
+        /// What the source answered.
+        reason: String,
+    },
     /// A snapshot could not be fetched from another machine.
     #[error("cannot fetch the snapshot {name}: {reason}")]
     Fetch {
@@ -67,6 +75,13 @@ pub enum DatabaseError {
         /// What failed.
         reason: String,
     },
+}
+
+impl DatabaseError {
+    /// Whether a snapshot is missing or damaged, rather than unreachable.
+    pub fn is_snapshot_lost(&self) -> bool {
+        matches!(self, Self::InvalidSnapshot { .. } | Self::MissingSnapshot { .. })
+    }
 }
 
 pub(crate) type Result<T, E = DatabaseError> = std::result::Result<T, E>;

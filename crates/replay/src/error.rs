@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use shadowtee_capture::{Epoch, Fingerprint, FormatError, RunId, Timestamp};
+use shadowtee_capture::{Epoch, Fingerprint, FormatError, GenerationId, RunId, Timestamp};
 use shadowtee_config::ConfigError;
 use shadowtee_log::LogError;
 use shadowtee_masking::KeyError;
@@ -63,6 +63,14 @@ pub enum ReplayError {
     /// The run has a database but no snapshot.
     #[error("no snapshot has the run's masking fingerprint; run `shadowtee snapshot create`")]
     NoGeneration,
+    /// A generation's snapshot is missing or damaged, here and at its source.
+    #[error("generation {generation} is lost: {cause}")]
+    GenerationLost {
+        /// The generation.
+        generation: GenerationId,
+        /// Why the snapshot is unusable.
+        cause: String,
+    },
     /// The partition has a new owner.
     #[error("epoch {own} is fenced by epoch {current}")]
     Fenced {

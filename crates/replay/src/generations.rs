@@ -33,13 +33,13 @@ pub(crate) fn filter_generations(
 }
 
 /// Returns the newest generation of `catalog` that precedes `timestamp`, or else the oldest.
-pub(crate) fn select_generation(
-    catalog: &[Generation],
+pub(crate) fn select_generation<'a>(
+    catalog: impl Iterator<Item = &'a Generation> + Clone,
     timestamp: Timestamp,
-) -> Option<&Generation> {
+) -> Option<&'a Generation> {
     let get_timestamp = |generation: &&Generation| generation.timestamp;
-    let preceding = catalog.iter().filter(|generation| generation.timestamp <= timestamp);
-    preceding.max_by_key(get_timestamp).or_else(|| catalog.iter().min_by_key(get_timestamp))
+    let preceding = catalog.clone().filter(|generation| generation.timestamp <= timestamp);
+    preceding.max_by_key(get_timestamp).or_else(|| catalog.min_by_key(get_timestamp))
 }
 
 pub(crate) struct Generations {

@@ -42,7 +42,7 @@ pub(crate) async fn replay_serially(
         let session = match sessions.continue_session(id, timestamp) {
             Continuation::SameSession(session) | Continuation::Rollover(Some(session)) => session,
             Continuation::Rollover(None) | Continuation::NewSession => {
-                let generation = select_generation(catalog, timestamp);
+                let generation = select_generation(catalog.iter(), timestamp);
                 let created = generations.create_session(generation, timestamp, false);
                 let session = Rc::new(created.0);
                 snapshot_timestamps.insert(id, created.1);

@@ -8,6 +8,7 @@ mod build;
 mod error;
 mod follower;
 mod generator;
+mod loss;
 mod masking;
 mod progress;
 mod schedule;
@@ -18,6 +19,7 @@ pub use crate::build::{ClusterClock, SnapshotBuilder};
 pub use crate::error::SnapshotError;
 pub use crate::follower::slot::{drop_slot, has_slot};
 pub use crate::generator::Generator;
+pub use crate::loss::LossDetector;
 pub use crate::progress::{Phase, Progress, ProgressReport};
 pub use crate::schedule::{CutReason, ScheduleInput, find_cut_reason, list_expired_generations};
 pub use crate::schema::{

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_capture::{Fingerprint, GenerationId, Timestamp};
 use shadowtee_cluster::{Generation, PartitionStatus};
 use shadowtee_config::SnapshotConfig;
 
@@ -12,6 +12,9 @@ pub enum CutReason {
     /// No generation has the active fingerprint.
     #[error("there is none for the active key and policy")]
     Missing,
+    /// The newest generation's files are missing or damaged.
+    #[error("the newest one is missing or damaged")]
+    Loss,
     /// The newest generation is older than `interval`.
     #[error("database.snapshot.interval has passed")]
     Interval,
@@ -35,6 +38,8 @@ pub struct ScheduleInput<'a> {
     pub partitions: Vec<&'a PartitionStatus>,
     /// [`Generator::has_diverged`](crate::Generator::has_diverged).
     pub has_diverged: bool,
+    /// A generation that this node cannot serve.
+    pub lost_generation: Option<GenerationId>,
 }
 
 /// Returns why a generation should be cut now, if it should.
@@ -47,6 +52,7 @@ pub fn find_cut_reason(config: &SnapshotConfig, input: &ScheduleInput<'_>) -> Op
         partition.is_over_quota && partition.generations.contains(&newest.id)
     };
     match input.now.duration_since(newest.timestamp) {
+        _ if input.lost_generation == Some(newest.id) => Some(CutReason::Loss),
         age if age >= config.interval => Some(CutReason::Interval),
         age if age < config.min_interval => None,
         _ if input.has_diverged => Some(CutReason::Divergence),
@@ -105,6 +111,7 @@ mod tests {
                 generations: &generations,
                 partitions: vec![&partition],
                 has_diverged,
+                lost_generation: Some(GenerationId(2)),
             };
             find_cut_reason(&config, &input)
         };

@@ -149,13 +149,26 @@ impl SnapshotStore {
     /// cancelled fetch is resumed by the next call.
     pub async fn get_snapshot(&self, generation: &Generation) -> Result<Snapshot> {
         let name = get_name(&generation.directory);
-        match (self.find_directory(generation), &generation.server_address) {
-            (Some(directory), _) => run_blocking(move || Snapshot::open(&directory)).await,
+        let (store, directory) = (self.clone(), self.find_directory(generation));
+        let open = move || directory.map_or(Ok(None), |path| store.open_or_discard(&path));
+        match (run_blocking(open).await?, &generation.server_address) {
+            (Some(snapshot), _) => Ok(snapshot),
             (None, Some(address)) => self.fetch_snapshot(name, address).await,
-            (None, None) => Err(transfer::to_fetch_error(
+            (None, None) => Err(transfer::to_missing_error(
                 name,
                 "it is not on this machine, and database.snapshot.address was not set when it was created",
             )),
+        }
+    }
+
+    /// Opens the snapshot in `directory`, or deletes it if it is a damaged copy.
+    fn open_or_discard(&self, directory: &Path) -> Result<Option<Snapshot>> {
+        match Snapshot::open(directory) {
+            Err(error) if directory.join(FETCHED_MARKER_FILE).exists() => {
+                tracing::warn!("fetching again: {error}");
+                self.remove_entry(directory).map(|()| None)
+            }
+            result => result.map(Some),
         }
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shadowtee_overlay::{PathContext, check_free_space, get_directory_size};
-use shadowtee_rpc::{Client, Method, Role, Router, Status, Transport, WithPayloads};
+use shadowtee_rpc::{CallError, Client, Method, Role, Router, Status, Transport, WithPayloads};
 
 use super::manifest::{compute_checksum, is_below_root};
 use super::*;
@@ -133,7 +133,7 @@ impl Fetch<'_> {
             }
         }
         let manifest = Manifest::decode(&encoded, self.name)
-            .map_err(|reason| to_fetch_error(self.name, reason))?;
+            .map_err(|reason| to_missing_error(self.name, reason))?;
         let data_directory = self.directory.join(DATA_DIRECTORY);
         for path in &manifest.directories {
             let path = data_directory.join(path);
@@ -177,7 +177,7 @@ impl Fetch<'_> {
             file.set_len(0).describe_path("truncate", &path)?;
         }
         let address = self.client.address();
-        Err(to_fetch_error(
+        Err(to_missing_error(
             self.name,
             format_args!("{:?} from {address} does not match its checksum", expected.path),
         ))
@@ -192,12 +192,19 @@ impl Fetch<'_> {
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
+                Err(error @ CallError::Status(Status::Rejected(_))) => {
+                    return Err(to_missing_error(self.name, error));
+                }
                 Err(error) => return Err(to_fetch_error(self.name, error)),
             }
         }
     }
 }
 
-pub(super) fn to_fetch_error(name: &str, reason: impl std::fmt::Display) -> DatabaseError {
+pub(super) fn to_missing_error(name: &str, reason: impl std::fmt::Display) -> DatabaseError {
+    DatabaseError::MissingSnapshot { name: name.into(), reason: reason.to_string() }
+}
+
+fn to_fetch_error(name: &str, reason: impl std::fmt::Display) -> DatabaseError {
     DatabaseError::Fetch { name: name.into(), reason: reason.to_string() }
 }

@@ -64,10 +64,16 @@ impl InstanceDatabase {
         let to_error = |error: DatabaseError| launcher.to_startup_error(&error);
         let base_cell = host.images.get_cell((run, generation.id, None));
         let open_image = async || {
-            let snapshot = host.snapshots.get_snapshot(generation).await?;
-            DatabaseImage::open(&snapshot, config, &host.get_overlay_root()).await
+            let snapshot = match host.snapshots.get_snapshot(generation).await {
+                Err(error) if error.is_snapshot_lost() => {
+                    let (generation, cause) = (generation.id, error.to_string());
+                    return Err(ReplayError::GenerationLost { generation, cause });
+                }
+                result => result.map_err(to_error)?,
+            };
+            DatabaseImage::open(&snapshot, config, &host.get_overlay_root()).await.map_err(to_error)
         };
-        let mut image = base_cell.get_or_try_init(open_image).await.map_err(to_error)?;
+        let mut image = base_cell.get_or_try_init(open_image).await?;
         let service = launcher.service;
         let migrated_cell = host.images.get_cell((run, generation.id, Some(service.name.clone())));
         if !service.config.migration_command.is_empty() {

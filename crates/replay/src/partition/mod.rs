@@ -14,7 +14,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{DropCounts, Timestamp};
+use shadowtee_capture::{DropCounts, GenerationId, Timestamp};
 use shadowtee_cluster::{Assignment, Generation, Pace, PartitionPhase, PartitionStatus};
 use shadowtee_log::{Commit, PartitionId, PartitionState};
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
@@ -75,6 +75,8 @@ struct Partition {
     lag_limit: RefCell<LagLimit>,
     sessions: RefCell<SessionTable<Session>>,
     generations: Generations,
+    /// The generations that an earlier attempt could not get.
+    lost_generations: Vec<GenerationId>,
     serial_routes: SerialRoutes,
     ambiguous_requests: AmbiguousRequests,
     unconfirmed_mismatches: UnconfirmedMismatches,
@@ -115,6 +117,7 @@ impl Partition {
             lag_limit: RefCell::new(LagLimit::new(replay.max_lag)),
             sessions: RefCell::new(SessionTable::new(replay.into())),
             generations: Generations::new(context.clone()),
+            lost_generations: Vec::new(),
             serial_routes: SerialRoutes::default(),
             ambiguous_requests: AmbiguousRequests::default(),
             unconfirmed_mismatches: UnconfirmedMismatches::default(),
@@ -150,6 +153,10 @@ impl Partition {
         self.context.spawn(self.clone().settle_ambiguous_requests());
         self.context.spawn(self.clone().confirm_mismatches());
         self.commit_results().await
+    }
+
+    fn is_available(&self, generation: &Generation) -> bool {
+        !self.lost_generations.contains(&generation.id)
     }
 
     fn get_id(&self) -> PartitionId {

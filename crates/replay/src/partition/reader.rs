@@ -167,7 +167,15 @@ impl Partition {
     pub(super) fn create_session(&self, started_at: Timestamp) -> (Session, Timestamp) {
         let is_caught_up = self.context.run.is_live && self.get_lag(started_at) < MAX_CAUGHT_UP_LAG;
         let plan = self.plan.borrow();
-        let generation = select_generation(&plan.generations, started_at);
-        self.generations.create_session(generation, started_at, is_caught_up)
+        let preferred = select_generation(plan.generations.iter(), started_at);
+        let available = plan.generations.iter().filter(|generation| self.is_available(generation));
+        let generation = select_generation(available, started_at).or(preferred);
+        let (session, snapshot_timestamp) =
+            self.generations.create_session(generation, started_at, is_caught_up);
+        // An older generation can replace a lost one. A newer one already has the session's writes.
+        if preferred.is_some_and(|preferred| preferred.timestamp < snapshot_timestamp) {
+            session.drop_reason.set(Some(DropReason::OverlayLost));
+        }
+        (session, snapshot_timestamp)
     }
 }

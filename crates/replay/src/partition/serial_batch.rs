@@ -40,7 +40,10 @@ impl Partition {
             name: format!("{}-{purpose}", self.context.name),
             log: self.log.clone(),
             slots: self.assignment.slots,
-            generations: self.plan.borrow().generations.clone(),
+            generations: (self.plan.borrow().generations.iter())
+                .filter(|generation| self.is_available(generation))
+                .cloned()
+                .collect(),
             captures: verdicts.map(|verdict| (verdict.capture_id, verdict.timestamp)).collect(),
         };
         batch.replay_in_thread().await.unwrap_or_else(|cause| {

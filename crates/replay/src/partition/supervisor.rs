@@ -115,6 +115,7 @@ impl Supervisor {
         let suspects = Rc::new(RefCell::new(Suspects::default()));
         let (mut last_cursor, mut attempt_count) = (None, 0);
         let (id, mut purge_margin) = (PartitionId { run, slots }, PurgeMargin::default());
+        let mut lost_generations = Vec::new();
         loop {
             let state = log.fetch_partition(id).await?;
             if state.epoch > epoch {
@@ -132,6 +133,7 @@ impl Supervisor {
             let (plan, status) = (self.plan.clone(), self.status.clone());
             let partition =
                 Partition::new(context.clone(), log.clone(), state, plan, status, suspects.clone());
+            let partition = Partition { lost_generations: lost_generations.clone(), ..partition };
             let partition = Rc::new(partition);
             // Dropping the set drops every task, and with them the sandboxes and the overlays.
             let tasks = LocalSet::new();
@@ -141,7 +143,14 @@ impl Supervisor {
             if suspects.borrow_mut().end_attempt(error.is_environment_failure()) {
                 attempt_count = 0;
             }
-            if !error.is_recoverable() || attempt_count >= MAX_ATTEMPT_COUNT {
+            if let ReplayError::GenerationLost { generation, .. } = error {
+                lost_generations.push(generation);
+                attempt_count = 0;
+                let catalog = &self.plan.borrow().generations;
+                if catalog.iter().all(|generation| lost_generations.contains(&generation.id)) {
+                    return Err(error);
+                }
+            } else if !error.is_recoverable() || attempt_count >= MAX_ATTEMPT_COUNT {
                 return Err(error);
             }
             tracing::warn!("starting again on new overlays: {}", format_error_chain(&error));

@@ -79,6 +79,11 @@ async fn fetches_resumes_repairs_and_expires_a_copy() {
         "50000|1250025000"
     );
 
+    // A copy that has lost a file is fetched again.
+    flip_bit(&original_table, 1000);
+    fs::remove_file(copy.get_data_directory().join(&table.path)).unwrap();
+    store.get_snapshot(&generation).await.unwrap().verify().unwrap();
+
     // A copy goes when the catalog has moved past it. An original never goes that way.
     let mut newer_generation = generation.clone();
     newer_generation.directory.set_file_name("29990101T000000Z-0");

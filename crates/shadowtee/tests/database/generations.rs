@@ -1,6 +1,9 @@
 //! Generations during a run, with every node as a real process.
 
+use std::fs;
+
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::cluster::wait_until;
 use crate::fixture::{assert_contains, find_files_containing, query_text};
@@ -120,4 +123,45 @@ fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everythin
         query_text(&fixture.production.connect().await, "TABLE pg_replication_slots").await
     });
     assert_eq!(slots, "");
+}
+
+#[test]
+fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
+    let mut fixture = RunFixture::start("");
+    let directory = fixture.cluster.path().to_owned();
+    let restart_node = |fixture: &mut RunFixture, damage: &dyn Fn()| {
+        assert!(fixture.cluster.stop_process("snapshot", Signal::TERM));
+        damage();
+        fixture.start_snapshot_node();
+    };
+    let remove_store = |name| fs::remove_dir_all(directory.join(name).join("snapshots")).unwrap();
+    fixture.wait_for_stderr("first", "generation 1 is ready");
+
+    // The worker has a copy of generation 1. It cannot get generation 2, which has a damaged file.
+    restart_node(&mut fixture, &|| remove_store("data"));
+    fixture.cluster.stop_process("first", Signal::KILL);
+    let second = fixture.wait_for_generation(2);
+    fixture.post("older", &["/visit", "/visit"]);
+    let damaged_path = second.directory.join("data/PG_VERSION");
+    restart_node(&mut fixture, &|| fs::write(&damaged_path, "99\n").unwrap());
+    fixture.wait_for_generation(3);
+    fixture.cluster.start_worker("second");
+    assert_eq!(fixture.wait_for_verdicts("1", 2), ["older match"; 2]);
+    fixture.wait_for_stderr("second", "generation 2 is lost");
+
+    // No machine has a generation that precedes this session.
+    assert!(fixture.cluster.stop_process("second", Signal::TERM));
+    fixture.post("orphan", &["/visit", "/visit"]);
+    restart_node(&mut fixture, &|| ["data", "worker-data"].into_iter().for_each(remove_store));
+    fixture.cluster.start_worker("first");
+    fixture.wait_for_generation(4);
+    fixture.post("newer", &["/visit"]);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    let ledger = &fixture.cluster.read_json(&["report"])["ledger"];
+    assert_eq!(
+        (&ledger["compared"], &ledger["dropped"]),
+        (&json!(3), &json!({ "overlay_lost": 2 }))
+    );
+    assert_eq!(fixture.list_verdicts("1").last().unwrap(), "newer match");
+    assert_eq!(fixture.list_generations().len(), 4);
 }

@@ -7,7 +7,8 @@ use shadowtee_cluster::{ClusterStatus, Generation};
 use shadowtee_database::SnapshotStore;
 use shadowtee_rpc::{Role, Server, Transport};
 use shadowtee_snapshot::{
-    Generator, ScheduleInput, SnapshotError, find_cut_reason, list_expired_generations,
+    Generator, LossDetector, ScheduleInput, SnapshotError, find_cut_reason,
+    list_expired_generations,
 };
 
 use super::create::{create_builder, get_database_config, register_snapshot};
@@ -33,6 +34,7 @@ pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
             admin,
             generator: generator.insert(start_generator(admin).await?),
             failed_at: None,
+            loss_detector: LossDetector::new(store.clone()),
         };
         let mut last_problem = String::new();
         loop {
@@ -87,6 +89,7 @@ struct Scheduler<'a> {
     admin: &'a Admin,
     generator: &'a mut Generator,
     failed_at: Option<Instant>,
+    loss_detector: LossDetector,
 }
 
 impl Scheduler<'_> {
@@ -110,6 +113,8 @@ impl Scheduler<'_> {
             return Ok(());
         }
         let workers = status.workers.iter().filter(|worker| worker.is_alive);
+        let fingerprint = status.fingerprint.context("no policy is active")?;
+        let newest = generations.iter().rfind(|generation| generation.fingerprint == fingerprint);
         let input = ScheduleInput {
             now: status
                 .shards
@@ -118,10 +123,13 @@ impl Scheduler<'_> {
                 .map(|shard| shard.now)
                 .max()
                 .context("no shard has a leader")?,
-            fingerprint: status.fingerprint.context("no policy is active")?,
+            fingerprint,
             generations: &generations,
             partitions: workers.flat_map(|worker| &worker.heartbeat.partitions).collect(),
             has_diverged: self.generator.has_diverged(),
+            lost_generation: newest
+                .filter(|newest| self.loss_detector.is_lost(newest))
+                .map(|newest| newest.id),
         };
         let Some(reason) = find_cut_reason(config, &input) else { return Ok(()) };
         tracing::info!("cutting a generation, because {reason}");
