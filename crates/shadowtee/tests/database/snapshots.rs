@@ -179,6 +179,7 @@ async fn verifies_productions_certificate_as_sslmode_says() {
         )
     };
     assert_eq!(connect("sslmode=prefer").await.unwrap(), "f");
+    connect("sslrootcert=system").await.unwrap_err();
     assert_contains(
         &connect("sslmode=require").await.unwrap_err().to_string(),
         "does not offer TLS",

@@ -58,6 +58,7 @@ impl Source {
                 other_parameters.push(parameter);
             }
         }
+        tls.validate()?;
         let mut config: tokio_postgres::Config = format!("{base}?{}", other_parameters.join("&"))
             .parse()
             .map_err(|error| format!("is invalid: {}", describe_sql_error(&error)))?;
@@ -200,6 +201,7 @@ mod tests {
             "postgres://reader:hunter2@db.test:port/shop",
             "postgres://reader:hunter2@db.test/shop?sslmode=maybe",
             "postgres://reader:hunter2@db.test/shop?unknown=1",
+            "postgres://reader:hunter2@db.test/shop?sslmode=prefer&sslrootcert=system",
         ] {
             let message = parse_source(url).err().unwrap().to_string();
             assert!(message.starts_with("database.source_url ") && !message.contains("hunter2"));

@@ -18,10 +18,9 @@ use tokio::net::TcpStream;
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 const SYSTEM_ROOTS: &str = "system";
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Mode {
     Disable,
-    #[default]
     Prefer,
     Require,
     VerifyCa,
@@ -39,7 +38,7 @@ const MODE_NAMES: [(&str, Mode); 6] = [
 
 #[derive(Clone, Default)]
 pub(super) struct TlsOptions {
-    mode: Mode,
+    mode: Option<Mode>,
     root_file: Option<String>,
     certificate_file: Option<String>,
     key_file: Option<String>,
@@ -51,7 +50,8 @@ impl TlsOptions {
         match name {
             "sslmode" => {
                 let entry = MODE_NAMES.iter().find(|entry| entry.0 == value);
-                self.mode = entry.ok_or_else(|| format!("has the unknown sslmode {value:?}"))?.1;
+                let entry = entry.ok_or_else(|| format!("has the unknown sslmode {value:?}"))?;
+                self.mode = Some(entry.1);
             }
             "sslrootcert" => self.root_file = Some(value.into()),
             "sslcert" => self.certificate_file = Some(value.into()),
@@ -61,9 +61,26 @@ impl TlsOptions {
         Ok(true)
     }
 
+    /// As in libpq, the system's roots make `verify-full` the default, and the only valid mode.
+    pub(super) fn validate(&self) -> Result<(), String> {
+        match self.has_system_roots() && self.get_mode() != Mode::VerifyFull {
+            true => Err("has sslrootcert=system, which needs sslmode=verify-full".into()),
+            false => Ok(()),
+        }
+    }
+
+    fn has_system_roots(&self) -> bool {
+        self.root_file.as_deref() == Some(SYSTEM_ROOTS)
+    }
+
+    fn get_mode(&self) -> Mode {
+        self.mode.unwrap_or(if self.has_system_roots() { Mode::VerifyFull } else { Mode::Prefer })
+    }
+
     /// Returns the same options as libpq's environment variables.
     pub(super) fn list_environment(&self) -> impl Iterator<Item = (&str, &str)> {
-        let mode_name = MODE_NAMES.iter().find(|entry| entry.1 == self.mode).map(|entry| entry.0);
+        let mode_name =
+            MODE_NAMES.iter().find(|entry| entry.1 == self.get_mode()).map(|entry| entry.0);
         [
             ("PGSSLMODE", mode_name),
             ("PGSSLROOTCERT", self.root_file.as_deref()),
@@ -79,7 +96,7 @@ impl TlsOptions {
         mut stream: TcpStream,
         host: &str,
     ) -> io::Result<Box<dyn Socket>> {
-        if self.mode == Mode::Disable {
+        if self.get_mode() == Mode::Disable {
             return Ok(Box::new(stream));
         }
         let config = self.create_client_config()?;
@@ -91,7 +108,7 @@ impl TlsOptions {
                 let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
                 Ok(Box::new(connector.connect(server_name, stream).await?))
             }
-            b'N' if self.mode == Mode::Prefer => Ok(Box::new(stream)),
+            b'N' if self.get_mode() == Mode::Prefer => Ok(Box::new(stream)),
             _ => Err(io::Error::other("the server does not offer TLS, which sslmode requires")),
         }
     }
@@ -101,8 +118,7 @@ impl TlsOptions {
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = Verifier {
             roots: self.load_roots()?,
-            checks_name: self.mode == Mode::VerifyFull
-                || self.root_file.as_deref() == Some(SYSTEM_ROOTS),
+            checks_name: self.get_mode() == Mode::VerifyFull,
             algorithms: provider.signature_verification_algorithms,
         };
         let builder = ClientConfig::builder_with_provider(provider)
@@ -124,7 +140,7 @@ impl TlsOptions {
     /// As in libpq, a root file turns verification on, whatever the mode.
     fn load_roots(&self) -> io::Result<Option<RootCertStore>> {
         let certificates = match self.root_file.as_deref() {
-            None if self.mode < Mode::VerifyCa => return Ok(None),
+            None if self.get_mode() < Mode::VerifyCa => return Ok(None),
             None => return Err(io::Error::other("this sslmode needs the parameter sslrootcert")),
             Some(SYSTEM_ROOTS) => rustls_native_certs::load_native_certs().certs,
             Some(path) => load_certificates(path)?,
