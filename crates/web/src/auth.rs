@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::Form;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum_extra::extract::CookieJar;
@@ -97,12 +97,22 @@ pub async fn require_token(
     }
 }
 
+/// Whether a page of another origin sent the request. SameSite cookies do not tell the ports of one
+/// host apart, and a browser sends `Sec-Fetch-Site` only over HTTPS or to `localhost`.
+fn is_foreign(headers: &HeaderMap) -> bool {
+    match (headers.get("sec-fetch-site"), headers.get(header::ORIGIN)) {
+        (Some(site), _) => site != "same-origin",
+        (None, Some(origin)) => {
+            let host = origin.to_str().ok().and_then(|origin| origin.split_once("://"));
+            host.zip(headers.get(header::HOST)).is_none_or(|((_, host), own_host)| own_host != host)
+        }
+        (None, None) => false,
+    }
+}
+
 /// Refuses a form that another origin submitted, and forbids scripts, frames and caching.
 pub async fn guard_browser(request: Request, next: Next) -> Response {
-    // SameSite cookies do not tell the ports of one host apart.
-    let is_foreign =
-        request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin");
-    let mut response = if is_foreign && !request.method().is_safe() {
+    let mut response = if is_foreign(request.headers()) && !request.method().is_safe() {
         PageError(StatusCode::FORBIDDEN, "The form came from another site.".into()).into_response()
     } else {
         next.run(request).await
@@ -152,4 +162,25 @@ pub async fn log_in(
 
 pub async fn log_out(cookies: CookieJar) -> (CookieJar, Redirect) {
     (cookies.remove(Cookie::build(COOKIE_NAME).path("/")), Redirect::to("/login"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_origin_decides_where_a_browser_sends_no_fetch_metadata() {
+        let check_origin = |origin| {
+            let fields = [(header::HOST, "ui.test:8080"), (header::ORIGIN, origin)];
+            is_foreign(
+                &fields
+                    .into_iter()
+                    .map(|(name, value)| (name, HeaderValue::from_static(value)))
+                    .collect(),
+            )
+        };
+        let origins =
+            ["http://ui.test:8080", "http://ui.test:9090", "http://other.test:8080", "null"];
+        assert_eq!(origins.map(check_origin), [false, true, true, true]);
+    }
 }
