@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use shadowtee_capture::{Capture, Failure, Outcome, Request};
+use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request};
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -14,7 +14,7 @@ use super::walk_side;
 use crate::body::{decode_message_body, parse_form};
 use crate::findings::Findings;
 use crate::identifier::{FieldName, SessionState};
-use crate::input::{CallAnswer, ObservedCall, Production};
+use crate::input::{CallAnswer, ObservedCall, Production, is_safe_method};
 use crate::judge::{Control, Judge, get_name};
 use crate::pairing::pair_elements;
 use crate::rules::Rules;
@@ -34,15 +34,28 @@ struct Call<'a> {
     label: Cow<'a, str>,
     request: &'a Request,
     tree: Value<'a>,
-    /// Whether the last attempt failed in a way that invites a retry.
+    /// Whether every attempt failed in a way that invites a retry.
     has_failed: bool,
+    /// Whether the provider may have executed an attempt that failed.
+    is_uncertain: bool,
 }
 
 /// A caller that closes a call after a successful head has no reason to repeat it.
-fn is_retryable(outcome: &Outcome) -> bool {
-    let response = outcome.received_response();
+fn is_retryable(Exchange { request, outcome }: &Exchange) -> bool {
     outcome.failure() == Some(Failure::Reset)
-        || response.is_none_or(|response| matches!(response.status, 408 | 429 | 500..))
+        || outcome.received_response().is_none_or(|response| {
+            matches!(response.status, 408 | 429 | 500..)
+                // The first attempt with this key is still running.
+                || (response.status == 409 && get_idempotency_key(request).is_some())
+                || response.headers.get("stripe-should-retry") == Some(b"true")
+        })
+}
+
+fn is_uncertain(outcome: &Outcome) -> bool {
+    match outcome.failure() {
+        Some(failure) => failure != Failure::ConnectFailed,
+        None => outcome.received_response().is_some_and(|response| response.status >= 500),
+    }
 }
 
 /// Returns the header value by which a provider recognizes a retry of `request`.
@@ -62,24 +75,37 @@ fn build_tree(request: &Request) -> Value<'_> {
     ])
 }
 
-/// Folds each retry into its call. An attempt is a retry if it repeats an earlier one with the same
-/// idempotency key, or, without a key, repeats one that failed.
+/// Folds each retry into its call. An attempt has the recording that answered it, if any. It is a
+/// retry if it repeats an earlier one with the same idempotency key, or, without a key, repeats one
+/// that failed. The exception is an attempt that production did not make and that may execute an
+/// uncertain call a second time.
 fn fold_retries<'a>(
-    attempts: impl Iterator<Item = (Cow<'a, str>, &'a Request, bool)>,
+    attempts: impl Iterator<Item = (Cow<'a, str>, &'a Request, Option<&'a Exchange>)>,
 ) -> Vec<Call<'a>> {
     let mut calls = Vec::<Call>::new();
-    for (label, request, has_failed) in attempts {
+    for (label, request, recording) in attempts {
         let key = get_idempotency_key(request);
+        let has_failed = recording.is_none_or(is_retryable);
+        let is_uncertain = recording.is_some_and(|recording| is_uncertain(&recording.outcome));
+        let may_repeat = recording.is_some()
+            || is_safe_method(&request.method)
+            || matches!(&*request.method, "PUT" | "DELETE");
         let original = calls.iter_mut().rev().find(|call| {
-            (call.has_failed || key.is_some())
+            (key.is_some() || (call.has_failed && (may_repeat || !call.is_uncertain)))
                 && (&call.request.target, &call.request.body) == (&request.target, &request.body)
                 && (&call.request.method, &call.request.authority)
                     == (&request.method, &request.authority)
                 && get_idempotency_key(call.request) == key
         });
         match original {
-            Some(call) => call.has_failed &= has_failed,
-            None => calls.push(Call { label, request, tree: build_tree(request), has_failed }),
+            Some(call) => {
+                call.has_failed &= has_failed;
+                call.is_uncertain |= is_uncertain;
+            }
+            None => {
+                let tree = build_tree(request);
+                calls.push(Call { label, request, tree, has_failed, is_uncertain });
+            }
         }
     }
     calls
@@ -131,19 +157,20 @@ pub(crate) fn compare_calls(
     }
     let labels: Vec<_> =
         recordings.iter().map(|call| format_label(&call.exchange.request, &call.route)).collect();
-    let expected = fold_retries(recordings.iter().zip(&labels).map(|(call, label)| {
-        (label.into(), &call.exchange.request, is_retryable(&call.exchange.outcome))
-    }));
+    let expected = fold_retries(
+        recordings
+            .iter()
+            .zip(&labels)
+            .map(|(call, label)| (label.into(), &call.exchange.request, Some(&call.exchange))),
+    );
     let [candidate_calls, control_calls] = [Some(candidate), control].map(|side| {
         let (calls, refusals) = side?;
         let attempts = calls.iter().filter_map(|ObservedCall { request, answer }| match *answer {
             CallAnswer::Shared => None,
-            CallAnswer::Recording(index) if index < recordings.len() => Some((
-                Cow::from(&labels[index]),
-                request,
-                is_retryable(&recordings[index].exchange.outcome),
-            )),
-            _ => Some((find_label(request, recordings, &labels), request, true)),
+            CallAnswer::Recording(index) if index < recordings.len() => {
+                Some((Cow::from(&labels[index]), request, Some(&recordings[index].exchange)))
+            }
+            _ => Some((find_label(request, recordings, &labels), request, None)),
         });
         Some((fold_retries(attempts), refusals))
     });
@@ -253,6 +280,7 @@ mod tests {
             let body_duration = Default::default();
             Outcome::Partial(PartialResponse { response, failure, body_duration }.into())
         });
-        assert_eq!(outcomes.each_ref().map(is_retryable), [false, true, true]);
+        let exchanges = outcomes.map(|outcome| Exchange { request: Request::default(), outcome });
+        assert_eq!(exchanges.each_ref().map(is_retryable), [false, true, true]);
     }
 }

@@ -26,13 +26,28 @@ fn a_retry_is_not_a_second_charge() {
 }
 
 #[test]
+fn an_added_retry_without_a_key_is_a_second_charge_if_the_first_may_have_succeeded() {
+    let repeated = "mismatch; POST pay.test/charges repeated";
+    assert_eq!(describe(&[("", 504)], &[("", 0), ("", 0), ("", 0)]), repeated);
+    assert_eq!(describe(&[("a", 504)], &[("a", 0), ("a", 0)]), "match");
+    assert_eq!(describe(&[("", 429)], &[("", 0), ("", 0)]), "match");
+    let read = |count| {
+        (0..count).fold(respond_ok("{}"), |side, _| side.with_attempt("GET /menu", "", "", 504))
+    };
+    assert_eq!(Session::new().describe("POST /a", [1, 1, 2].map(read)), "match");
+}
+
+#[test]
 fn missing_extra_and_abandoned_calls_are_mismatches() {
     assert_eq!(describe(&[("", 200)], &[]), "mismatch; POST pay.test/charges missing");
     assert_eq!(describe(&[], &[("", 0)]), "mismatch; POST pay.test/charges extra");
-    assert_eq!(
-        describe(&[("a", 503), ("a", 200)], &[("a", 0)]),
-        "mismatch; POST pay.test/charges missing"
-    );
+    // A provider also asks for a retry with 409 for a key in use, and with a header whatever the status.
+    for status in [503, 409, SHOULD_RETRY_STATUS] {
+        assert_eq!(
+            describe(&[("a", status), ("a", 200)], &[("a", 0)]),
+            "mismatch; POST pay.test/charges missing"
+        );
+    }
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub struct Behavior {
     ambiguous_tables: Vec<Arc<TableSchema>>,
 }
 
+/// A recorded call with this status has the header `Stripe-Should-Retry: true`.
+pub const SHOULD_RETRY_STATUS: u16 = 424;
+
 pub fn respond(status: u16, body: &str) -> Behavior {
     let content_type = if body.starts_with(['{', '[']) { "application/json" } else { "text/html" };
     build_behavior(status, content_type, body)
@@ -252,10 +255,11 @@ impl Session {
         let exchange = Exchange { request, outcome: production.outcome };
         let capture = self.build_capture(Direction::Inbound, exchange);
         let to_recording = |(request, status)| {
-            self.build_capture(
-                Direction::Outbound,
-                Exchange { request, outcome: respond(status, "{}").outcome },
-            )
+            let mut answer = respond(status, "{}");
+            if status == SHOULD_RETRY_STATUS {
+                answer = answer.with_header("stripe-should-retry", "true");
+            }
+            self.build_capture(Direction::Outbound, Exchange { request, outcome: answer.outcome })
         };
         let calls: Vec<_> = production.calls.into_iter().map(to_recording).collect();
         let effects = [&candidate, &control].map(|side| side.observe(&calls));

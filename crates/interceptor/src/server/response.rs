@@ -92,8 +92,8 @@ fn convert_fields(fields: &Headers) -> HeaderMap {
     converted
 }
 
-/// The status is 501, which clients treat as a failure and most retry policies exclude. For gRPC
-/// it is `UNIMPLEMENTED`.
+/// The status is 501, which clients treat as a failure and most retry policies exclude. Stripe's
+/// SDKs retry it for over a second unless a header forbids that. For gRPC it is `UNIMPLEMENTED`.
 pub(super) fn build_refusal(
     reason: RefusalReason,
     destination: &Endpoint,
@@ -111,7 +111,23 @@ pub(super) fn build_refusal(
         response.body_mut().data = body.to_string().into();
         *response.status_mut() = StatusCode::NOT_IMPLEMENTED;
         fields.push("content-type", b"application/json");
+        fields.push("stripe-should-retry", b"false");
     }
     *response.headers_mut() = convert_fields(&fields);
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_tells_stripe_sdks_not_to_retry() {
+        let response = build_refusal(
+            RefusalReason::NoRecording,
+            &Endpoint::parse("pay.test:443", None).unwrap(),
+            false,
+        );
+        assert_eq!(response.headers()["stripe-should-retry"], "false");
+    }
 }
