@@ -48,6 +48,8 @@ pub enum RowOperation {
     Delete,
     /// Removed every row of the table. Has no values.
     Truncate,
+    /// Stands for the table's changes past the size limit of a transaction. Has no values.
+    Omitted,
 }
 
 /// One committed change.
@@ -61,4 +63,11 @@ pub struct RowChange {
     pub old_values: Vec<ColumnValue>,
     /// The row after the change, one value per column, or empty if there is no row.
     pub new_values: Vec<ColumnValue>,
+}
+
+impl RowChange {
+    /// Creates a change of `table` as a whole.
+    pub fn without_values(table: Arc<TableSchema>, operation: RowOperation) -> Self {
+        Self { table, operation, old_values: Vec::new(), new_values: Vec::new() }
+    }
 }

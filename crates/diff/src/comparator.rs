@@ -260,6 +260,8 @@ impl Comparator {
         let mut list = self.compare_effects(session, &mut pending, candidate, control);
         let has_unverified_rows = control.is_some_and(|control| {
             track_divergence(session, &pending, &list.findings, [candidate, control])
+                || candidate.has_omitted_rows()
+                || control.has_omitted_rows()
         });
         let own_rows = control.into_iter().chain([candidate]).flat_map(|side| &side.rows).flatten();
         caveats.replay_race |= is_write_race(&list.findings, own_rows, concurrent_rows);

@@ -127,6 +127,7 @@ fn format_change(change: &RowChange) -> String {
         RowOperation::Update => "UPDATE",
         RowOperation::Delete => "DELETE",
         RowOperation::Truncate => "TRUNCATE",
+        RowOperation::Omitted => "OMITTED",
     };
     format!(
         "{operation} {} {}",

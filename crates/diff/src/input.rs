@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shadowtee_capture::{Capture, Outcome, Request, RowChange, TableSchema};
+use shadowtee_capture::{Capture, Outcome, Request, RowChange, RowOperation, TableSchema};
 use shadowtee_masking::{Direction, Masker, REDACTED_TEXT};
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
@@ -114,6 +114,12 @@ pub struct Effects {
     /// The tables in which a change, on either side, could belong to this request or to another.
     /// Only the candidate's list is read.
     pub ambiguous_tables: Vec<Arc<TableSchema>>,
+}
+
+impl Effects {
+    pub(crate) fn has_omitted_rows(&self) -> bool {
+        self.rows.iter().flatten().any(|change| change.operation == RowOperation::Omitted)
+    }
 }
 
 /// An outbound call of the candidate or the control.

@@ -4,18 +4,19 @@ mod clock;
 mod tables;
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
-use shadowtee_capture::RowChange;
+use shadowtee_capture::{RowChange, RowOperation};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
 pub use self::clock::ClockReading;
 use self::tables::Tables;
 use crate::Server;
-use crate::decoding::{Message, parse_message};
+use crate::decoding::{Message, TableName, parse_message};
 use crate::error::{Result, SqlContext};
 use crate::replication::{Lsn, ReplicationConnection, ReplicationEvent};
 use crate::server_log::{BARRIER_MESSAGE, ServerLog};
@@ -32,10 +33,8 @@ pub struct Transaction {
     /// When it committed: after the service sent `COMMIT`, and before it got the answer. It is
     /// wrong if the wall clock was stepped since the stream opened: see [`ClockReading::find_step`].
     pub committed_at: Instant,
-    /// Its changes, in order.
+    /// Its changes, in order. Past 16 MiB, one [`RowOperation::Omitted`] stands for each table's.
     pub changes: Vec<RowChange>,
-    /// The number of further changes, which were discarded because the transaction exceeded 16 MiB.
-    pub omitted_change_count: u64,
 }
 
 /// The result of [`ChangeStream::read_committed`].
@@ -69,7 +68,7 @@ pub struct ChangeStream {
 #[derive(Default)]
 struct OpenTransaction {
     changes: Vec<RowChange>,
-    omitted_change_count: u64,
+    omitted_tables: HashSet<TableName<'static>>,
     byte_count: usize,
 }
 
@@ -176,8 +175,15 @@ impl ChangeStream {
         let transaction = &mut self.open_transaction;
         match message {
             Message::Begin | Message::Marker { .. } => {}
-            Message::Row(_) | Message::Truncate(_) if transaction.byte_count >= MAX_BATCH_BYTES => {
-                transaction.omitted_change_count += 1;
+            Message::Row(row) if transaction.byte_count >= MAX_BATCH_BYTES => {
+                let name = row.table.to_static();
+                if !transaction.omitted_tables.contains(&name) {
+                    let change = self.tables.convert_row(&self.client, row).await?;
+                    transaction.changes.extend(change.map(|change| {
+                        RowChange::without_values(change.table, RowOperation::Omitted)
+                    }));
+                    transaction.omitted_tables.insert(name);
+                }
             }
             Message::Row(row) => {
                 transaction.changes.extend(self.tables.convert_row(&self.client, row).await?);
@@ -189,15 +195,12 @@ impl ChangeStream {
                 transaction.byte_count += byte_count;
             }
             Message::Commit { id, time } => {
-                let OpenTransaction { changes, omitted_change_count, byte_count } =
-                    std::mem::take(transaction);
+                let OpenTransaction { changes, byte_count, .. } = std::mem::take(transaction);
                 self.committed_position = position;
                 self.batch_bytes += byte_count;
                 if !changes.is_empty() {
                     let committed_at = self.clock.convert_time(time);
-                    let transaction =
-                        Transaction { id, committed_at, changes, omitted_change_count };
-                    self.transactions.push(transaction);
+                    self.transactions.push(Transaction { id, committed_at, changes });
                 }
             }
         }

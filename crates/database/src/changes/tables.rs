@@ -55,13 +55,7 @@ impl Tables {
         let mut changes = Vec::new();
         for name in names {
             let table = Table::read(client, name).await?.schema;
-            let (old_values, new_values) = (Vec::new(), Vec::new());
-            changes.push(RowChange {
-                table,
-                operation: RowOperation::Truncate,
-                old_values,
-                new_values,
-            });
+            changes.push(RowChange::without_values(table, RowOperation::Truncate));
         }
         // A partitioned table is listed together with its partitions.
         changes

@@ -223,3 +223,16 @@ fn a_value_that_a_concurrent_write_explains_is_no_mismatch() {
         assert_eq!(describe(&sales[..1], control, candidate), expected);
     }
 }
+
+#[test]
+fn a_transaction_past_the_size_limit_never_matches_and_its_cut_is_no_difference() {
+    let rows = [("items", "id=1,n=0", "id=1,n=1"), ("items", "id=2,n=0", "id=2,n=1")];
+    let describe =
+        |control, candidate| Session::new().describe("POST /a", [write(&[]), control, candidate]);
+    let write_cut = |count: usize| write(&rows[..count]).with_omitted_rows();
+    assert_eq!(describe(write_cut(2), write_cut(2)), "unverified_rows");
+    assert_eq!(describe(write_cut(1), write_cut(2)), "unverified_rows");
+    assert_eq!(describe(write(&rows), write_cut(1)), "unverified_rows");
+    assert_eq!(describe(write(&rows[..1]), write_cut(2)), "mismatch; items update extra");
+    assert_eq!(describe(write_cut(2), write(&rows[..1])), "mismatch; items update missing");
+}

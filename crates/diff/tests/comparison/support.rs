@@ -142,6 +142,13 @@ impl Behavior {
         self
     }
 
+    /// Says that further changes of the table that was written last exceeded the size limit.
+    pub fn with_omitted_rows(mut self) -> Self {
+        let table = self.rows.last().unwrap().table.clone();
+        self.rows.push(RowChange::without_values(table, RowOperation::Omitted));
+        self
+    }
+
     /// Marks the change that was added last as one that may be another request's.
     pub fn with_ambiguous_row(mut self) -> Self {
         self.ambiguous_tables.extend(self.rows.last().map(|row| row.table.clone()));

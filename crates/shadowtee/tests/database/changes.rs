@@ -168,10 +168,10 @@ async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
     client.batch_execute("DELETE FROM parts WHERE day = 0").await.unwrap();
     let batch = stream.read_committed().await.unwrap();
     let [transaction] = &batch.transactions[..] else { panic!() };
-    assert_eq!(
-        (transaction.changes.len(), transaction.omitted_change_count, batch.caught_up_at),
-        (16, 4, None)
-    );
+    let mut expected_changes = vec!["Insert cache () (<1048576>)"; 16];
+    expected_changes.push("Omitted cache () ()");
+    assert_eq!(Vec::from_iter(transaction.changes.iter().map(format_change)), expected_changes);
+    assert_eq!(batch.caught_up_at, None);
     assert_eq!(read_transactions(&mut stream).await, ["Delete parts (0) ()"]);
 
     // A crashed backend ends the server, and the stream says so.

@@ -87,7 +87,15 @@ impl RowComparison<'_> {
             row.map(|row| row.table.columns.iter().filter(|column| column.is_foreign_key).count())
         });
         let mut pairs = Vec::new();
-        for group in groups {
+        for group @ (schema, name, operation) in groups {
+            if operation == RowOperation::Omitted {
+                continue;
+            }
+            // The omitted changes may have written a row that seems to be missing, or changed one again.
+            let [is_left_complete, is_right_complete] = [&control, &candidate].map(|rows| {
+                let omitted_group = (schema, name, RowOperation::Omitted);
+                rows.binary_search_by_key(&omitted_group, Row::get_group).is_err()
+            });
             let [left, right] = [&control, &candidate].map(|rows| {
                 let start = rows.partition_point(|row| row.get_group() < group);
                 &rows[start..rows.partition_point(|row| row.get_group() <= group)]
@@ -100,10 +108,14 @@ impl RowComparison<'_> {
             });
             for (left, right) in pairing.pairs.iter().map(|&(from, to)| (left[from], right[to])) {
                 self.learn_keys(&left, &right);
-                pairs.push((left, right));
+                pairs.extend((is_left_complete && is_right_complete).then_some((left, right)));
             }
-            pairing.missing.iter().for_each(|&index| self.report_row(Side::Control, &left[index]));
-            pairing.extra.iter().for_each(|&index| self.report_row(Side::Candidate, &right[index]));
+            for &index in pairing.missing.iter().filter(|_| is_right_complete) {
+                self.report_row(Side::Control, &left[index]);
+            }
+            for &index in pairing.extra.iter().filter(|_| is_left_complete) {
+                self.report_row(Side::Candidate, &right[index]);
+            }
         }
         pairs.iter().for_each(|(left, right)| self.compare_rows(left, right));
     }
