@@ -221,7 +221,8 @@ impl Agent {
         self.refused_tees.retain_mut(|(reader, _)| !reader.poll_exit());
         // A shard must hear from an idle producer before it fences it, and before it closes the
         // timestamps since the last append.
-        let silence_limit = self.storage.producer_timeout.min(self.storage.closing_lag);
+        let (shard_map, closing_lag) = (self.log.shard_map(), self.storage.closing_lag);
+        let silence_limit = self.storage.producer_timeout.min(closing_lag);
         let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(silence_limit / 4);
         loop {
             let reader = match self.listener.accept() {
@@ -235,7 +236,7 @@ impl Agent {
                 reader.set_config(&settings.capture);
             }
             self.producers.remove(&id);
-            match Producer::attach(reader, self.log.shard_map(), heartbeat_interval) {
+            match Producer::attach(reader, shard_map, closing_lag, heartbeat_interval) {
                 Ok(producer) => drop(self.producers.insert(id, producer)),
                 Err(refused) => self.refused_tees.push(*refused),
             }
@@ -259,12 +260,9 @@ impl Agent {
             }
         }
         let now = Instant::now();
-        let pressures = self
-            .producers
-            .values()
-            .map(|producer| producer.get_pressure(now, self.storage.closing_lag));
+        let pressures = self.producers.values().map(|producer| producer.get_pressure(now));
         let keep_ratio = self.shed_controller.update(now, pressures.fold(0.0, f64::max));
-        self.producers.values().for_each(|producer| producer.reader.set_keep_ratio(keep_ratio));
+        self.producers.values().for_each(|producer| producer.set_keep_ratio(keep_ratio));
 
         let factor = if fill_ratio > TARGET_FILL_RATIO { 0.5 } else { 1.25 };
         let max_interval = MAX_POLL_INTERVAL.min(self.storage.closing_lag / 10);

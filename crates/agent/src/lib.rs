@@ -15,6 +15,7 @@ mod report;
 #[allow(unsafe_code)]
 mod scheduling;
 mod sender;
+mod shedding;
 
 pub use crate::agent::{Agent, AgentError};
 pub use crate::hardening::{harden_process, lower_thread_priority, protect_memory};

@@ -49,6 +49,7 @@ pub(crate) struct Producer {
     outbox: Outbox<AgentRegion, Accounts>,
     pub reader: TeeReader,
     shard_map: ShardMap,
+    closing_lag: Duration,
     reporter: Reporter,
     senders: Vec<Sender>,
     /// Every request that the tee had finished or dropped by this time is queued or counted.
@@ -63,6 +64,7 @@ impl Producer {
     pub fn attach(
         mut reader: TeeReader,
         shard_map: ShardMap,
+        closing_lag: Duration,
         heartbeat_interval: Duration,
     ) -> Result<Self, Box<(TeeReader, String)>> {
         let shard_count = shard_map.shard_count.into();
@@ -83,8 +85,9 @@ impl Producer {
             outbox,
             reader,
             shard_map,
+            closing_lag,
             reporter: Reporter::new(Instant::now(), heartbeat_interval),
-            senders: vec![Sender::default(); shard_count],
+            senders: vec![Sender::new(closing_lag); shard_count],
             complete_through: Timestamp(0),
         };
         if producer.outbox.get_inbound_counts().len() != shard_count {
@@ -98,7 +101,7 @@ impl Producer {
         tracing::info!(tee = self.reader.name(), "the log was replaced; counting from zero");
         self.outbox.state.reset(self.reader.read_counters());
         self.outbox.reset(self.senders.len());
-        self.senders.fill(Sender::default());
+        self.senders.fill(Sender::new(self.closing_lag));
         self.large_results.clear();
         self.reporter.reset();
     }
@@ -310,8 +313,10 @@ impl Producer {
             self.outbox.commit();
             delay = Duration::from_nanos(read_monotonic_clock().0.saturating_sub(enqueued_at.0));
         }
-        sender.record_success(now, delay, queued_bytes - self.outbox.get_queued_bytes(shard_index));
-        sender.max_batch_bytes = Some(reply.max_batch_bytes);
+        let remaining_bytes = self.outbox.get_queued_bytes(shard_index);
+        let byte_count = queued_bytes - remaining_bytes;
+        sender.shedder.record_acknowledgement(now, delay, byte_count, remaining_bytes);
+        sender.record_success(reply.max_batch_bytes);
         if reply.is_fenced {
             sender.reported_version = 0;
         } else if let Some(version) = result.report_version {
@@ -319,21 +324,23 @@ impl Producer {
         }
     }
 
-    /// Returns how close the producer is to losing copies, from 0 to 1.
-    pub fn get_pressure(&self, now: Instant, closing_lag: Duration) -> f64 {
-        let (mut delay, mut queued_bytes) = (Duration::ZERO, 0);
-        for (shard_index, sender) in self.senders.iter().enumerate() {
-            if let Some(standing_delay) =
-                sender.get_standing_delay(now, self.outbox.get_queued_bytes(shard_index))
-            {
-                delay = delay.max(standing_delay);
-                queued_bytes += self.outbox.get_queued_bytes(shard_index);
-            }
-        }
+    /// Returns how close the ring or the queues' shared memory is to losing copies, from 0 to 1.
+    pub fn get_pressure(&self, now: Instant) -> f64 {
+        let senders = self.senders.iter().enumerate();
+        let queued_bytes: usize = senders
+            .filter(|(_, sender)| sender.shedder.is_shard_up(now))
+            .map(|(shard_index, _)| self.outbox.get_queued_bytes(shard_index))
+            .sum();
         let queue_fill =
             queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
-        let lateness = (delay + self.reader.get_backlog_age()).div_duration_f64(closing_lag);
+        let lateness = self.reader.get_backlog_age().div_duration_f64(self.closing_lag);
         self.reader.get_fill_ratio().max(queue_fill).max(lateness).min(1.0)
+    }
+
+    /// Makes the tee keep `host_ratio` of the sessions, and fewer of an overloaded shard's.
+    pub fn set_keep_ratio(&self, host_ratio: f64) {
+        let shard_ratios = self.senders.iter().map(|sender| sender.shedder.keep_ratio());
+        self.reader.set_keep_ratios(shard_ratios.map(|ratio| ratio.min(host_ratio)));
     }
 
     /// Whether the tee has its configuration and a lease.

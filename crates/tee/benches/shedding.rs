@@ -48,7 +48,7 @@ fn simulate_overload(is_shedding: bool) -> (f64, f64) {
         now += STEP;
         for ((_, reader), controller) in &mut hosts {
             if is_shedding {
-                reader.set_keep_ratio(controller.update(now, reader.get_fill_ratio()));
+                reader.set_keep_ratios([controller.update(now, reader.get_fill_ratio())]);
             }
             let limit = if step_index == STEP_COUNT {
                 usize::MAX

@@ -5,7 +5,9 @@ mod support;
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use shadowtee_capture::{CallContext, DropReason, IneligibleReason, RawOrigin, SessionHash};
+use shadowtee_capture::{
+    CallContext, DropReason, IneligibleReason, RawOrigin, SessionHash, ShardId, ShardMap,
+};
 use shadowtee_config::{CaptureConfig, SampleRamp, SessionKey};
 use shadowtee_tee::CopyOutcome::{self, Dropped, Ineligible, Published};
 use shadowtee_tee::Direction::{Inbound, Outbound};
@@ -90,7 +92,7 @@ fn gateways_agree_on_the_sessions_that_they_sample_and_shed() {
     let config = CaptureConfig { sample_ratio: 0.5, ..build_config() };
     let [sampled, lightly_shed, heavily_shed] = [1.0, 0.5, 0.2].map(|keep_ratio| {
         let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
-        reader.set_keep_ratio(keep_ratio);
+        reader.set_keep_ratios([keep_ratio]);
         let customers = list_copied_customers(&tee, &mut reader);
         assert!((customers.len() as f64 - 1000.0 * keep_ratio).abs() < 60.0, "{}", customers.len());
         let counters = reader.read_counters().inbound;
@@ -99,6 +101,19 @@ fn gateways_agree_on_the_sessions_that_they_sample_and_shed() {
         customers
     });
     assert!(heavily_shed.is_subset(&lightly_shed) && lightly_shed.is_subset(&sampled));
+}
+
+#[test]
+fn each_shard_has_its_own_shed_threshold() {
+    let (tee, reader) = TestAgent::start().start_tee(&build_config(), RING_BYTES);
+    reader.set_keep_ratios([1.0, 0.0, 1.0]);
+    for customer in (0..100).map(|index| index.to_string()) {
+        let copy = copy_exchange(&tee, Inbound, "/", &[("x-customer", &customer)], b"");
+        let slot = SessionHash::from_key(customer.as_bytes()).slot();
+        let is_shed = ShardMap { shard_count: 3 }.get_shard(slot) == ShardId(1);
+        let expected = if is_shed { Dropped(DropReason::SessionShed) } else { Published };
+        assert_eq!(copy.outcome(), Some(expected), "customer {customer}");
+    }
 }
 
 #[test]
@@ -136,7 +151,7 @@ fn calls_share_the_fate_of_their_request_unless_they_are_context_free() {
     assert!(captures[1].origin == RawOrigin::Call(context));
     assert!(captures[2].origin == RawOrigin::UncorrelatedCall);
 
-    reader.set_keep_ratio(0.0);
+    reader.set_keep_ratios([0.0]);
     let shed_request = copy_exchange(&tee, Inbound, "/", &[], b"");
     assert_eq!(
         send_call(&tee, &shed_request, "/charges").outcome(),
@@ -185,7 +200,7 @@ fn a_drop_names_its_session_until_the_queue_is_full() {
     reader.set_lease_limit(0);
     assert_eq!(send("unleased", b""), Dropped(DropReason::NoLease));
     reader.set_lease_limit(u64::MAX);
-    reader.set_keep_ratio(0.0);
+    reader.set_keep_ratios([0.0]);
     assert_eq!(send_request(&tee, "/without-session"), Dropped(DropReason::SessionShed));
     assert_eq!(send("shed", b""), Dropped(DropReason::SessionShed));
     let sessions = (0..).map_while(|position| Some(reader.get_dropped_request(position)?.session));

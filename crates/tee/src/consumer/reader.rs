@@ -232,10 +232,14 @@ impl TeeReader {
         self.segment.header().settings.lease_limit.store(limit, Release);
     }
 
-    /// Sets the share of sampled sessions that the tee keeps, from 0 to 1. It starts at 1.
-    pub fn set_keep_ratio(&self, keep_ratio: f64) {
-        let shed_ratio = 1.0 - keep_ratio.clamp(0.0, 1.0);
-        self.segment.header().settings.shed_ratio.store(shed_ratio.to_bits(), Relaxed);
+    /// Sets the share of each shard's sampled sessions that the tee keeps, from 0 to 1. It starts at 1.
+    pub fn set_keep_ratios(&self, keep_ratios: impl IntoIterator<Item = f64>) {
+        let (settings, mut shard_count) = (&self.segment.header().settings, 0);
+        for (shed_ratio, keep_ratio) in settings.shed_ratios.iter().zip(keep_ratios) {
+            shed_ratio.store(((1.0 - keep_ratio) * f64::from(u16::MAX)) as u16, Relaxed);
+            shard_count += 1;
+        }
+        settings.shard_count.store(shard_count, Relaxed);
     }
 
     /// Returns the share of the ring that complete, unreleased captures occupy.

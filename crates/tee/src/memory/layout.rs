@@ -8,7 +8,9 @@
 //! is published as one descriptor. Each descriptor owns at least one chunk and there are as many
 //! descriptors as chunks, so the descriptor queue cannot overflow.
 
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
+
+use shadowtee_capture::SLOT_COUNT;
 
 use crate::counters::SharedCounters;
 use crate::dropped::DropQueue;
@@ -52,8 +54,10 @@ pub(crate) struct Settings {
     /// The tee may reuse the chunks of every descriptor before this position.
     pub released_position: AtomicU64,
     pub lease_limit: AtomicU64,
-    /// The share of sampled sessions to shed, as the bits of an `f64`.
-    pub shed_ratio: AtomicU64,
+    /// The number of `shed_ratios` in use, or 0.
+    pub shard_count: AtomicU16,
+    /// The share of each shard's sampled sessions to shed, in units of `1 / u16::MAX`.
+    pub shed_ratios: [AtomicU16; SLOT_COUNT as usize],
     /// The hash of `config[..config_length]`. It is stored last, and detects a partial write.
     pub config_hash: AtomicU64,
     pub config_length: AtomicU64,

@@ -301,7 +301,7 @@ impl Writer {
             is_provisional = session.is_none() && has_cookie_key;
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
             if !is_provisional {
-                admission = rules.check_session(session, shared.get_shed_ratio());
+                admission = rules.check_session(session, shared.get_shed_ratio(session));
                 // A shed request gets a writer, which reports its session.
                 if let Err(skip @ Skip::Ineligible(_)) = admission {
                     return Err(skip);
@@ -358,7 +358,7 @@ impl Writer {
             && let Some(rules) = &*self.shared.rules.load()
         {
             let session = SessionHash(u128::from_le_bytes(session));
-            self.admission = rules.check_session(session, self.shared.get_shed_ratio());
+            self.admission = rules.check_session(session, self.shared.get_shed_ratio(session));
             self.admit().map_err(Stop::Skipped)?;
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwapOption;
-use shadowtee_capture::{CaptureId, DropReason, ProducerId, Scheme};
+use shadowtee_capture::{CaptureId, DropReason, ProducerId, Scheme, SessionHash, ShardMap};
 use shadowtee_config::{DEFAULT_RING_BYTES, RING_BYTES_RANGE};
 
 use super::admission::Rules;
@@ -129,8 +129,11 @@ impl Shared {
         CaptureId::new(self.producer, self.next_sequence.fetch_add(1, Relaxed))
     }
 
-    pub fn get_shed_ratio(&self) -> f64 {
-        f64::from_bits(self.ring.segment.header().settings.shed_ratio.load(Relaxed))
+    pub fn get_shed_ratio(&self, session: SessionHash) -> f64 {
+        let settings = &self.ring.segment.header().settings;
+        let shard_map = ShardMap { shard_count: settings.shard_count.load(Relaxed) };
+        let ratio = settings.shed_ratios.get(usize::from(shard_map.get_shard(session.slot()).0));
+        ratio.map_or(0.0, |ratio| f64::from(ratio.load(Relaxed)) / f64::from(u16::MAX))
     }
 
     /// Counts an exchange once, as ineligible or as copied, and returns the final decision.
