@@ -30,3 +30,26 @@ only, because the clock's precision depends on the other thread's wake-ups (see 
 thread sends a few small requests per second. With that default, on an idle machine, sharing cores adds 0.00 ms to the
 gateway's p99 and 0.17 ms to Envoy's (median of 5; 0.07 with the agent on its own core). With 16 KB bodies
 at 4,000/s, the agent then saves only 57 to 67% of the requests.
+
+## An idle thread still holds the core
+
+On the fleet, gateways that shared one core with their agent added several milliseconds to p99. The suspects were the
+tunnel and the hypervisor, since p99 was 2 ms with copying off. A trace of `sched_switch` and `sched_waking` on 20 such hosts
+at 4,000 requests/s attributed each wait of the gateway or the echo server above 0.5 ms. Typical totals in 5.3 s:
+
+| Held the core | Copying on | Off |
+|---|---|---|
+| The tunnel | 45 ms | 33 ms |
+| The guest's memory monitor | 35 ms | 40 ms |
+| **The agent** | 22 ms, in 10 turns | 0 |
+
+The scheduler owes even an idle thread its 0.3%, and sometimes picks it while the gateway is runnable. No wake-up
+follows, because requests now queue behind a runnable thread. So the turn ends at the next tick, up to 4 ms later. That confirms the guess
+above about slices. The agent now yields between captures once 0.1 ms has passed. p99 in ms of the median host, in four
+alternating rounds of 8 s, without LTO and with a yield after every fourth capture:
+
+| Copying off | Before | With the yield |
+|---|---|---|
+| 1.92, 2.66, 2.52, 2.23 | 3.40, 3.52, 3.56, 4.19 | 2.59, 2.31, 2.31, 2.59 |
+
+A yield forfeits a slice, so an agent with `idle_priority = false` does not yield. The masker has no yield point within one body.

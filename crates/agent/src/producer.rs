@@ -18,6 +18,7 @@ use crate::encoder::{EncodeError, Encoder};
 use crate::large::{LargeCaptureThread, LargeResult, is_large};
 use crate::outbox::Outbox;
 use crate::report::{Accounts, Occasion, PendingCapture, Reporter};
+use crate::scheduling::yield_expired_slice;
 use crate::sender::Sender;
 
 /// One drain ends after this many captures or record bytes, so that replies are not kept waiting.
@@ -134,6 +135,7 @@ impl Producer {
             }
             let Some(capture) = self.reader.read_next() else { break false };
             capture_count += 1;
+            yield_expired_slice();
             self.outbox.state.record_stamp(capture.responded_at);
             if is_large(&capture) {
                 let pending = describe_capture(&capture, encoder, clock);
