@@ -89,8 +89,8 @@ core goes to the tunnel and a sixth is stolen. Saved per second, in thousands:
   stayed late. Six nodes saved 230,000/s for 12 s, and nothing for the next 12.
 - In the fourth row no capture is late, but the threshold oscillates: 24 nodes saved 890,000/s, then
   130,000/s, then 890,000/s again. Every agent sheds for its slowest shard, falls at once and recovers
-  slowly. More nodes make a slow one more likely. This is open. A threshold for each shard's slots
-  would confine it, and was not built.
+  slowly. More nodes make a slow one more likely. [Shedding](shedding.md#one-threshold-for-each-shard)
+  has the fix.
 
 ## The checkout's 760 to 980 per second
 

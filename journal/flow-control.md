@@ -47,7 +47,7 @@ one queue with a closing lag of 10 s, the longest delay was:
 
 A step to more than three times the capacity still makes some captures late. On the fleet, no capture was late at 1.6 times the
 capacity after this change, but the shed threshold oscillated: 890,000 saved per second, and 130,000 six seconds later.
-It falls at once and recovers by 5 points a second. That is open.
+[A controller for each shard](shedding.md#one-threshold-for-each-shard) replaced this one.
 
 The commit rate also counted a late record as its 27-byte replacement, which shrank the batches of a late backlog to
 the minimum. It now counts the bytes received. That has only a unit test.

@@ -23,3 +23,31 @@ undershoot, at the price of a standing backlog, so the backlog's age counts as p
 A plain proportional controller would shed everything after a pause of the agent, when the backlog
 is old but draining, and then take 20 s to recover. So the share falls only while the pressure rises
 between two updates during which the agent ran.
+
+## One threshold for each shard
+
+The controller above also took the slowest shard's queueing delay as pressure. On 24 saturated log nodes the
+threshold [oscillated](fleet.md#scaling-the-log), and the log saved 63% of linear. A queueing model reproduced that:
+24 shards whose capacities differ by 35% either way, vary by 30% from second to second, and stall for 1 to 2 s
+about once a minute. These are the shares of the capacity that was used, and in parentheses of the kept requests that were
+in complete sessions of 10 s, with one seed:
+
+| Controller | Load 1.05 | Load 1.6 | Load 3 | Late at load 3 |
+|---|---|---|---|---|
+| One for the slowest shard | 55% (34%) | 59% (27%) | 54% (10%) | 1.5% |
+| The same one, for each shard | 92% (80%) | 96% (52%) | 95% (27%) | 1.9% |
+| Proportional to the queue over a smoothed rate | 94% (87%) | 100% (71%) | 96% (52%) | 3.6% |
+| The same, never below 80% of the sustainable share | 94% (91%) | 100% (79%) | 92% (73%) | 7.9% |
+| **The sustainable share, corrected toward a delay of 3 s** | 94% (90%) | 100% (80%) | 100% (79%) | 0.4% |
+
+So there were two causes. Any shard's bad second lowered every shard's threshold, which took up to 20 s to recover
+while the queues drained in 5. And the projected delay was a queue over one second's rate, so it doubled whenever that rate halved.
+A proportional controller also has its longest queue under the heaviest load, which leaves no room for a stall.
+
+In the chosen one, a limit on the rate of recovery made no difference, so there is none. A longer time constant for
+the rate gave more complete sessions (73%, 79% and 84% at 2, 4 and 8 s), and follows a real change more slowly. It is 6 s.
+The model was a throwaway script. The unit tests of `agent/src/shedding.rs` have a one-shard version with the real controller.
+
+Not built: a threshold that the shard computes and sends in its replies. It would be equal on all gateways. But one agent with a bad link must not
+lower it for everyone, so each agent would need this controller as well. Gateways with unequal loads get equal shares of an
+overloaded shard, so the busier ones shed more, and the sessions between the two thresholds are incomplete.
