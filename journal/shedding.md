@@ -24,6 +24,10 @@ A plain proportional controller would shed everything after a pause of the agent
 is old but draining, and then take 20 s to recover. So the share falls only while the pressure rises
 between two updates during which the agent ran.
 
+That missed a restart. The new agent runs while it waits for its settings and clock, so the backlog's age rose, and
+after an outage of 11 s at 30 requests/s it shed sessions for 23 s. The age was also capped, so an old backlog that
+was draining did not seem to fall. Now only a rise while the agent drains counts.
+
 ## One threshold for each shard
 
 The controller above also took the slowest shard's queueing delay as pressure. On 24 saturated log nodes the

@@ -236,6 +236,7 @@ impl Agent {
                 reader.set_config(&settings.capture);
             }
             self.producers.remove(&id);
+            self.shed_controller.forget_pressure();
             match Producer::attach(reader, shard_map, closing_lag, heartbeat_interval) {
                 Ok(producer) => drop(self.producers.insert(id, producer)),
                 Err(refused) => self.refused_tees.push(*refused),
@@ -257,6 +258,8 @@ impl Agent {
             if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due) {
                 fill_ratio = producer.reader.get_fill_ratio().max(fill_ratio);
                 has_more |= producer.drain(encoder, large_thread, clock, queue_capacity);
+            } else {
+                self.shed_controller.forget_pressure();
             }
         }
         let now = Instant::now();

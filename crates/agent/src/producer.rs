@@ -326,7 +326,7 @@ impl Producer {
         }
     }
 
-    /// Returns how close the ring or the queues' shared memory is to losing copies, from 0 to 1.
+    /// Returns how close the ring or the queues' shared memory is to losing copies, which begins at 1.
     pub fn get_pressure(&self, now: Instant) -> f64 {
         let senders = self.senders.iter().enumerate();
         let queued_bytes: usize = senders
@@ -336,7 +336,7 @@ impl Producer {
         let queue_fill =
             queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
         let lateness = self.reader.get_backlog_age().div_duration_f64(self.closing_lag);
-        self.reader.get_fill_ratio().max(queue_fill).max(lateness).min(1.0)
+        self.reader.get_fill_ratio().max(queue_fill).max(lateness)
     }
 
     /// Makes the tee keep `host_ratio` of the sessions, and fewer of an overloaded shard's.

@@ -30,7 +30,13 @@ impl Default for ShedController {
 }
 
 impl ShedController {
-    /// Takes the fill of the fullest queue, from 0 to 1, and returns the share of sessions to keep.
+    /// Makes the next pressure a starting point. Call it when the pressure can rise without
+    /// overload: while the agent cannot drain yet, and when a tee connects with a backlog.
+    pub fn forget_pressure(&mut self) {
+        self.previous = None;
+    }
+
+    /// Takes the fill of the fullest queue, where 1 is its limit, and returns the share of sessions to keep.
     /// Call it at least twice a second.
     pub fn update(&mut self, now: Instant, pressure: f64) -> f64 {
         if let Some((previous_time, previous_pressure)) = self.previous {

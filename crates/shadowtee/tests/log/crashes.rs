@@ -75,6 +75,21 @@ async fn a_pause_of_the_log_may_outlast_the_lease() {
 }
 
 #[tokio::test]
+async fn the_old_backlog_of_a_restarted_agent_sheds_no_session() {
+    let mut cluster = start_cluster("[storage]\nclosing_lag = '8s'").await;
+    let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 1);
+    traffic.save_more(&cluster, 10).await;
+    // The backlog then ages while the new agent waits for its settings.
+    cluster.signal("controller-1", Signal::STOP);
+    cluster.stop("agent-1", Signal::KILL);
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.spawn("agent-1");
+    traffic.save_more(&cluster, 200).await;
+    let ledger = cluster.wait_for_requests(traffic.stop()).await.cluster;
+    assert_eq!(ledger.dropped.get(DropReason::SessionShed), 0, "{ledger:#?}");
+}
+
+#[tokio::test]
 async fn totals_are_exact_across_agent_kills_without_the_controller() {
     let mut cluster = start_cluster("[storage]\nclosing_lag = '10s'").await;
     let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 10);
