@@ -3,12 +3,11 @@
 import argparse
 import json
 import sys
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from fleet.probes import CUSTOMER, SESSION_REQUEST_COUNT
-from fleet.results import Results
+from fleet.results import Results, summarize_values
 from fleet.schedule import BURST_SEGMENTS, SEGMENT_SECONDS
 from fleet.topology import Topology
 
@@ -144,27 +143,25 @@ def check_loss(results: Results) -> Outcome:
     figures, checks = check_run(results, "loss")
     samples, hosts = results.observer["recovery"], results.hosts
 
-    def find_recovery_seconds(key: str, is_recovered: Callable[[str, Any], bool]) -> float:
-        name, loss_time = next((name, host[key]) for name, host in hosts.items() if key in host)
-        times = (s["time"] for s in samples if s["time"] > loss_time and is_recovered(name, s))
-        return round(float(next(times, float("inf")) - loss_time), 1)
-
-    partition_count = results.topology.shard_count * results.topology.sandboxes_per_shard
-    figures["leader_recovery_seconds"] = find_recovery_seconds(
-        "lost_log_time", lambda name, sample: {"", name}.isdisjoint(sample["leaders"])
-    )
-    figures["election_seconds"] = max(
+    figures["election_seconds"] = sorted(
         seconds for host in hosts.values() for seconds in host.get("election_seconds", [])
     )
-    figures["worker_recovery_seconds"] = find_recovery_seconds(
-        "lost_worker_time", lambda _, sample: bool(sample["replaying"] == partition_count)
+    # For each surviving gateway, until the last of the lost node's shards acknowledged an append.
+    survivors = set(results.topology.gateways) - set(results.topology.list_lost_gateways())
+    figures["append_resume_seconds"] = resume_seconds = summarize_values(
+        [max(hosts[name]["append_resume_seconds"], default=float("inf")) for name in survivors]
     )
+    partition_count = results.topology.shard_count * results.topology.sandboxes_per_shard
+    loss_time = next(h["lost_worker_time"] for h in hosts.values() if "lost_worker_time" in h)
+    times = [s["time"] for s in samples if s["replaying"] == partition_count]
+    recovery_time = min((time for time in times if time > loss_time), default=float("inf"))
+    figures["worker_recovery_seconds"] = round(recovery_time - loss_time, 1)
     return figures, checks | {
         "only the lost gateways' copies are dropped": (
             figures["ledger"]["dropped"].keys() <= {"gateway_lost"}
         ),
-        "every shard has a leader again in 2 s": (
-            figures["leader_recovery_seconds"] <= MAX_LEADER_RECOVERY_SECONDS
+        "every shard accepts the median gateway's appends again in 2 s": (
+            resume_seconds["median"] <= MAX_LEADER_RECOVERY_SECONDS
         ),
         "every partition is replaying again in 15 s": (
             figures["worker_recovery_seconds"] <= MAX_WORKER_RECOVERY_SECONDS

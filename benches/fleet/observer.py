@@ -154,7 +154,7 @@ class Observer:
         return result | {"sessions_by_verdict_count": Counter(verdict_counts.values())}
 
     def poll_recovery(self) -> list[dict[str, Any]]:
-        """Samples the shards' leaders and the replaying partitions after the hosts are lost."""
+        """Samples the number of replaying partitions after the hosts are lost."""
         loss_time = self.phases["loss"].start_time + LOSS_SECONDS
         sleep_until(loss_time - 1)
         samples = []
@@ -167,9 +167,7 @@ class Observer:
                     for worker in status["workers"]
                 }
                 replaying_counts.pop(self.machine.topology.workers[-1], None)
-                leaders = {(shard or {}).get("leader", "") for shard in status["shards"]}
-                sample = {"leaders": sorted(leaders), "replaying": sum(replaying_counts.values())}
-                samples.append({"time": time.time()} | sample)
+                samples.append({"time": time.time(), "replaying": sum(replaying_counts.values())})
             sleep_until(now + STATUS_INTERVAL_SECONDS)
         return samples
 

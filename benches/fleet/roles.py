@@ -62,6 +62,9 @@ def run_gateway(machine: Machine, phases: Phases) -> dict[str, Any]:
         if is_lost:
             for name in ["echo-gateway", "echo-agent"]:
                 machine.processes[name].kill()
+    if loss := phases.get("loss"):
+        resumptions = list_events(machine, "echo-agent", "a shard accepts appends", loss)
+        return {"load": results, "append_resume_seconds": resumptions}
     return {"load": results}
 
 
@@ -100,15 +103,16 @@ def run_log(machine: Machine, phases: Phases) -> dict[str, Any]:
             node.send_signal(signal.SIGSTOP)
             return {"lost_log_time": time.time()}
         sleep_until(loss_time + SEGMENT_SECONDS)
-        times = list_election_times(machine.directory / "echo-log.log")
-        return {"election_seconds": [round(t - loss_time, 2) for t in times if t > loss_time]}
+        return {"election_seconds": list_events(machine, "echo-log", "is_leader=true", loss)}
     return {}
 
 
-def list_election_times(log_file: Path) -> list[float]:
-    """Returns when the node became the leader of some shard."""
-    lines = [line for line in log_file.read_text().splitlines() if "is_leader=true" in line]
-    return [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines]
+def list_events(machine: Machine, process_name: str, text: str, loss: Phase) -> list[float]:
+    """Returns how long after the loss of the hosts the process logged each line with `text`."""
+    lines = (machine.directory / f"{process_name}.log").read_text().splitlines()
+    times = [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if text in line]
+    loss_time = loss.start_time + LOSS_SECONDS
+    return [round(logged_at - loss_time, 2) for logged_at in times if logged_at > loss_time]
 
 
 def run_worker(machine: Machine, phases: Phases) -> dict[str, Any]:

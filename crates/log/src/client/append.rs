@@ -39,7 +39,9 @@ impl LogClient {
         let leader = leader.with_silence_timeout(ATTEMPT_TIMEOUT + transfer_time);
         let is_accepting = &self.shared.are_accepting[usize::from(shard.0)];
         let finish_attempt = |result: Result<AppendReply, _>| {
-            is_accepting.store(result.is_ok(), Relaxed);
+            if !is_accepting.swap(result.is_ok(), Relaxed) && result.is_ok() {
+                tracing::info!(%shard, "a shard accepts appends");
+            }
             result.map_err(|error| LogError::Call { shard, error })
         };
         let (start, first_sequence) = (Instant::now(), header.first_sequence);
