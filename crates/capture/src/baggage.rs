@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use percent_encoding::percent_decode;
+
 use crate::{CaptureId, Slot};
 
 /// The name of the header that carries the context.
@@ -74,9 +76,16 @@ fn split_members(header_value: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Returns the value of `member`, without its properties, if it has shadowtee's key.
 fn get_context_value(member: &[u8]) -> Option<&[u8]> {
-    let after_key = member.trim_ascii_start().strip_prefix(CallContext::MEMBER_KEY.as_bytes())?;
-    let value = after_key.trim_ascii_start().strip_prefix(b"=")?;
+    let key_length = member.iter().position(|&byte| byte == b'=')?;
+    let value = is_member_key(&member[..key_length]).then(|| &member[key_length + 1..])?;
     value.split(|&byte| byte == b';').next().map(<[u8]>::trim_ascii)
+}
+
+/// Some propagators form-decode and trim a key. They would turn a client's `%73hadowtee` into
+/// shadowtee's key, and let its value replace the gateway's.
+fn is_member_key(key: &[u8]) -> bool {
+    let characters = percent_decode(key).filter(|&byte| byte.is_ascii_graphic() && byte != b'+');
+    characters.eq(CallContext::MEMBER_KEY.bytes())
 }
 
 impl fmt::Display for CallContext {
@@ -104,5 +113,11 @@ mod tests {
     fn strips_an_invalid_member() {
         assert_eq!(CallContext::from_baggage(b"shadowtee=forged"), None);
         assert_eq!(CallContext::strip_from_baggage(b"shadowtee=forged"), b"");
+    }
+
+    #[test]
+    fn strips_a_member_whose_key_is_encoded() {
+        let header_value = b"%73hadowtee=1,+shadowtee=2,a%20b=3,shadowtee%C2%A0=4";
+        assert_eq!(CallContext::strip_from_baggage(header_value), b"a%20b=3");
     }
 }
