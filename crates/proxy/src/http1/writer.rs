@@ -59,7 +59,7 @@ impl Writer {
             self.push(&[b"connection: upgrade\r\nupgrade: ", protocols, b"\r\n"]);
         }
         if request.accepts_trailers {
-            self.push(&[b"te: trailers\r\n"]);
+            self.push(&[b"connection: te\r\nte: trailers\r\n"]);
         }
         self.coding = Coding::Sized;
         if request.body_size == BodySize::Unknown {

@@ -94,7 +94,13 @@ pub(super) fn to_response(
     if has_ended && !head.headers.contains_key(CONTENT_LENGTH) {
         fields.push(CONTENT_LENGTH.as_ref(), b"0");
     }
-    Ok(Response::new(head.status, fields, get_body_size(&head.headers, has_ended)?))
+    let mut body_size = get_body_size(&head.headers, has_ended)?;
+    if body_size == BodySize::Empty && !has_ended {
+        // Trailers may follow, and a head that declares an empty body would end the response.
+        fields.remove(CONTENT_LENGTH.as_ref());
+        body_size = BodySize::Unknown;
+    }
+    Ok(Response::new(head.status, fields, body_size))
 }
 
 pub(super) fn from_response(response: &Response) -> io::Result<http::Response<()>> {

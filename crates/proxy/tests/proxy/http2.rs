@@ -151,3 +151,33 @@ fn alpn_selects_the_http_version() {
     client.send(invalid_request).0.read_exact(&mut frame_header).unwrap();
     assert_eq!(frame_header[3], SETTINGS_FRAME_TYPE, "{frame_header:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trailers_follow_a_response_with_a_content_length_of_zero() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&url));
+    let request =
+        Request::post("http://shop.test/Orders/Get").header("content-type", "application/grpc");
+    let mut client = connect_client(proxy.address).await;
+    let (response, _stream) = client.send_request(request.body(()).unwrap(), true).unwrap();
+    let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+    let (_request, mut responder) = connection.accept().await.unwrap().unwrap();
+    tokio::spawn(async move { connection.accept().await.is_none() });
+    let head = Response::builder().header("content-length", 0).body(()).unwrap();
+    let mut stream = responder.send_response(head, false).unwrap();
+    let mut body = response.await.unwrap().into_body();
+    stream.send_trailers(build_trailers()).unwrap();
+    assert_eq!(body.trailers().await.unwrap(), Some(build_trailers()));
+    let outcome = reader.read_next().unwrap().exchange.outcome;
+    assert_eq!(outcome.response().unwrap().trailers.get("grpc-status"), Some(&b"0"[..]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn te_is_a_connection_option_over_http1() {
+    let (proxy, upstream) = RunningProxy::start_gateway();
+    let request = Request::get("http://a/").header("te", "trailers").body(()).unwrap();
+    let _exchange = connect_client(proxy.address).await.send_request(request, true).unwrap();
+    block_in_place(|| upstream.accept())
+        .expect("GET / HTTP/1.1\r\nHost: a\r\nconnection: te\r\nte: trailers\r\n\r\n");
+}
