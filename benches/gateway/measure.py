@@ -12,7 +12,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from gateway import proxies
-from gateway.cases import FRONT_ENDS, Case
+from gateway.cases import BURST_RATE, FRONT_ENDS, Case
 from gateway.cluster import Cluster, run_cluster
 from gateway.processes import (
     HTTP_LOAD,
@@ -30,6 +30,9 @@ SAMPLE_SECONDS = 0.25
 SETTLE_SECONDS = 0.7
 WARMUP_SECONDS = 1
 SAVING_STATES = ["healthy", "shared_core", "slow_candidate"]
+DICTIONARY_MESSAGE = "trained a compression dictionary"
+DICTIONARY_REQUEST_COUNT = 10_000
+"""The log trains on at least 500 records of the first of its 8 shards."""
 LOAD_KEYS = ["request_count", "error_count", "rate", "p50_ms", "p99_ms"]
 
 
@@ -40,6 +43,8 @@ class Result:
     rate: float
     p50_ms: float | None
     p99_ms: float | None
+    second_p99s_ms: list[float | None]
+    """The p99 of each second, which tells a stall from a constant cost."""
     proxy_cpu_us: float
     """Per request."""
     agent_cpu_us: float
@@ -102,8 +107,8 @@ class Bench:
     def build_load_command(self, *options: str | float) -> list[str]:
         return pin_command([HTTP_LOAD, "load", f"127.0.0.1:{self.port}", *options], self.cores.load)
 
-    def send_requests(self, request_count: int) -> None:
-        options = ["--rate=1000", f"--seconds={request_count / 1000}", "--warmup-seconds=0"]
+    def send_requests(self, request_count: int, rate: int = 1000) -> None:
+        options = [f"--rate={rate}", f"--seconds={request_count / rate}", "--warmup-seconds=0"]
         subprocess.run(self.build_load_command(*options), stdout=subprocess.DEVNULL, check=True)
 
     def start_agent(self, cluster: Cluster) -> Process:
@@ -120,8 +125,17 @@ class Bench:
             wait_until(is_saving, "the first saved capture")
         return agent
 
+    def wait_for_dictionary(self) -> None:
+        """Only a cluster's first seconds have no compression dictionary, and they cost more CPU."""
+        self.send_requests(DICTIONARY_REQUEST_COUNT, rate=BURST_RATE)
+        output_file = self.directory / "output.log"
+        wait_until(lambda: DICTIONARY_MESSAGE in output_file.read_text(), "a dictionary")
+        self.send_requests(1000)  # The agent learns of it from the reply to an append.
+
     def enter_tee_state(self, cluster: Cluster, agent: Process) -> None:
         match self.case.state:
+            case "healthy" | "shared_core" if self.case.proxy in FRONT_ENDS:
+                self.wait_for_dictionary()
             case "slow_candidate":
                 command = cluster.build_command("worker", "--name", "local")
                 self.start_process(command, self.cores.downstream)
@@ -167,6 +181,7 @@ class Bench:
             f"--seconds={self.seconds}",
             f"--warmup-seconds={WARMUP_SECONDS}",
             f"--body-bytes={self.case.body_bytes}",
+            "--segment-seconds=1",
         )
         with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
             time.sleep(WARMUP_SECONDS)
@@ -179,6 +194,7 @@ class Bench:
         us_per_core = 1e6 / (self.case.rate or summary["rate"])
         return Result(
             **{key: summary[key] for key in LOAD_KEYS},
+            second_p99s_ms=[segment["p99_ms"] for segment in summary["segments"]],
             proxy_cpu_us=samples[-1].get_core_count_since(samples[0], "proxy") * us_per_core,
             agent_cpu_us=samples[-1].get_core_count_since(samples[0], "agent") * us_per_core,
             saved_ratio=saved_count / summary["request_count"] if cluster else None,
