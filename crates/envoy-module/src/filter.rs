@@ -18,6 +18,21 @@ fn find_field<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a [u8]> {
     fields.iter().find(|field| field.0 == name.as_bytes()).map(|field| field.1)
 }
 
+fn build_request_head<'a>(
+    fields: &Fields<'a>,
+) -> RequestHead<'a, impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
+    let get_field = |name| find_field(fields, name).unwrap_or_default();
+    let method = get_field(":method");
+    RequestHead {
+        method,
+        scheme: if get_field(":scheme") == b"https" { Scheme::Https } else { Scheme::Http },
+        authority: get_field(":authority"),
+        target: get_field(":path"),
+        headers: fields.iter().copied(),
+        is_upgrade: method == b"CONNECT" || !get_field("upgrade").is_empty(),
+    }
+}
+
 impl Filter {
     pub fn new(config: Arc<FilterConfig>) -> Self {
         Self { config, copy: ExchangeCopy::default(), has_response_head: false }
@@ -26,17 +41,11 @@ impl Filter {
     pub fn handle_request_headers(&mut self, stream: &mut EnvoyStream, has_ended: bool) {
         let fields = stream.get_headers(HeaderType::Request);
         if let Some(tee) = &self.config.tee {
-            let get_field = |name| find_field(&fields, name).unwrap_or_default();
-            let method = get_field(":method");
-            let head = RequestHead {
-                method,
-                scheme: if get_field(":scheme") == b"https" { Scheme::Https } else { Scheme::Http },
-                authority: get_field(":authority"),
-                target: get_field(":path"),
-                headers: fields.iter().copied(),
-                is_upgrade: method == b"CONNECT" || !get_field("upgrade").is_empty(),
+            let head = build_request_head(&fields);
+            self.copy = match self.config.direction {
+                Direction::Inbound => tee.start_copy_without_head(Direction::Inbound, &head),
+                Direction::Outbound => tee.start_copy(Direction::Outbound, head),
             };
-            self.copy = tee.start_copy(self.config.direction, head);
         }
         let baggage_fields = fields.iter().filter(|field| field.0 == BAGGAGE_HEADER.as_bytes());
         let values = baggage_fields.map(|field| field.1);
@@ -61,10 +70,20 @@ impl Filter {
         }
     }
 
+    /// The router rewrites the head in place after this filter has seen it, and the candidate must
+    /// get what production got. A call is recorded as the service sent it.
+    fn record_routed_request_head(&mut self, stream: &EnvoyStream) {
+        if self.config.direction == Direction::Inbound && !self.has_response_head {
+            self.copy
+                .set_request_head(build_request_head(&stream.get_headers(HeaderType::Request)));
+        }
+    }
+
     pub fn handle_response_headers(&mut self, stream: &EnvoyStream, has_ended: bool) {
         if !self.copy.is_active() {
             return;
         }
+        self.record_routed_request_head(stream);
         let fields = stream.get_headers(HeaderType::Response);
         let status =
             find_field(&fields, ":status").and_then(|text| str::from_utf8(text).ok()?.parse().ok());
@@ -99,12 +118,13 @@ impl Filter {
 
     /// Envoy answers in the upstream's place. A calling service really gets that answer, so it is
     /// recorded. For a user's request it is not production's answer, so it must not be compared.
-    pub fn handle_local_reply(&mut self, details: &str, is_reset: bool) {
+    pub fn handle_local_reply(&mut self, stream: &EnvoyStream, details: &str, is_reset: bool) {
         // After the upstream's head, Envoy can only reset the stream.
         let is_reset = is_reset || self.has_response_head;
         if self.config.direction == Direction::Outbound && !is_reset {
             return;
         }
+        self.record_routed_request_head(stream);
         let is_connect_failure = ["connection_failure", "connection_timeout", "overflow"]
             .iter()
             .any(|part| details.contains(part));

@@ -117,7 +117,7 @@ extern "C" fn envoy_dynamic_module_on_http_filter_response_trailers(
 
 #[unsafe(no_mangle)]
 extern "C" fn envoy_dynamic_module_on_http_filter_local_reply(
-    _: EnvoyStream,
+    stream: EnvoyStream,
     filter: Option<&mut Filter>,
     _status: u32,
     details: Buffer,
@@ -125,7 +125,7 @@ extern "C" fn envoy_dynamic_module_on_http_filter_local_reply(
 ) -> u32 {
     // SAFETY: Envoy keeps the buffer valid until the hook returns.
     let details = String::from_utf8_lossy(unsafe { details.to_slice() });
-    run_guarded(filter, |filter| filter.handle_local_reply(&details, is_reset))
+    run_guarded(filter, |filter| filter.handle_local_reply(&stream, &details, is_reset))
 }
 
 #[unsafe(no_mangle)]

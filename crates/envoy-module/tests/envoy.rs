@@ -4,10 +4,12 @@
 mod support;
 
 use std::fs;
+use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 use shadowtee_capture::{CallContext, DropReason, Failure, Outcome, RawOrigin};
 use shadowtee_testing::processes::ChildGuard;
 use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
@@ -18,6 +20,9 @@ const EXAMPLE_CONFIG: &str = include_str!("../../../deploy/envoy/envoy.yaml");
 const REQUEST: &str =
     "POST /orders?a=%20 HTTP/1.1\r\nhost: shop.test\r\ncontent-length: 4\r\n\r\nping";
 const RESPONSE: &str = "HTTP/1.1 201 Created\r\ncontent-length: 4\r\n\r\npong";
+const MODULE_FILE_NAME: &str = "libshadowtee_envoy.so";
+const SEARCH_PATH_VARIABLE: &str = "ENVOY_DYNAMIC_MODULES_SEARCH_PATH";
+const SERVICE_ROUTE: &str = "route: {cluster: service}";
 
 struct Envoy {
     users: SocketAddr,
@@ -34,10 +39,24 @@ fn find_envoy() -> PathBuf {
     python.unwrap().path().join("site-packages/envoy/_bin/envoy")
 }
 
+fn get_module_directory() -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name("")
+}
+
+/// Writes a copy of the module to `directory`, with `original` replaced by a string of its length.
+fn write_patched_module(directory: &Path, original: &str, replacement: &str) {
+    let mut module = fs::read(get_module_directory().join(MODULE_FILE_NAME)).unwrap();
+    let offsets: Vec<_> = memchr::memmem::find_iter(&module, original).collect();
+    assert!(!offsets.is_empty(), "the module does not contain {original:?}");
+    for offset in offsets {
+        module[offset..][..original.len()].copy_from_slice(replacement.as_bytes());
+    }
+    fs::write(directory.join(MODULE_FILE_NAME), module).unwrap();
+}
+
 fn build_command(config: &str) -> Command {
     let mut command = Command::new(find_envoy());
-    let dependency_directory = std::env::current_exe().unwrap().with_file_name("");
-    command.env("ENVOY_DYNAMIC_MODULES_SEARCH_PATH", dependency_directory);
+    command.env(SEARCH_PATH_VARIABLE, get_module_directory());
     command.args(["--disable-hot-restart", "--concurrency", "2", "--log-level", "warn"]);
     command.args(["--config-yaml", config]);
     command
@@ -45,9 +64,13 @@ fn build_command(config: &str) -> Command {
 
 impl Envoy {
     fn start(agent_socket: &Path) -> Self {
+        Self::start_with(agent_socket, EXAMPLE_CONFIG, &[])
+    }
+
+    fn start_with(agent_socket: &Path, config: &str, environment: &[(&str, &Path)]) -> Self {
         let [users, calls, admin] = [(); 3].map(|()| allocate_address());
         let (service, provider) = (Upstream::bind(), Upstream::bind());
-        let mut config = EXAMPLE_CONFIG.replace(
+        let mut config = config.replace(
             "/run/shadowtee/tee.sock\"",
             &format!("{}\", \"ring_bytes\": \"4 MiB\"", agent_socket.display()),
         );
@@ -61,7 +84,8 @@ impl Envoy {
             let replacement = format!("{}, port_value: {}}}", address.ip(), address.port());
             config = config.replace(&format!("127.0.0.1, port_value: {port}}}"), &replacement);
         }
-        let process = ChildGuard(build_command(&config).spawn().unwrap());
+        let mut command = build_command(&config);
+        let process = ChildGuard(command.envs(environment.iter().copied()).spawn().unwrap());
         wait_until("Envoy", || TcpStream::connect(users).and(TcpStream::connect(calls)).ok());
         Self { users, calls, admin, service, provider, _process: process }
     }
@@ -204,4 +228,172 @@ fn an_invalid_filter_config_is_rejected_by_name() {
         &run_expecting(1, command.args(["--mode", "validate"])),
         "unknown field `agent_sock`",
     );
+}
+
+fn send_http2_frame(client: &mut Wire, kind: u8, flags: u8, stream_id: u8, payload: &[u8]) {
+    let prefix = [0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id];
+    client.0.write_all(&[&prefix, payload].concat()).unwrap();
+}
+
+/// With a retry policy, the router buffers the request body behind the filter. HTTP/2 ends the
+/// stream with its last bytes, which some Envoy versions move to that buffer before the hook runs.
+#[test]
+fn a_retried_request_is_copied_once_with_its_whole_body() {
+    let (data, headers, settings, end_stream, end_headers) = (0, 1, 4, 1, 4);
+    let mut agent = TestAgent::start();
+    let route = "route: {cluster: service, retry_policy: {retry_on: 5xx}}";
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, route), &[]);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    send_http2_frame(&mut user, settings, 0, 0, b"");
+    // HPACK for `POST http://shop.test/`.
+    send_http2_frame(&mut user, headers, end_headers, 1, b"\x83\x86\x84\x01\x09shop.test");
+    send_http2_frame(&mut user, data, 0, 1, b"one");
+    let mut service = envoy.service.accept();
+    service.read_until("one\r\n");
+    send_http2_frame(&mut user, data, end_stream, 1, b"two");
+    service.read_until("0\r\n\r\n");
+    service.send("HTTP/1.1 503 Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+    let mut service = envoy.service.accept();
+    service.read_until("0\r\n\r\n");
+    service.send(RESPONSE);
+    let exchange = wait_for_capture(&mut reader).exchange;
+    assert_eq!(exchange.request.body, "onetwo");
+    assert_eq!(exchange.outcome.response().unwrap().status, 201);
+    assert_eq!(reader.read_counters().inbound.copied, 1);
+}
+
+#[test]
+fn a_body_that_an_earlier_filter_buffered_is_copied() {
+    let mut agent = TestAgent::start();
+    let buffer_filter = r#"http_filters:
+          - name: buffer
+            typed_config:
+              "@type": type.googleapis.com/envoy.extensions.filters.http.buffer.v3.Buffer
+              max_request_bytes: 1000"#;
+    let config = EXAMPLE_CONFIG.replace("http_filters:", buffer_filter);
+    let envoy = Envoy::start_with(&agent.socket, &config, &[]);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send("POST / HTTP/1.1\r\nhost: shop.test\r\ntransfer-encoding: chunked\r\n\r\n");
+    user.send("3\r\none\r\n3\r\ntwo\r\n0\r\n\r\n");
+    let mut service = envoy.service.accept();
+    service.read_until("onetwo");
+    service.send(RESPONSE);
+    assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "onetwo");
+}
+
+#[test]
+fn a_request_is_copied_as_the_route_rewrote_it() {
+    let mut agent = TestAgent::start();
+    let route = "request_headers_to_add: [{header: {key: x-tenant, value: north}}], \
+        request_headers_to_remove: [x-debug], \
+        route: {cluster: service, prefix_rewrite: /v2/, host_rewrite_literal: checkout.test}";
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, route), &[]);
+    let mut reader = agent.accept(&build_config());
+    for response in [RESPONSE, ""] {
+        let mut user = Wire::connect(envoy.users);
+        user.send(&REQUEST.replace("host:", "x-debug: 1\r\nhost:"));
+        let mut service = envoy.service.accept();
+        assert_contains(&service.read_until("ping"), "POST /v2/orders?a=%20 ");
+        service.send(&response.replace("content-length", "connection: close\r\ncontent-length"));
+        drop(service);
+        let request = wait_for_capture(&mut reader).exchange.request;
+        assert_eq!([&request.authority, &request.target], ["checkout.test", "/v2/orders?a=%20"]);
+        assert_eq!(request.headers.get("x-tenant"), Some(&b"north"[..]));
+        assert_eq!(request.headers.get("x-debug"), None);
+    }
+}
+
+#[test]
+fn interim_responses_and_bodiless_responses_end_correctly() {
+    let mut agent = TestAgent::start();
+    let envoy = Envoy::start(&agent.socket);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send("HEAD / HTTP/1.1\r\nhost: shop.test\r\nconnection: upgrade\r\nupgrade: h2c\r\n\r\n");
+    let mut service = envoy.service.accept();
+    service.read_head();
+    service.send("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\n");
+    let outcome = wait_for_capture(&mut reader).exchange.outcome;
+    let response = outcome.response().unwrap();
+    assert_eq!((response.status, response.body.len()), (200, 0));
+}
+
+/// The module's import of one callback is redirected to a library that reports `SIZE_MAX` body
+/// chunks, so that its allocation for them panics.
+#[test]
+fn a_panic_in_a_hook_costs_only_that_copy() {
+    let mut agent = TestAgent::start();
+    let directory = agent.directory.path().to_owned();
+    write_patched_module(&directory, "get_body_chunks_size", "get_body_chunks_huge");
+    let (source, library) = (directory.join("callback.c"), directory.join("callback.so"));
+    fs::write(
+        &source,
+        "long envoy_dynamic_module_callback_http_get_body_chunks_huge() { return -1; }",
+    )
+    .unwrap();
+    run_expecting(0, Command::new("cc").arg("-shared").arg(source).arg("-o").arg(&library));
+    let environment = [(SEARCH_PATH_VARIABLE, &*directory), ("LD_PRELOAD", &library)];
+    let envoy = Envoy::start_with(&agent.socket, EXAMPLE_CONFIG, &environment);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send(REQUEST);
+    let mut service = envoy.service.accept();
+    service.read_until("ping");
+    service.send(RESPONSE);
+    assert_contains(&user.read_until("pong"), "HTTP/1.1 201");
+    envoy.wait_for_counter("inbound.dropped.tee_panic", 1);
+
+    user.send("GET /bodiless HTTP/1.1\r\nhost: shop.test\r\n\r\n");
+    service.read_head();
+    service.send("HTTP/1.1 204 No Content\r\n\r\n");
+    assert_eq!(wait_for_capture(&mut reader).exchange.request.target, "/bodiless");
+    let counters = reader.read_counters().inbound;
+    assert_eq!((counters.copied, counters.dropped.get(DropReason::TeePanic)), (2, 1));
+}
+
+/// With lazy binding, Envoy would load the module and crash at the first request body.
+#[test]
+fn an_envoy_without_an_imported_callback_rejects_the_module_at_load() {
+    let directory = tempfile::tempdir().unwrap();
+    write_patched_module(directory.path(), "get_body_chunks_size", "get_body_chunks_next");
+    let mut command = build_command(EXAMPLE_CONFIG);
+    command.env(SEARCH_PATH_VARIABLE, directory.path()).args(["--mode", "validate"]);
+    assert_contains(&run_expecting(1, &mut command), "get_body_chunks_next");
+}
+
+/// An agent of another layout version keeps the connection open, and never touches the ring.
+#[test]
+fn an_agent_of_another_version_costs_only_copies_until_it_is_replaced() {
+    let mut agent = TestAgent::start();
+    agent.socket = agent.directory.path().join("other.sock");
+    let listener =
+        net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+            .unwrap();
+    net::bind(&listener, &SocketAddrUnix::new(&agent.socket).unwrap()).unwrap();
+    net::listen(&listener, 1).unwrap();
+    let envoy = Envoy::start(&agent.socket);
+    let connection = net::accept_with(&listener, SocketFlags::CLOEXEC).unwrap();
+    net::recv(&connection, &mut [0; 256], RecvFlags::empty()).unwrap();
+    let mut user = Wire::connect(envoy.users);
+    user.send(REQUEST);
+    let mut service = envoy.service.accept();
+    service.read_until("ping");
+    service.send(RESPONSE);
+    assert_contains(&user.read_until("pong"), "HTTP/1.1 201");
+
+    drop((listener, connection));
+    fs::remove_file(&agent.socket).unwrap();
+    agent.listener = shadowtee_tee::TeeListener::bind(&agent.socket).unwrap();
+    let mut reader = agent.accept(&build_config());
+    user.send(REQUEST);
+    service.read_until("ping");
+    service.send(RESPONSE);
+    assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
+    let counters = reader.read_counters().inbound;
+    assert_eq!((counters.copied, counters.dropped.get(DropReason::NoLease)), (2, 1));
 }

@@ -82,12 +82,12 @@ impl ExchangeCopy {
     pub(super) fn start<'a, H>(
         shared: &Arc<Shared>,
         direction: Direction,
-        head: RequestHead<'a, H>,
+        head: &RequestHead<'a, H>,
     ) -> Self
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     {
-        let admission = catch_unwind(AssertUnwindSafe(|| Writer::create(shared, direction, &head)))
+        let admission = catch_unwind(AssertUnwindSafe(|| Writer::create(shared, direction, head)))
             .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
         let decision = match &admission {
             Ok(writer) if writer.is_provisional => Ok(()),
@@ -99,21 +99,31 @@ impl ExchangeCopy {
                 shared.count_decision(direction, Err(*skip))
             }
         };
-        let mut copy = match decision.and(admission) {
+        match decision.and(admission) {
             Ok(writer) => {
                 Self { member: writer.get_context().map(Ok), writer: Some(writer), outcome: None }
             }
             Err(skip) => {
                 let member = (direction == Direction::Inbound).then_some(Err(skip));
-                return Self { member, writer: None, outcome: Some(skip.into()) };
+                Self { member, writer: None, outcome: Some(skip.into()) }
             }
-        };
-        copy.update(|writer| {
+        }
+    }
+
+    /// Records the request's head, for a copy from [`Tee::start_copy_without_head`]. Call it once,
+    /// before the response head or a failure.
+    ///
+    /// [`Tee::start_copy_without_head`]: crate::Tee::start_copy_without_head
+    #[inline]
+    pub fn set_request_head<'a, H>(&mut self, head: RequestHead<'a, H>)
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])>,
+    {
+        self.update(|writer| {
             writer.write(FrameKind::RequestLine, head.method, head.target)?;
             writer.write(FrameKind::Authority, b"", head.authority)?;
             writer.write_fields(FrameKind::RequestHeader, head.headers)
         });
-        copy
     }
 
     /// Whether the exchange is still being copied.

@@ -109,6 +109,22 @@ impl Tee {
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     {
+        let mut copy = self.start_copy_without_head(direction, &head);
+        copy.set_request_head(head);
+        copy
+    }
+
+    /// Like [`Tee::start_copy`], for a host that rewrites the request afterwards. `head` decides
+    /// only whether to copy, and in which session; [`ExchangeCopy::set_request_head`] records it.
+    #[inline]
+    pub fn start_copy_without_head<'a, H>(
+        &self,
+        direction: Direction,
+        head: &RequestHead<'a, H>,
+    ) -> ExchangeCopy
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    {
         ExchangeCopy::start(&self.0, direction, head)
     }
 
