@@ -32,7 +32,7 @@ bench-build:
 	$(BENCH_BUILD)
 
 bench: bench-build
-	@$(BENCH_BUILD) --quiet --message-format=json | PYTHONPATH=benches python3 -B benches/run_all.py
+	@$(BENCH_BUILD) --quiet --message-format=json | PYTHONPATH=benches python3 -B benches/run_all.py $(ARGUMENTS)
 
 bench-gateway: bench-build
 	@PYTHONPATH=benches python3 -B -m gateway $(ARGUMENTS)

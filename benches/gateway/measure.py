@@ -134,7 +134,7 @@ class Bench:
 
     def enter_tee_state(self, cluster: Cluster, agent: Process) -> None:
         match self.case.state:
-            case "healthy" | "shared_core" if self.case.proxy in FRONT_ENDS:
+            case "healthy" | "shared_core" if self.case.proxy in FRONT_ENDS and self.case.rate:
                 self.wait_for_dictionary()
             case "slow_candidate":
                 command = cluster.build_command("worker", "--name", "local")
