@@ -108,11 +108,11 @@ def run_log(machine: Machine, phases: Phases) -> dict[str, Any]:
 
 
 def list_events(machine: Machine, process_name: str, text: str, loss: Phase) -> list[float]:
-    """Returns how long after the loss of the hosts the process logged each line with `text`."""
+    """Returns the times of the lines with `text` within the segment after the loss of the hosts."""
     lines = (machine.directory / f"{process_name}.log").read_text().splitlines()
     times = [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if text in line]
     loss_time = loss.start_time + LOSS_SECONDS
-    return [round(logged_at - loss_time, 2) for logged_at in times if logged_at > loss_time]
+    return [round(t - loss_time, 2) for t in times if 0 < t - loss_time < SEGMENT_SECONDS]
 
 
 def run_worker(machine: Machine, phases: Phases) -> dict[str, Any]:

@@ -108,6 +108,14 @@ impl Client {
         Err(CallError::Unreachable { address: self.address().into(), reason })
     }
 
+    /// Whether the connection is open and the server has sent nothing for `timeout`.
+    pub(crate) fn is_silent(&self, timeout: Duration) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| {
+            matches!(*connection.phase.borrow(), Phase::Open)
+                && connection.last_read_time.lock().elapsed() >= timeout
+        })
+    }
+
     fn get_connection(&self) -> Arc<Connection> {
         let mut current = self.0.connection.lock();
         match &*current {
@@ -310,6 +318,7 @@ fn run_connection(connection: Arc<Connection>, dialer: Arc<Dialer>) -> impl Futu
         };
         guard.reconnect_delay = Duration::ZERO;
         let connection = &guard.connection;
+        *connection.last_read_time.lock() = Instant::now();
         connection.phase.send_replace(Phase::Open);
         let (reader, writer) = tokio::io::split(stream);
         guard.reason = tokio::select! {

@@ -112,6 +112,13 @@ impl LeaderClient {
             address: format!("any {} node", self.server_role),
             reason: "the configuration lists none".into(),
         })?;
+        // A search that began before the election's end must not wait for the old leader again.
+        if self.should_extend_attempts && client.is_silent(self.attempt_timeout) {
+            let reason = format!("it has sent nothing for {:.1?}", self.attempt_timeout);
+            let error = CallError::Unreachable { address: client.address().into(), reason };
+            self.report_failure(&client, &error);
+            return Err(error);
+        }
         let result = match client
             .start_call(method, request, self.attempt_timeout.min(timeout))
             .await

@@ -258,3 +258,27 @@ async fn silence_timeout_does_not_resend_to_a_slow_server() {
     let client = client.with_silence_timeout(Duration::from_secs(4));
     assert_eq!(client.call(COUNT.idempotent(), &(), TIMEOUT).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn a_server_that_is_already_silent_gets_no_further_request() {
+    let server = start_server(None, build_counting_router(Ok).0).await;
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let transport = Transport::new(Role::Agent, None).unwrap();
+    let client =
+        LeaderClient::new(&transport, Role::Log, [relay.local_addr().unwrap().to_string()]);
+    let mut upstream = TcpStream::connect(server.local_address()).await.unwrap();
+    let mut downstream = None;
+    let forward = async {
+        let stream = downstream.insert(relay.accept().await.unwrap().0);
+        tokio::io::copy_bidirectional(stream, &mut upstream).await
+    };
+    tokio::select! {
+        result = forward => panic!("the relay ended: {result:?}"),
+        result = client.call(COUNT, &(), TIMEOUT) => assert_eq!(result.unwrap(), 0),
+    }
+    // The connection stays open, and nothing is forwarded any more.
+    let client = client.with_silence_timeout(Duration::from_millis(600));
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let error = client.call_once(COUNT, &(), TIMEOUT).await.unwrap_err();
+    assert!(error.is_transient() && !error.may_have_executed(), "{error}");
+}
