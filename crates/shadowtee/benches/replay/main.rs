@@ -31,8 +31,8 @@ struct Arguments {
     #[arg(long, default_value_t = 40_000)]
     session_count: u64,
     /// The rate at which the traffic is captured.
-    #[arg(long, default_value_t = 10_000)]
-    request_rate: u64,
+    #[arg(long, default_value_t = 10_000.0)]
+    request_rate: f64,
     /// With 1, every request is in one session.
     #[arg(long, default_value_t = 100_000)]
     customer_count: u64,

@@ -126,7 +126,7 @@ pub struct Traffic {
     /// The index of the first session, which determines its content.
     pub first_session: u64,
     pub session_count: u64,
-    pub request_rate: u64,
+    pub request_rate: f64,
     pub customer_count: u64,
     pub item_count: u64,
     pub request_item_count: u64,
@@ -143,7 +143,7 @@ impl Traffic {
     #[tokio::main(worker_threads = 2)]
     pub async fn send(self, gateway: SocketAddr) -> u64 {
         let (client, started_at) = (create_client(), Instant::now());
-        let session_rate = self.request_rate as f64 / self.get_requests_per_session() as f64;
+        let session_rate = self.request_rate / self.get_requests_per_session() as f64;
         let mut tasks = tokio::task::JoinSet::new();
         for client_index in 0..CLIENT_COUNT {
             let client = client.clone();
@@ -172,8 +172,13 @@ impl Traffic {
             ("accept", "application/json"),
             ("accept-language", "en-GB,en;q=0.9"),
         ];
-        let (mut cart_id, mut wrong_count) = (0, 0);
+        let (mut cart_id, mut wrong_count, started_at) = (0, 0, Instant::now());
         for step in 0..self.get_requests_per_session() {
+            // At a low rate, a burst of large bodies would exceed the agent's queue.
+            let due_at = started_at + Duration::from_secs_f64(step as f64 / self.request_rate);
+            if Instant::now() < due_at {
+                tokio::time::sleep_until(due_at).await;
+            }
             let path = match step {
                 0 => "/carts".into(),
                 4 => format!("/carts/{cart_id}/checkout"),
