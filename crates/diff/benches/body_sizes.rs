@@ -164,6 +164,13 @@ const CASES: &[Case] = &[
         ..JSON_ARRAY
     },
     Case {
+        name: "text, masked, distinct lines",
+        content_type: "text/plain",
+        frame: ["", "\n", ""],
+        format_element: |element, name| format!("Delivered parcel{} to {name}", element.index),
+        ..JSON_ARRAY
+    },
+    Case {
         name: "HTML, masked literals",
         content_type: "text/html",
         frame: ["<ul>", "\n", "</ul>"],

@@ -31,9 +31,12 @@ pub fn measure_reports(cluster: &mut Cluster, verdict_counts: &[u64]) -> Value {
     cluster.start_worker("first");
     cluster.read_output(&["run", "stop", "--wait"]);
     cluster.stop_process("first", Signal::TERM);
+    let report = cluster.read_json(&["report"]);
+    // By default the export ends at the present, and so waits for `closing_lag`.
+    let export_arguments = ["capture", "export", "--to", report["run"]["end"].as_str().unwrap()];
     let mut results = json!({
-        "request_count": cluster.read_json(&["report"])["ledger"]["compared"],
-        "capture export": measure_command(cluster, &["capture", "export"]),
+        "request_count": report["ledger"]["compared"],
+        "capture export": measure_command(cluster, &export_arguments),
         "report --format jsonl": measure_command(cluster, &["report", "--format", "jsonl"]),
     });
     eprintln!("{results}");
