@@ -6,6 +6,8 @@ mod failover;
 mod fixture;
 mod gaps;
 mod large;
+#[path = "../sandbox/oci_layout.rs"]
+mod oci_layout;
 mod order;
 mod report_lines;
 mod reports;

@@ -1,11 +1,14 @@
 //! Replays of a saved range, and what `shadowtee report` says about them.
 
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use shadowtee_testing::assert_contains;
 
 use crate::cluster::wait_until;
 use crate::fixture::Fixture;
+use crate::oci_layout::{compute_digest, write_layout};
 
 /// Starts a live run of the correct version. `settings` continues the `[replay]` table.
 fn start_live_run(settings: &str) -> Fixture {
@@ -108,4 +111,21 @@ fn calibration_names_a_tokenized_input_that_disables_a_branch() {
             && untested.contains("request.delivery_mode");
         if is_listed { Ok(()) } else { Err(untested) }
     });
+}
+
+#[test]
+fn the_sign_off_report_names_the_image_that_ran() {
+    let layout = tempfile::tempdir().unwrap();
+    let mut command = Command::new("tar");
+    let layer = command.args(["-C", "/", "-chf", "-", "bin/busybox"]).output().unwrap().stdout;
+    let config = json!({"config": {"Entrypoint": ["/bin/busybox", "httpd", "-f"]}});
+    write_layout(layout.path(), &[layer], &config);
+    let service = format!("service.packaged = {{ image = {:?}, port = 80 }}", layout.path());
+    let mut fixture = Fixture::start_with_settings(&service, "");
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start", "--candidate", "packaged"]);
+    fixture.post("a", "/count", json!({}));
+    fixture.wait_for_report();
+    let expected = format!("packaged (image {}", compute_digest(config.to_string().as_bytes()));
+    assert_contains(&fixture.cluster.read_output(&["report", "--format", "html"]), &expected);
 }

@@ -1,13 +1,13 @@
 //! A service from an OCI image.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use serde_json::{Value, json};
-use sha2::{Digest, Sha256};
+use serde_json::json;
 use shadowtee_config::ServiceConfig;
 use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec, Service};
 
+use crate::oci_layout::{compute_digest, get_blob_path, write_layout};
 use crate::support::*;
 
 const BUILD_LAYERS: &str = "
@@ -22,7 +22,7 @@ const ENTRY_POINT: &str = "echo $GREETING; ls; ls /usr; cat /etc/resolv.conf; cm
 const EXPECTED_OUTPUT: &str = "hello\nadded\nnameserver 127.0.0.53\n";
 
 /// Writes the layout `image` and the archive `image.tar`. Returns the path of a layer's blob.
-fn build_image(workspace: &Workspace) -> String {
+fn build_image(workspace: &Workspace) -> PathBuf {
     let run_script = |script: &str| {
         get_successful_stdout(
             &Command::new("sh")
@@ -32,32 +32,16 @@ fn build_image(workspace: &Workspace) -> String {
                 .unwrap(),
         )
     };
-    let get_blob_path = |descriptor: &Value| {
-        format!("image/blobs/{}", descriptor["digest"].as_str().unwrap().replace(':', "/"))
-    };
-    let add_blob = |contents: Vec<u8>| {
-        let descriptor = json!({"digest": format!("sha256:{:x}", Sha256::digest(&contents)), "size": contents.len()});
-        workspace.write_file(&get_blob_path(&descriptor), contents);
-        descriptor
-    };
-    let add_document = |document: Value| add_blob(document.to_string().into());
     run_script(BUILD_LAYERS);
-    let layers = ["base.layer", "top.layer"]
-        .map(|name| add_blob(std::fs::read(workspace.path().join(name)).unwrap()));
-    let config = add_document(json!({"config": {
+    let layers =
+        ["base.layer", "top.layer"].map(|name| std::fs::read(workspace.path().join(name)).unwrap());
+    let config = json!({"config": {
         "Entrypoint": ["sh", "-c"], "Cmd": [ENTRY_POINT], "Env": ["GREETING=hello"], "WorkingDir": "/srv",
-    }}));
-    let manifest = add_document(json!({"schemaVersion": 2, "config": config, "layers": layers}));
-    let attestation =
-        json!({"digest": "sha256:0", "platform": {"os": "unknown", "architecture": "unknown"}});
-    let inner_index =
-        add_document(json!({"schemaVersion": 2, "manifests": [attestation, manifest]}));
-    workspace.write_file(
-        "image/index.json",
-        json!({"schemaVersion": 2, "manifests": [inner_index]}).to_string(),
-    );
-    run_script("tar -C image -cf image.tar . && chmod 644 image.tar");
-    get_blob_path(&layers[1])
+    }});
+    let layout = workspace.path().join("image");
+    write_layout(&layout, &layers, &config);
+    run_script("tar -C image -cf image.tar . && chmod -R a+rX image image.tar");
+    get_blob_path(&layout, &compute_digest(&layers[1]))
 }
 
 #[test]
@@ -76,7 +60,7 @@ fn runs_the_entry_point_of_a_layout_and_of_an_archive() {
 #[test]
 fn refuses_a_corrupt_image() {
     let workspace = Workspace::create(User::Root);
-    workspace.write_file(&build_image(&workspace), "corrupt");
+    std::fs::write(build_image(&workspace), "corrupt").unwrap();
     for (image, expected) in [
         ("image", "does not match its digest"),
         ("top.layer", "index.json"),
@@ -119,7 +103,7 @@ async fn a_service_has_the_digest_of_its_image() {
     };
     let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
     let service = Service::start(&sandbox, &config, Vec::new()).await.unwrap();
-    let blob_path = format!("image/blobs/{}", service.image_digest().unwrap().replace(':', "/"));
-    let blob = std::fs::read_to_string(workspace.path().join(blob_path)).unwrap();
+    let blob_path = get_blob_path(&workspace.path().join("image"), service.image_digest().unwrap());
+    let blob = std::fs::read_to_string(blob_path).unwrap();
     assert_contains(&blob, "Entrypoint");
 }

@@ -10,6 +10,7 @@ mod exec;
 mod image;
 mod interception;
 mod limits;
+mod oci_layout;
 mod postgres;
 mod service;
 mod support;
