@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use heck::ToSnakeCase;
 use shadowtee_masking::Action;
 
-use super::classify::{FEW_VALUES, Suggestion, UNKNOWN};
-use crate::joins::JoinIndex;
+use super::classify::{FEW_VALUES, PERSONAL, Suggestion, UNKNOWN, ValueSummary, classify_field};
+use crate::joins::{Evidence, JoinIndex};
 
 /// The reason of a field that needs no rule, because a preset has one.
 pub const PRESET_REASON: &str = "preset";
@@ -65,6 +65,22 @@ impl Draft {
                 && (enum_names.contains(&get_name(field)) || joined_fields.contains(field))
             {
                 *suggestion = Suggestion(Action::Keep, "like an enum elsewhere");
+            }
+        }
+    }
+
+    /// Keeps each field that is named like a kept identifier, if only the object around it made it
+    /// tokenized. Tokenizing the identifier instead would miss its fields that have another name.
+    pub fn extend_identifiers(&mut self) {
+        for join in self.joins.list_broken_joins(|field| self.get_action(field)) {
+            let Evidence::Identifier(name) = join.evidence else { continue };
+            let by_name = classify_field(&[name.into()], ValueSummary::default());
+            let suggestion = self.suggestions[join.tokenized];
+            if by_name.0 == Action::Keep
+                && (suggestion == PERSONAL || suggestion.1 == PRESET_REASON)
+                && join.tokenized.keys[0] != "cookie"
+            {
+                self.suggestions.insert(join.tokenized.clone(), by_name);
             }
         }
     }

@@ -50,6 +50,7 @@ pub fn suggest_policy(samples: &[Sample], database: Option<&DatabaseSample>) -> 
         tables::draft_tables(database, &mut draft);
     }
     draft.extend_enums();
+    draft.extend_identifiers();
     draft.unify_joined_fields();
 
     let mut sections: BTreeMap<_, _> = (draft.section_notes.into_iter())

@@ -138,7 +138,7 @@ impl Environment {
         let finish =
             || self.context.comparator.finish(state, pending, candidate, control, rows, caveats);
         let comparison = catch_unwind(AssertUnwindSafe(finish)).ok()?;
-        self.record_timing_effects(open_request, causes, comparison.verdict.kind);
+        self.record_timing_effects(open_request, causes, &comparison.verdict);
         Some(comparison)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use shadowtee_diff::Caveats;
-use shadowtee_verdict::{InconclusiveReason, Measurement, VerdictKind};
+use shadowtee_verdict::{InconclusiveReason, Measurement, Verdict, VerdictKind};
 
 use super::late_calls::LATENESS_MARGIN;
 use super::{AnsweredRequest, Environment, OpenRequest};
@@ -51,16 +51,25 @@ impl Environment {
         causes
     }
 
-    /// Applies what the verdict `kind` shows about `causes` to the requests that follow.
+    /// Applies what `verdict` shows about `causes` to the requests that follow.
     pub(super) fn record_timing_effects(
         &self,
         open_request: &OpenRequest,
         causes: LastingCauses,
-        kind: VerdictKind,
+        verdict: &Verdict,
     ) {
-        let VerdictKind::Inconclusive(reason) = kind else { return };
+        let VerdictKind::Inconclusive(reason) = verdict.kind else { return };
         if causes.has_overtaken_task {
             self.paced_routes.borrow_mut().insert(open_request.late_calls.route);
+        }
+        // While the sides have equal states, the control reveals what follows from a wrong one.
+        if self.context.run.spec.control.is_some()
+            && verdict
+                .differences
+                .iter()
+                .all(|difference| difference.candidate == difference.control)
+        {
+            return;
         }
         let session = &open_request.session;
         session.was_stalled.update(|is_set| is_set || causes.stall);

@@ -128,16 +128,28 @@ fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one()
         let (time, stage) = (format!("2026-01-31T12:00:0{index}Z"), format!("packaging{index}"));
         json!({
             "payer": get_payer(index), "status": stage, "step": stage, "login": time, "sent_at": time,
+            "order_id": index,
         })
     });
     workspace.write_file("in.har", inbound_har);
     let url = "https://pay.test/v1/payment_intents";
-    workspace.write_file("out.har", build_har(url, &|index| json!({"customer": get_payer(index)})));
+    let build_payment =
+        |index| json!({"customer": get_payer(index), "metadata": {"order_id": index}});
+    workspace.write_file("out.har", build_har(url, &build_payment));
     let sources = "--har in.har --outbound-har out.har";
     let policy = workspace.run_command(&format!("policy suggest {sources}"), 0);
-    let actions = ["payer", "customer", "status", "step", "login", "sent_at"]
-        .map(|name| find_action(&policy, &format!("request.{name}")));
-    let expected = ["tokenize", "tokenize", "keep", "keep", "tokenize", "keep"];
+    let actions = [
+        "payer",
+        "customer",
+        "status",
+        "step",
+        "login",
+        "sent_at",
+        "order_id",
+        "metadata.order_id",
+    ]
+    .map(|name| find_action(&policy, &format!("request.{name}")));
+    let expected = ["tokenize", "tokenize", "keep", "keep", "tokenize", "keep", "keep", "keep"];
     assert_eq!(actions, expected.map(Some), "{policy}");
     workspace.write_file("policy.toml", &policy);
     workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 0);
