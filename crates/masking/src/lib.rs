@@ -28,4 +28,4 @@ pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
 pub use names::{is_secret_name, is_sensitive_name, may_be_personal};
 pub use policy::{Action, Direction, Policy, format_selector};
-pub use token::{REDACTED_TEXT, redact_text, split_words};
+pub use token::{REDACTED_TEXT, is_uuid, redact_text, split_words};

@@ -1,5 +1,7 @@
 //! Recognizes generated values by their shape.
 
+use shadowtee_masking::is_uuid;
+
 use super::FieldName;
 use crate::timestamp::Time;
 use crate::value::is_digits;
@@ -95,14 +97,6 @@ impl Generated {
 
 fn have_similar_lengths(left: &str, right: &str) -> bool {
     left.len().abs_diff(right.len()) <= left.len() / 4
-}
-
-pub(crate) fn is_uuid(text: &str) -> bool {
-    text.len() == 36
-        && text.bytes().enumerate().all(|(index, byte)| match index {
-            8 | 13 | 18 | 23 => byte == b'-',
-            _ => byte.is_ascii_hexdigit(),
-        })
 }
 
 /// Whether `text` has only the characters of base64, a signed value or a password hash.

@@ -236,3 +236,25 @@ fn a_transaction_past_the_size_limit_never_matches_and_its_cut_is_no_difference(
     assert_eq!(describe(write(&rows[..1]), write_cut(2)), "mismatch; items update extra");
     assert_eq!(describe(write_cut(2), write(&rows[..1])), "mismatch; items update missing");
 }
+
+#[test]
+fn another_existing_row_is_not_noise_because_its_key_is_random() {
+    let uuids = ["0b1f6f0e-5c1a-4d0b-9a53-0c6a1d2e3f41", "7d9e2a44-8b3c-4f6e-b1d7-5e4f3a2b1c90"];
+    for keys in [uuids, ["01J9ZK3V7Q8M2X5T4B6N1C0D9E", "01HB7W2R5Y3P8K6F9G4S1A0ZXM"]] {
+        // Each side writes `changes` with its own key.
+        let describe = |changes: &[Change]| {
+            let [control, candidate] = keys.map(|key| {
+                changes.iter().fold(respond_ok("{}"), |side, (table, old_row, new_row)| {
+                    side.with_row(table, &old_row.replace('?', key), &new_row.replace('?', key))
+                })
+            });
+            Session::new().describe("POST /a", [write(&[]), control, candidate])
+        };
+        let line = ("lines", "", "id=1000000001,item_id=?");
+        assert_eq!(describe(&[("items", "", "id=?"), line]), "match");
+        assert_eq!(describe(&[line]), "control_differs; lines.item_id changed (unattributed)");
+        for change in [("items", "id=?,n=0", "id=?,n=1"), ("items", "id=?", "")] {
+            assert_eq!(describe(&[change]), "control_differs; items.id changed (unattributed)");
+        }
+    }
+}

@@ -17,8 +17,8 @@ pub(crate) use cache::TokenCache;
 pub(crate) use card::MIN_CARD_LENGTH;
 use ff1::Ff1;
 use span::split_at_digits;
-pub use span::split_words;
-pub(crate) use span::{SpanKind, is_uuid, split_email, split_plain_words, split_spans};
+pub(crate) use span::{SpanKind, split_email, split_plain_words, split_spans};
+pub use span::{is_uuid, split_words};
 pub(crate) use word::is_hex_word;
 
 use crate::Key;

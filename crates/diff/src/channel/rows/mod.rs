@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 use shadowtee_config::RuleAction;
+use shadowtee_masking::is_uuid;
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -22,7 +23,7 @@ use crate::body::parse_json;
 use crate::findings::{Findings, Judgement};
 use crate::identifier::{
     FieldName, Generated, MIN_SHADOW_OFFSET, Namespace, NewMapping, SessionState, are_independent,
-    is_uuid, looks_random,
+    looks_random,
 };
 use crate::input::Production;
 use crate::judge::get_name;
@@ -307,13 +308,21 @@ impl RowComparison<'_> {
                 }
                 disposition => disposition,
             };
+            let names_existing_row = column.is_foreign_key
+                || (column.is_key && control.operation != RowOperation::Insert);
             for delta in walker.finish() {
-                self.judge_delta(column, &delta, disposition.clone());
+                self.judge_delta(column, names_existing_row, &delta, disposition.clone());
             }
         }
     }
 
-    fn judge_delta(&mut self, column: &ColumnSchema, delta: &Delta, disposition: Disposition) {
+    fn judge_delta(
+        &mut self,
+        column: &ColumnSchema,
+        names_existing_row: bool,
+        delta: &Delta,
+        disposition: Disposition,
+    ) {
         let Some((control, candidate)) = delta.as_texts() else {
             return self.report(delta, disposition, None);
         };
@@ -328,12 +337,18 @@ impl RowComparison<'_> {
             let name = get_name(delta, term, term.range.len() == control.len());
             self.is_generated(column, name, term)
         };
+        let lacks_rule = || self.findings.use_rule(RuleAction::Generated, &delta.field).is_none();
         match terms.iter().find(|term| !is_generated(term)) {
-            Some(term)
-                if !is_generated(&whole)
-                    && self.findings.use_rule(RuleAction::Generated, &delta.field).is_none() =>
-            {
+            Some(term) if !is_generated(&whole) && lacks_rule() => {
                 self.report(delta, disposition, Some((term.reference, term.actual)));
+            }
+            // Unlike a serial, a random key does not show whether another session generated the row
+            // on each side, or the sides chose different rows of the snapshot.
+            _ if names_existing_row
+                && (is_uuid(control) || looks_random(control))
+                && lacks_rule() =>
+            {
+                self.report(delta, Disposition::Unattributed(Suspect::State), None);
             }
             _ => self.findings.add_noise(Channel::Rows, &delta.field),
         }
