@@ -166,6 +166,17 @@ fn drop_history_counts_only_the_drops_of_a_range() {
 }
 
 #[test]
+fn restores_a_checkpoint_of_format_1() {
+    let mut state = State::default();
+    state.restore([b"\x01", &include_bytes!("checkpoint-v1.json")[..]].concat().into()).unwrap();
+    assert_eq!(state.generations[0].timestamp, at_hour(10));
+    assert_eq!(state.runs[&RunId(1)].spec.candidate.name, "v2");
+    assert_eq!(state.iter_open_partitions().count(), 2);
+    assert_eq!(start_run(&mut state, 7, None, None), Ok(1));
+    assert_eq!(start_run(&mut state, 8, Some(10), Some(20)), Ok(2));
+}
+
+#[test]
 fn newer_format_is_refused() {
     let error = State::default().restore(b"\x02{}"[..].into()).unwrap_err();
     assert!(error.to_string().contains("version Some(2)"));

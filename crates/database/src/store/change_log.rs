@@ -209,6 +209,7 @@ mod tests {
     use shadowtee_capture::{Fingerprint, GenerationId};
 
     use super::*;
+    use crate::statements::TextParameter;
 
     fn create_transaction(time: u64, byte_count: usize) -> LoggedTransaction {
         let statement = MaskedStatement { text: "x".repeat(byte_count), ..Default::default() };
@@ -233,6 +234,19 @@ mod tests {
             times.extend(transactions.iter().map(|transaction| transaction.timestamp.0));
         }
         times
+    }
+
+    #[tokio::test]
+    async fn reads_a_segment_of_format_1() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
+        let store = SnapshotStore { directory, credentials_directory: None };
+        let statement = MaskedStatement {
+            text: "UPDATE items SET price = $1, note = $2".into(),
+            parameters: vec![TextParameter(Some("7".into())), TextParameter(None)],
+            changes_one_row: true,
+        };
+        let expected = LoggedTransaction { timestamp: Timestamp(21), statements: vec![statement] };
+        assert_eq!(open_reader(&store, 10).read_transactions().await.unwrap(), [expected]);
     }
 
     #[tokio::test]

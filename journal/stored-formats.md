@@ -1,0 +1,25 @@
+# Fixtures of the stored formats
+
+**Problem.** Every stored format had a version, but nothing would have noticed a change that made old
+files unreadable: each test wrote its data with the build that read it.
+
+| Option | Why not, or why |
+|---|---|
+| Golden bytes for each type | Postcard has no field names, so every type in a verdict needs its own case, and a missed one is silent. Kept for the two formats that the demo does not produce. |
+| A whole data directory, PostgreSQL included, replayed by the new build | A snapshot needs the release of PostgreSQL that made it, so the test would fail on a newer distribution. The cluster's files are PostgreSQL's format anyway. |
+| **The demo's log and controller directories, read through the public commands** | One archive of 0.8 MB covers calls, verdicts on all three channels, a dictionary, two runs and the masking fingerprint. |
+
+The comparison allows new JSON keys and nothing else.
+
+A short demo writes only open segments. The fixture therefore has three states of one demo: as appended,
+after a small `retention_bytes` has sealed the segments and written index spans, and after a short
+`retention_age` has forced checkpoints.
+
+**What failed.**
+
+- A purge by bytes wrote no checkpoint, because the first retained entry was still in the first segment.
+- Growing the controller's log with `apply` did not reach a checkpoint in 180 s: it keeps 64 MiB. Its
+  checkpoint has a fixture in the crate instead.
+
+**Not covered.** The snapshot manifest is in the archive, but no command reads it without the cluster's
+files. The follower's state, the overlay journal and shared memory are recomputed or last for one boot.

@@ -1,0 +1,1 @@
+"""Checks that this build opens the data that earlier ones stored."""

@@ -1,0 +1,65 @@
+"""Opens every fixture with this build, or writes a new one.
+
+The fixtures name fixed loopback ports, so `make format-test` runs this in a network namespace.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from .cluster import Cluster
+from .writer import STATE_NAMES, write_fixture
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+
+
+def find_loss(expected: Any, actual: Any, path: str) -> str | None:
+    """Describes the first value of `expected` that `actual` lacks. New keys are allowed."""
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        children = [(key, value, actual.get(key)) for key, value in expected.items()]
+    elif isinstance(expected, list) and isinstance(actual, list) and len(expected) == len(actual):
+        children = list(zip(range(len(expected)), expected, actual, strict=True))
+    else:
+        return None if expected == actual else f"{path}: {expected!r:.200} became {actual!r:.200}"
+    losses = (find_loss(value, other, f"{path}.{key}") for key, value, other in children)
+    return next(filter(None, losses), None)
+
+
+def check_fixture(program: Path, scratch_directory: Path, archive: Path) -> None:
+    root = Path(tempfile.mkdtemp(dir=scratch_directory))
+    subprocess.run(["tar", "-x", "-f", archive, "-C", root], check=True)
+    for name in STATE_NAMES:
+        cluster = Cluster(program, root / name)
+        expected = json.loads((cluster.directory / "expected.json").read_text())
+        with cluster.run_nodes():
+            loss = find_loss(expected, cluster.read_contents(), f"{archive.name} {name}")
+        if loss:
+            sys.exit(loss)
+        print(f"{archive.name} {name}: {len(expected['captures'])} captures are unchanged")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, default="target/release/shadowtee")
+    parser.add_argument("--write", metavar="VERSION", help="first writes this release's fixture")
+    arguments = parser.parse_args()
+    program = arguments.program.resolve()
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with tempfile.TemporaryDirectory(prefix="shadowtee-formats-") as name:
+        scratch_directory = Path(name)
+        scratch_directory.chmod(0o755)
+        if arguments.write:
+            archive = FIXTURE_DIRECTORY / f"{arguments.write}.tar.xz"
+            write_fixture(program, scratch_directory, archive)
+        archives = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
+        if not archives:
+            sys.exit(f"{FIXTURE_DIRECTORY} has no fixture")
+        for archive in archives:
+            check_fixture(program, scratch_directory, archive)
+
+
+main()
