@@ -9,9 +9,10 @@ use shadowtee_config::Config;
 use shadowtee_masking::Key;
 
 const CONFIG_FILE_NAME: &str = "shadowtee.toml";
-const TEMPLATES: [(&str, &str); 2] = [
+const TEMPLATES: [(&str, &str); 3] = [
     (CONFIG_FILE_NAME, include_str!("../../templates/shadowtee.toml")),
     ("policy.toml", include_str!("../../templates/policy.toml")),
+    (".gitignore", "/masking.key\n/credentials/\n/data/\n"),
 ];
 
 /// Writes a starter configuration, a masking policy, a masking key and the nodes' credentials.

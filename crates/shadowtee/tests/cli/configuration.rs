@@ -1,4 +1,5 @@
 use std::fs;
+use std::process::Command;
 
 use shadowtee_config::Config;
 use shadowtee_testing::{assert_contains, run_expecting};
@@ -42,6 +43,12 @@ fn starter_configuration_passes_doctor_and_is_never_overwritten() {
     assert_contains(&run(0, &["doctor"]), "use `shadowtee init`");
     run(0, &["init"]);
     let key = fs::read(directory.path().join("masking.key")).unwrap();
+    let run_git = |arguments: &[&str]| {
+        run_expecting(0, Command::new("git").args(arguments).current_dir(directory.path()))
+    };
+    run_git(&["init", "--quiet"]);
+    let untracked = run_git(&["ls-files", "--others", "--exclude-standard"]);
+    assert_eq!(untracked, ".gitignore\npolicy.toml\nshadowtee.toml\n");
     assert_contains(&run(2, &["init"]), "already initialized");
     assert_eq!(fs::read(directory.path().join("masking.key")).unwrap(), key);
 
