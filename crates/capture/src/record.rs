@@ -38,6 +38,8 @@ pub struct RawCapture {
     pub responded_at: MonotonicTime,
     /// The unmasked request and outcome.
     pub exchange: Exchange,
+    /// Whether a body exceeded `max_body_bytes`. Then `exchange` has only what names its route.
+    pub is_oversized: bool,
 }
 
 /// Where the tee observed an exchange.

@@ -148,6 +148,11 @@ impl Masker {
         let route = self.policy.find_route(direction, &capture.exchange.request);
         let template = get_template(route, &capture.exchange.request);
         self.log.route = format_route_name(&capture.exchange.request, &template);
+        if capture.is_oversized {
+            let (reason, route) = (DropReason::BodyTooLarge, self.log.route.clone());
+            let detail = "a body exceeds capture.max_body_bytes".into();
+            return Err(MaskError { reason, route, detail });
+        }
         if is_inbound && route.is_none() {
             let detail = "the policy has no [inbound] section that matches the request".into();
             return Err(MaskError {

@@ -69,6 +69,7 @@ pub(crate) struct Summary {
     pub status: Result<u16, Failure>,
     /// What ended an outbound call after its response head, and how many nanoseconds after it.
     pub interruption: Option<(Failure, u64)>,
+    pub is_oversized: bool,
 }
 
 /// `RawOrigin`, which deliberately has no serialized form of its own.

@@ -11,7 +11,7 @@ use rustix::net::{self, AddressFamily, SendFlags, SocketAddrUnix, SocketType};
 use shadowtee_capture::{DropReason, Failure, Headers, Outcome, RawOrigin, SessionHash};
 use shadowtee_config::DEFAULT_RING_BYTES;
 use shadowtee_tee::Direction::{Inbound, Outbound};
-use shadowtee_tee::{CopyOutcome, Cursor, RequestHead, Tee, TeeListener, TeeOptions};
+use shadowtee_tee::{Cursor, RequestHead, Tee, TeeListener, TeeOptions};
 use shadowtee_testing::processes::ChildGuard;
 use shadowtee_testing::wait_until;
 use support::*;
@@ -79,9 +79,18 @@ fn copies_bodies_of_exactly_the_limit_while_other_copies_are_open() {
     let open_copies: Vec<_> =
         (0..1000).map(|_| tee.start_copy(Inbound, build_head("/", to_fields(&[])))).collect();
     let body = vec![7; (8 << 20) + 1];
-    let outcome = copy_exchange(&tee, Inbound, "/", &[], &body).outcome();
-    assert_eq!(outcome, Some(CopyOutcome::Dropped(DropReason::BodyTooLarge)));
+    // Together these exceed the ring, so each must have returned its chunks.
+    for _ in 0..10 {
+        let mut copy = tee.start_copy(Inbound, build_head("/upload", to_fields(&[])));
+        body.chunks(1 << 20).for_each(|part| copy.push_request_body(part));
+        assert!(!copy.is_active());
+    }
     copy_exchange(&tee, Inbound, "/", &[], &body[1..]);
+    for _ in 0..10 {
+        let capture = reader.read_next().unwrap();
+        assert!(capture.is_oversized && capture.exchange.request.body.is_empty());
+        assert_eq!(capture.exchange.request.target, "/upload");
+    }
     assert!(reader.read_next().unwrap().exchange.request.body == body[1..]);
     drop(open_copies);
     assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1000);

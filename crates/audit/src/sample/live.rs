@@ -33,6 +33,9 @@ pub fn record_live_samples(
         for reader in &mut readers {
             while let Some(capture) = reader.read_next() {
                 reader.release(reader.cursor());
+                if capture.is_oversized {
+                    continue;
+                }
                 let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
                 let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
                 let exchange = capture.exchange;

@@ -80,7 +80,7 @@ fn print_ledger(ledger: &Ledger, shows_tees: bool) -> anyhow::Result<()> {
         ineligible.iter().map(|(reason, count)| [reason.to_string(), count.to_string()]),
     )?;
     print_table(
-        ["Route", "Dropped by masking"],
+        ["Route", "Dropped by the agent"],
         masking_drops.iter().map(|(route, drops)| [route.clone(), describe_drops(drops)]),
     )
 }

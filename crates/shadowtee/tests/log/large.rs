@@ -26,6 +26,20 @@ async fn saves_an_exchange_with_the_largest_bodies() {
 }
 
 #[tokio::test]
+async fn an_oversized_exchange_is_counted_under_its_route() {
+    let mut cluster = start_cluster("").await;
+    let (tee, body) = (cluster.start_host("agent-1").await, "7".repeat((8 << 20) + 1));
+    copy_exchange(&tee, &body, "{}");
+    copy_exchange(&tee, "{}", &body);
+    copy_exchange(&tee, "{}", "{}");
+    let ledger = cluster.wait_for_requests(3).await.cluster;
+    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::BodyTooLarge)), (1, 2));
+    let output = String::from_utf8(cluster.run(&["ledger"]).await.stdout).unwrap();
+    let line = output.lines().find(|line| line.contains("POST /orders/{"));
+    assert!(line.is_some_and(|line| line.contains("body_too_large")), "{output}");
+}
+
+#[tokio::test]
 async fn large_exchanges_cost_no_small_one() {
     let mut cluster = start_cluster("").await;
     let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));

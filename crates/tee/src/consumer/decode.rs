@@ -147,6 +147,7 @@ impl Builder {
             started_at: MonotonicTime(summary.started_at),
             responded_at: MonotonicTime(summary.responded_at),
             exchange: Exchange { request, outcome },
+            is_oversized: summary.is_oversized,
         }
     }
 }

@@ -51,6 +51,8 @@ struct Writer {
     shared: Arc<Shared>,
     direction: Direction,
     chain: Chain,
+    /// The start of `chain`, with the request line and the authority.
+    route_prefix: Chain,
     summary: Summary,
     /// The response may still create the session, so the exchange is neither sampled nor counted.
     is_provisional: bool,
@@ -122,6 +124,7 @@ impl ExchangeCopy {
         self.update(|writer| {
             writer.write(FrameKind::RequestLine, head.method, head.target)?;
             writer.write(FrameKind::Authority, b"", head.authority)?;
+            writer.route_prefix = writer.chain;
             writer.write_fields(FrameKind::RequestHeader, head.headers)
         });
     }
@@ -325,6 +328,7 @@ impl Writer {
             shared: Arc::clone(shared),
             direction,
             chain: Chain::EMPTY,
+            route_prefix: Chain::EMPTY,
             summary: Summary {
                 id,
                 origin,
@@ -333,6 +337,7 @@ impl Writer {
                 responded_at: started_at,
                 status,
                 interruption: None,
+                is_oversized: false,
             },
             is_provisional,
             has_cookie_key,
@@ -410,9 +415,24 @@ impl Writer {
 
     fn write_body(&mut self, kind: FrameKind, bytes: &[u8]) -> Result<(), Stop> {
         let budget = &mut self.body_budgets[usize::from(kind == FrameKind::ResponseBody)];
-        let remaining = budget.checked_sub(bytes.len() as u64);
-        *budget = remaining.ok_or(Stop::Dropped(DropReason::BodyTooLarge))?;
+        let Some(remaining) = budget.checked_sub(bytes.len() as u64) else {
+            return self.publish_oversized();
+        };
+        *budget = remaining;
         self.write(kind, b"", bytes)
+    }
+
+    /// Leaves the drop to the agent, which has the policy and so can count it under its route.
+    #[cold]
+    fn publish_oversized(&mut self) -> Result<(), Stop> {
+        if self.is_provisional {
+            // The response, which the tee will not see, may create a session.
+            self.shared.ring.segment.header().drops.count_untraced();
+        }
+        self.shared.ring.truncate(&mut self.chain, self.route_prefix);
+        self.summary.is_oversized = true;
+        (self.has_request_ended, self.has_response_ended) = (true, true);
+        self.publish_if_complete()
     }
 
     fn publish_if_complete(&mut self) -> Result<(), Stop> {

@@ -25,6 +25,7 @@ pub(super) struct Ring {
 }
 
 /// The chunks of one unpublished copy.
+#[derive(Clone, Copy)]
 pub(super) struct Chain {
     first: u32,
     last: u32,
@@ -119,6 +120,14 @@ impl Ring {
     /// Returns the chunks of an unpublished chain to the pool.
     pub fn discard(&self, chain: Chain) {
         self.push_chunks(chain.first, chain.last);
+    }
+
+    /// Restores `chain` to its earlier state `prefix`, which is not empty.
+    pub fn truncate(&self, chain: &mut Chain, prefix: Chain) {
+        if chain.last != prefix.last {
+            self.push_chunks(self.segment.links()[prefix.last as usize].load(Relaxed), chain.last);
+        }
+        *chain = prefix;
     }
 
     fn allocate_chunk(&self) -> Result<u32, RingFull> {
