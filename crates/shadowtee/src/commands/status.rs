@@ -86,7 +86,7 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
     let drop_rows = status.masking_drops.iter().flat_map(|(route, drops)| {
         drops.iter().map(|(reason, count)| [route.clone(), reason.to_string(), count.to_string()])
     });
-    print_table(["Route", "Dropped by masking", "Captures"], drop_rows)?;
+    print_table(["Route", "Dropped by the agent", "Captures"], drop_rows)?;
     let fields = &status.unclassified_fields;
     let omitted_count = fields.len().saturating_sub(MAX_FIELD_ROW_COUNT);
     let note = (omitted_count > 0).then(|| format!("{omitted_count} more: use --json"));
