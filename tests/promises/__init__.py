@@ -1,0 +1,1 @@
+"""Checks the documented promises from the outside, while nodes fail under load."""

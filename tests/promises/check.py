@@ -1,0 +1,62 @@
+"""Checks a run's output directory, shows that each check can fail, and exits with 1 if one does."""
+
+import argparse
+import gc
+import os
+import sys
+from collections import Counter
+from pathlib import Path
+
+from promises.checks import grade_verdicts, list_protected_requests
+from promises.corruptions import CORRUPTIONS, Check, Corruption
+from promises.evidence import Evidence
+
+
+def print_summary(evidence: Evidence) -> None:
+    faults = Counter(event["role"] for event in evidence.events if event["event"] == "fault")
+    print(f"faults: {dict(faults)}\nrequests: {len(evidence.requests)}")
+    paths = {"proxies up": list_protected_requests(evidence), "no proxy": evidence.direct_requests}
+    for path, requests in paths.items():
+        latencies = sorted((request["time"] - request["start_time"]) * 1e3 for request in requests)
+        if latencies:
+            p99, maximum = latencies[len(latencies) * 99 // 100], latencies[-1]
+            print(f"{path}: {len(latencies)} requests, p99 {p99:.0f} ms, maximum {maximum:.0f} ms")
+    print(f"cluster: {evidence.ledger['cluster']}\nruns: {evidence.ledger['runs']}")
+    for run in evidence.verdicts:
+        grades = Counter(grade_verdicts(evidence, run).values())
+        share = grades["correct"] / len(evidence.requests)
+        print(f"{run}: {share:.2%} of the requests have a correct verdict: {dict(grades)}")
+
+
+def is_corruption_detected(evidence: Evidence, check: Check, corrupt: Corruption) -> bool:
+    """Runs `check` in a child process, on a corrupted copy of `evidence`."""
+    if (process_id := os.fork()) == 0:
+        try:
+            corrupt(evidence)
+            os._exit(0 if any(check(evidence)) else 1)
+        finally:
+            os._exit(2)
+    return os.waitpid(process_id, 0)[1] == 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    gc.disable()  # The evidence is millions of objects without cycles.
+    evidence = Evidence(parser.parse_args().output_directory)
+    print_summary(evidence)
+    has_failed = False
+    for check, corruptions in CORRUPTIONS.items():
+        violations = list(check(evidence))
+        for index, corrupt in enumerate([] if violations else corruptions):
+            if not is_corruption_detected(evidence, check, corrupt):
+                violations.append(f"the check did not notice corruption {index}")
+        has_failed |= bool(violations)
+        print(f"{'FAIL' if violations else 'pass'} {check.__name__}: {len(violations)} violations")
+        for violation in violations[:5]:
+            print(f"    {violation[:600]}")
+    sys.exit(has_failed)
+
+
+if __name__ == "__main__":
+    main()

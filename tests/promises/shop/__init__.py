@@ -1,0 +1,1 @@
+"""The service under test, its schema and its masking policy."""
