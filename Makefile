@@ -1,4 +1,4 @@
-.PHONY: baseline deb soak accuracy fault-test bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb soak accuracy fault-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
 BENCH_BUILD = cargo build --release --locked --workspace --lib --bins --example http_load \
@@ -46,6 +46,9 @@ soak: build test-dependencies
 fault-test: build test-dependencies
 	@$(FAULT_TEST) $(ARGUMENTS)
 
+promise-check: build test-dependencies
+	@PYTHONPATH=tests .tools/python/bin/python -B -m promises $(ARGUMENTS)
+
 lint: test-dependencies
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -53,5 +56,6 @@ lint: test-dependencies
 	.tools/python/bin/ruff format --check
 	.tools/python/bin/mypy --strict benches
 	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
+	.tools/python/bin/mypy --strict tests/promises
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production
