@@ -55,6 +55,26 @@ A request without a session key is a session of its own. Kept for `idle_timeout`
 second would be 27 million entries. The worker has the key, so it recognizes them by deriving the
 session ID from the capture ID, and never stores them.
 
+## Bodies of 8 MiB
+
+The first run with 8 MiB in the request, the response, the call and its answer gave the right verdicts,
+down to a wrong last value. Reading the code for it found two faults:
+
+- Requests in flight were outside the buffer. Such a capture compresses to a few KB if it repeats itself, so
+  nothing kept 32 of them from being decoded at once. The zstd frame's header has the decoded size, and a request
+  now counts as four times that while it executes. With eight concurrent sessions and a control, the peak fell from
+  789 to 519 MiB, and without one from 531 to 386 (one run each). A lower `concurrency` for large bodies would have
+  needed a threshold.
+- The client wrote the whole request before it read. A service that answers during a large upload would have
+  blocked it until `request_timeout`, and been blamed.
+
+## Requests that clock errors reverse
+
+The test needs two hosts whose clocks really disagree. A time namespace is not enough, since the agent measures
+that offset to microseconds. A relay that delays only the log's replies by 600 ms makes the agent's estimate
+300 ms early, with an honest bound. The first version hung: the early timestamps preceded the start of the run,
+so the requests belonged to none. The worker's marking was right as it stood.
+
 ## Rebuilding a session
 
 A new owner has new overlays. Replaying the whole partition from `max_age` before the cursor would
