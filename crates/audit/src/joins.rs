@@ -45,9 +45,14 @@ impl<Field> Default for JoinIndex<Field> {
     }
 }
 
-/// Whether `value` starts like `2026-01-31T12:`. Unrelated fields that are set together share one.
+/// Whether `value` starts like `2026-01-31T12:`, or is a Unix time of these decades. Unrelated
+/// fields that are set together share one.
 fn is_instant(value: &str) -> bool {
     matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', ..])
+        || matches!(
+            value.parse::<u64>(),
+            Ok(1_400_000_000..2_200_000_000 | 1_400_000_000_000..2_200_000_000_000)
+        )
 }
 
 impl<Field: Clone + Ord> JoinIndex<Field> {

@@ -16,6 +16,10 @@ use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary,
 use crate::{FirstCause, Group};
 
 const MAX_SUSPECT_COUNT: usize = 3;
+/// A difference in a greater share of its route's requests is frequent.
+const FREQUENT_RATIO: f64 = 0.25;
+/// A longer body is a page, which contains many names by chance.
+const MAX_ERROR_MESSAGE_BYTES: usize = 1024;
 /// A name with one of these words is not proposed for `keep`, since no sample shows its values.
 const OPAQUE_WORDS: &[&str] = &["body", "cookie", "number"];
 /// A service usually branches on a value whose name ends with one of these words.
@@ -68,17 +72,19 @@ pub(crate) fn propose_changes(
         .is_some_and(|control| control.config == run.spec.candidate.config);
     let false_regressions = causes.iter().map(|cause| &cause.group).filter(|_| is_calibration_run);
     let mut locations = BTreeSet::new();
-    let groups = unattributed
+    let mut groups: Vec<_> = unattributed
         .iter()
         .filter(|group| group.cause.is_none())
         .chain(false_regressions)
-        .filter(|group| locations.insert(&group.location));
-    let propose = |group: &Group| {
-        let total =
-            summary.routes.get(&group.location.route).map_or(1, |route| route.verdicts.total());
-        build_proposal(policy, group, group.count as f64 / total as f64)
-    };
-    groups.map(propose).collect()
+        .filter(|group| locations.insert(&group.location))
+        .map(|group| {
+            let route = summary.routes.get(&group.location.route);
+            (group, group.count as f64 / route.map_or(1, |route| route.verdicts.total()) as f64)
+        })
+        .collect();
+    // One failed request, such as a login, spoils the rest of its session.
+    groups.sort_by_key(|&(group, ratio)| (ratio <= FREQUENT_RATIO, &group.first_time));
+    groups.into_iter().map(|(group, ratio)| build_proposal(policy, group, ratio)).collect()
 }
 
 pub(crate) fn quote(text: &str) -> String {
@@ -270,11 +276,11 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
     let is_status = group.location.field == "status";
     let error_message = evidence
         .and_then(|evidence| evidence.control.as_ref())
-        .filter(|_| is_status)
+        .filter(|control| is_status && control.response.body.len() <= MAX_ERROR_MESSAGE_BYTES)
         .map(|control| control.response.body.to_lowercase());
     let field_words = list_name_words(&group.location.field);
     // A masked column spoils most requests that use it. A masked input may be rare.
-    let is_frequent = ratio > 0.25;
+    let is_frequent = ratio > FREQUENT_RATIO;
     let compute_score = |field: &MaskedField| {
         let words = list_name_words(&field.selector);
         if !may_be_kept(field) {
@@ -298,7 +304,7 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
                 4,
             ),
             (is_frequent && words.iter().any(|word| field_words.contains(word)) && !is_status, 2),
-            (is_frequent && is_enum, 1),
+            (is_frequent && is_enum && !field.section.starts_with("table"), 1),
             (is_own_input, if is_enum || is_quantity_name(key) { 3 } else { 2 }),
         ];
         clues.into_iter().filter(|clue| clue.0).map(|clue| clue.1).sum()

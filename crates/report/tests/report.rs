@@ -15,7 +15,7 @@ tokenize = ["request.email", "request.delivery_mode"]
 [outbound."GET rates.test/fees/{zone}"]
 tokenize = ["response.fee_cents"]
 [table.menu_items]
-tokenize = ["name", "price_cents"]
+tokenize = ["name", "price_cents", "code"]
 "#;
 
 /// Builds a finished run with `match_count` matches on each route of the policy.
@@ -290,6 +290,32 @@ fn calibration_names_only_calls_that_the_request_made_and_says_which_rule_to_rem
     assert!(change.contains(r#"keep = ["response.fee_cents"]"#), "{change}");
     assert!(change.contains(r#"# The policy tokenizes "response.fee_cents" by a rule."#));
     shadowtee_masking::Policy::parse(&change).unwrap();
+}
+
+#[test]
+fn calibration_starts_with_the_earliest_difference_and_takes_no_clue_from_a_page() {
+    let mut results = build_results(1);
+    let difference = build_difference("status", Disposition::Unattributed(Suspect::State));
+    let response = MessageView { body: "<code></code>".repeat(100), ..MessageView::default() };
+    let control = Some(SideView { response, ..SideView::default() });
+    let evidence = Some(Evidence { control, ..Evidence::default() }.into());
+    for (seconds, route) in [(1, CHECKOUT), (2, "GET /orders/{id}"), (3, "GET /orders/{id}")] {
+        let verdict = Verdict {
+            capture_id: Default::default(),
+            session: Default::default(),
+            timestamp: Timestamp(seconds * 1_000_000_000),
+            route: route.into(),
+            kind: VerdictKind::Inconclusive(InconclusiveReason::ControlDiffers),
+            differences: vec![difference.clone()],
+        };
+        results.summary.add(&Comparison { evidence: evidence.clone(), ..verdict.into() });
+    }
+    let calibration = build_report(&results, "").calibration;
+    assert_eq!(calibration[0].location.route, CHECKOUT);
+    assert!(
+        calibration.iter().all(|proposal| !proposal.change.contains("table")),
+        "{calibration:?}"
+    );
 }
 
 #[test]

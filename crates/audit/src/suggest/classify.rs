@@ -14,7 +14,7 @@ const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fe
     percent position price qty quantity rate rating seconds size stock subtotal tax tip total version year";
 const ENUM_WORDS: &str = "brand category channel currency direction error format kind lang language level locale method \
     mode platform role sort state status tier type unit version";
-const TIME_WORDS: &str = "at created expires timestamp update updated";
+const TIME_WORDS: &str = "at created epoch expires timestamp unix update updated";
 
 /// An action, and the comment that explains it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +46,8 @@ pub struct ValueSummary {
     value_count: usize,
     number_count: usize,
     boolean_count: usize,
+    /// How many of the values equal a redacted value of the same exchange.
+    pub secret_count: usize,
     has_enumeration: bool,
     has_sensitive_value: bool,
     has_free_text: bool,
@@ -85,6 +87,8 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
         keep("boolean")
     } else if is_secret_name(name) || snake_name.ends_with("api_key") {
         Suggestion(Action::Redact, "named like a secret")
+    } else if values.secret_count * 2 > values.value_count {
+        Suggestion(Action::Redact, "repeats a secret")
     } else if values.has_sensitive_value {
         Suggestion(Action::Tokenize, "a detector matched its values")
     } else if is_sensitive_name(&snake_path) || snake_name == "tax_id" {

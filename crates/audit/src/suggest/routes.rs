@@ -17,6 +17,8 @@ const ACTION_WORDS: &[&str] = &[
 ];
 /// More distinct segments than this after one prefix are the values of a parameter.
 const MAX_LITERAL_SIBLING_COUNT: usize = 12;
+/// A shorter secret, such as a CVC, equals other values by chance.
+const MIN_SECRET_LENGTH: usize = 6;
 
 pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
     let personal_words = collect_personal_words(samples);
@@ -56,7 +58,11 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
                 notes.insert(format!("A sample would be dropped: {}.", error.detail));
                 Vec::new()
             });
-        for leaf in leaves {
+        let secrets: Vec<_> = (leaves.iter())
+            .filter(|leaf| leaf.action == Action::Redact && leaf.value.len() >= MIN_SECRET_LENGTH)
+            .map(|leaf| &leaf.value)
+            .collect();
+        for leaf in &leaves {
             let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
             let scrub = |(index, key): (usize, &String)| match index > 0
                 && personal_words.contains(&key.to_lowercase())
@@ -75,7 +81,9 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
             if leaf.is_classified {
                 draft.suggestions.insert(field, Suggestion(leaf.action, PRESET_REASON));
             } else {
-                summaries.entry(field).or_default().add_value(&leaf.value);
+                let summary = summaries.entry(field).or_default();
+                summary.add_value(&leaf.value);
+                summary.secret_count += usize::from(secrets.contains(&&leaf.value));
             }
         }
     }

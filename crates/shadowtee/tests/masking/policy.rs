@@ -33,7 +33,7 @@ fn build_har() -> String {
         let request = json!({
             "customer_id": 918273, "first_name": name, "password": "hunter2secret", "currency": "GBP",
             "items": [{"sku": "A1", "quantity": 2}], "splits": {format!("{name}@example.test"): 5},
-            "votes": {name: 1},
+            "votes": {name: 1}, "retype": "hunter2secret",
         });
         json!({
             "request": {
@@ -74,7 +74,7 @@ fn suggests_a_policy_without_values_that_passes_the_check() {
             "path.cart_id path.orderId query.page request.items.quantity request.currency response.stage response.totalCents",
         ),
         ("tokenize", "path.segment2 request.first_name response.contact cookie.uid"),
-        ("redact", "request.password"),
+        ("redact", "request.password request.retype"),
         ("tokenize_keys", "request.splits request.votes"),
     ] {
         for selector in selectors.split(' ') {
@@ -128,7 +128,7 @@ fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one()
         let (time, stage) = (format!("2026-01-31T12:00:0{index}Z"), format!("packaging{index}"));
         json!({
             "payer": get_payer(index), "status": stage, "step": stage, "login": time, "sent_at": time,
-            "order_id": index,
+            "order_id": index, "made_unix": 1_800_000_000 + index, "seen": 1_800_000_000 + index,
         })
     });
     workspace.write_file("in.har", inbound_har);
@@ -138,19 +138,15 @@ fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one()
     workspace.write_file("out.har", build_har(url, &build_payment));
     let sources = "--har in.har --outbound-har out.har";
     let policy = workspace.run_command(&format!("policy suggest {sources}"), 0);
-    let actions = [
-        "payer",
-        "customer",
-        "status",
-        "step",
-        "login",
-        "sent_at",
-        "order_id",
-        "metadata.order_id",
-    ]
-    .map(|name| find_action(&policy, &format!("request.{name}")));
-    let expected = ["tokenize", "tokenize", "keep", "keep", "tokenize", "keep", "keep", "keep"];
-    assert_eq!(actions, expected.map(Some), "{policy}");
+    for (expected_action, names) in [
+        ("tokenize", "payer customer login seen"),
+        ("keep", "status step sent_at made_unix order_id metadata.order_id"),
+    ] {
+        for name in names.split(' ') {
+            let action = find_action(&policy, &format!("request.{name}"));
+            assert_eq!(action, Some(expected_action), "{name} in {policy}");
+        }
+    }
     workspace.write_file("policy.toml", &policy);
     workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 0);
 
