@@ -395,15 +395,18 @@ fn track_divergence(
         return false;
     };
     let request = &capture.exchange.request;
-    if is_safe_method(&request.method) && candidate_rows.is_empty() && control_rows.is_empty() {
+    let is_read = is_safe_method(&request.method);
+    if is_read && candidate_rows.is_empty() && control_rows.is_empty() {
         return false;
     }
     let control_status = pending.control.as_ref().and_then(|side| get_status(&side.outcome));
+    let is_unreproduced = |Finding { difference, .. }: &Finding| {
+        difference.channel != Channel::Rows
+            && matches!(difference.disposition, Disposition::Unattributed(_))
+    };
+    // A read's rows, such as a token's time of last use, do not follow from the fields that it returns.
     let has_diverged = control_status != get_status(&capture.exchange.outcome)
-        || findings.iter().any(|Finding { difference, .. }| {
-            difference.channel != Channel::Rows
-                && matches!(difference.disposition, Disposition::Unattributed(_))
-        });
+        || (!is_read && findings.iter().any(is_unreproduced));
     if !has_diverged && session.data().is_none() {
         return false;
     }

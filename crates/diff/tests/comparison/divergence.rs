@@ -95,3 +95,15 @@ fn writes_to_a_resource_are_unverified_after_the_control_missed_one() {
         assert_eq!(post(checkout_path, build_write()), "match");
     }
 }
+
+#[test]
+fn a_stale_field_in_a_read_that_updates_a_row_leaves_later_writes_verified() {
+    let add_row = |side: Behavior| side.with_row("tokens", "id=1,use_count=1", "id=1,use_count=2");
+    let mut session = Session::new();
+    let read = respond_with_field("size", ["29", "28", "28"]).map(add_row);
+    assert!(session.describe("GET /cart", read).starts_with("control_differs"));
+    assert_eq!(
+        session.describe("POST /cart/items", ["{}"; 3].map(respond_ok).map(add_row)),
+        "match"
+    );
+}
