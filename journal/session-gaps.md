@@ -29,6 +29,18 @@ The price of soundness remains: after a lost gateway, a run without a control fi
 `idle_timeout`, since any new session may have lost its first request. With a control, only the reason of an
 inconclusive verdict changes.
 
+## A host without an agent
+
+A fault schedule stopped a gateway and its agent, then started and killed a gateway. The log knew of no running
+producer, and a run without a control gave 728 false mismatches. A tee's requests before its first configuration
+were marked only from the closed timestamp on, not from its start.
+
+| Option | Outcome |
+|---|---|
+| The agent is a producer itself, so that its silence is a gap at once | Rejected on paper. A stopped agent looks like a retired host, so each scale-down would blind a run without a control for `idle_timeout`. |
+| The tee leaves a marker file | Rejected on paper. Only the agent may write to the socket's directory, and a read-only mount would fail silently. |
+| **A restarted agent reports its downtime, unless a gateway outlived it** | Chosen. A reboot is a gap even if no request was missed, and a live run learns of it only when the agent is back. |
+
 ## Order
 
 If B follows A in production, B starts after A's timestamp, so B's timestamp is later by at least B's latency.

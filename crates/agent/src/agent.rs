@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -238,7 +239,10 @@ impl Agent {
             self.producers.remove(&id);
             self.shed_controller.forget_pressure();
             match Producer::attach(reader, shard_map, closing_lag, heartbeat_interval) {
-                Ok(producer) => drop(self.producers.insert(id, producer)),
+                Ok(producer) => {
+                    self.control.has_resumed_gateway.fetch_or(producer.is_known_gateway(), Relaxed);
+                    self.producers.insert(id, producer);
+                }
                 Err(refused) => self.refused_tees.push(*refused),
             }
         }

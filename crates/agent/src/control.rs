@@ -5,12 +5,15 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_log::{ClockEstimate, LogClient};
 use tokio::sync::watch;
 use tokio::time::sleep;
+
+use crate::downtime::track_downtime;
 
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// The estimate is saved after each of this many measurements, and then after every this many.
@@ -30,6 +33,8 @@ pub(crate) struct Control {
     pub settings: watch::Receiver<ReceivedSettings>,
     pub clock: watch::Receiver<Option<ClockEstimate>>,
     pub heartbeat: watch::Sender<AgentHeartbeat>,
+    /// Whether a gateway that an earlier agent served has connected again.
+    pub has_resumed_gateway: Arc<AtomicBool>,
 }
 
 impl Control {
@@ -47,6 +52,13 @@ impl Control {
         let (clock_sender, clock) = watch::channel(None);
         let (heartbeat, heartbeat_receiver) =
             watch::channel(AgentHeartbeat { name: name.into(), ..AgentHeartbeat::default() });
+        let (running_path, has_resumed_gateway) = (directory.join("running"), Arc::default());
+        let control = Self {
+            settings,
+            clock,
+            heartbeat,
+            has_resumed_gateway: Arc::clone(&has_resumed_gateway),
+        };
         let log = log.with_timeout(CLOCK_TIMEOUT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("control".into()).spawn(move || {
@@ -57,12 +69,13 @@ impl Control {
                 );
                 tokio::select! {
                     _ = follow_settings => {}
+                    () = track_downtime(log.clone(), &running_path, &has_resumed_gateway) => {}
                     () = measure_clock(log, &clock_sender, &clock_path, max_clock_wait) => {}
                     () = clock_sender.closed() => {}
                 }
             });
         })?;
-        Ok(Self { settings, clock, heartbeat })
+        Ok(control)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod agent;
 mod control;
+mod downtime;
 mod encoder;
 mod hardening;
 mod large;

@@ -283,6 +283,7 @@ impl Producer {
             inbound_sequence: batch.inbound_sequence,
             complete_through: batch.complete_through.unwrap_or(self.complete_through),
             untraced_drop_count: self.reader.count_untraced_drops() + untraced_count.unwrap_or(&0),
+            tee_age: self.reader.get_age(),
             report: needs_report.then(|| report.clone()),
             ..AppendHeader::default()
         };
@@ -343,6 +344,13 @@ impl Producer {
     pub fn set_keep_ratio(&self, host_ratio: f64) {
         let shard_ratios = self.senders.iter().map(|sender| sender.shedder.keep_ratio());
         self.reader.set_keep_ratios(shard_ratios.map(|ratio| ratio.min(host_ratio)));
+    }
+
+    /// Whether the log has heard of the tee, and it is not a recorder.
+    pub fn is_known_gateway(&self) -> bool {
+        let accounts = &self.outbox.state;
+        accounts.known_timeline.is_some()
+            && !accounts.build_counters(self.reader.read_counters()).is_from_recorder()
     }
 
     /// Whether the tee has its configuration and a lease.

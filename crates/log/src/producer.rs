@@ -38,6 +38,13 @@ pub struct ProducerReport {
     pub is_final: bool,
 }
 
+impl ProducerReport {
+    /// Whether the tee has seen only outbound calls.
+    pub fn is_from_recorder(&self) -> bool {
+        self.copied == 0 && self.calls_copied > 0
+    }
+}
+
 /// What a shard decided about the records that it received.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceivedCounts {

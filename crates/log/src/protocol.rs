@@ -1,5 +1,7 @@
 //! The log's RPC methods and their messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
@@ -91,6 +93,10 @@ pub struct AppendHeader {
     pub complete_through: Timestamp,
     /// The cumulative number of the shard's possible drops that have no [`SessionGap`].
     pub untraced_drop_count: u64,
+    /// The time since the tee started, in which the drops of its first append happened.
+    pub tee_age: Duration,
+    /// Says only that a host had no agent for this long. Such a header belongs to no producer.
+    pub agent_downtime: Option<Duration>,
     /// The size of the batch before the leader replaced refused records. The leader sets it.
     pub received_bytes: usize,
     /// The producer's counters. A committed report grants the lease that it requests.

@@ -14,6 +14,8 @@ use crate::{ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
+/// An agent rebuilds a header after this long, so an age in it is at most this much too small.
+const MAX_APPEND_DELAY: Duration = Duration::from_secs(3);
 
 /// The records of one entry that are on disk but not saved. This happens only to a retry, or when
 /// a tick or an activation is committed between the leader's screening and the append.
@@ -152,6 +154,12 @@ impl ShardState {
             self.exclusions.insert(self.applied_index, Exclusion::ALL);
             return AppendReply { is_from_previous_log: true, ..reply };
         }
+        if let Some(downtime) = header.agent_downtime {
+            self.add_untraced_gap(self.now - downtime - MAX_APPEND_DELAY);
+            return reply;
+        }
+        let earliest_drop_at = (self.producers.get(&header.producer))
+            .map_or(self.now - header.tee_age - MAX_APPEND_DELAY, |known| known.complete_through);
         let producer = self.producers.entry(header.producer).or_insert_with(|| ProducerStatus {
             complete_through: self.now,
             ..ProducerStatus::default()
@@ -207,13 +215,19 @@ impl ShardState {
         producer.inbound_sequence = producer.inbound_sequence.max(header.inbound_sequence);
         producer.complete_through = producer.complete_through.max(header.complete_through);
         producer.untraced_drop_count = producer.untraced_drop_count.max(header.untraced_drop_count);
+        let next_sequence = producer.next_sequence;
         if has_untraced_drop {
-            let through = self.now.max(self.closed) + LATE_GAP_MARGIN;
-            self.gaps.untraced.insert(TimeRange { after: self.closed, through });
+            self.add_untraced_gap(earliest_drop_at);
         }
         if exclusion != Exclusion::default() {
             self.exclusions.insert(self.applied_index, exclusion);
         }
-        AppendReply { next_sequence: producer.next_sequence, ..reply }
+        AppendReply { next_sequence, ..reply }
+    }
+
+    /// Marks every timestamp after `after`, and every open one, as untraced.
+    fn add_untraced_gap(&mut self, after: Timestamp) {
+        let through = self.now.max(self.closed) + LATE_GAP_MARGIN;
+        self.gaps.untraced.insert(TimeRange { after: after.min(self.closed), through });
     }
 }

@@ -147,8 +147,7 @@ impl ShardState {
                 continue;
             }
             active_count += u64::from(!producer.is_fenced);
-            let is_recorder = producer.report.copied == 0 && producer.report.calls_copied > 0;
-            if producer.complete_through < self.closed && !is_recorder {
+            if producer.complete_through < self.closed && !producer.report.is_from_recorder() {
                 let after = producer.complete_through.max(previous_closed);
                 let gaps = &mut self.gaps;
                 let ranges =

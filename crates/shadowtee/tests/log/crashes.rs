@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, LOG_NODES};
 use crate::gateway::{Connection, configure_gateways, start_gateway};
 use crate::traffic::*;
 
-fn has_only_producers_in(state: ProducerState) -> impl Fn(&Ledger) -> bool {
+pub fn has_only_producers_in(state: ProducerState) -> impl Fn(&Ledger) -> bool {
     move |ledger| ledger.producers.values().all(|producer| producer.state == state)
 }
 

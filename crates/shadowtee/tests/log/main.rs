@@ -4,6 +4,7 @@ mod agreement;
 mod clocks;
 mod cluster;
 mod crashes;
+mod gaps;
 mod gateway;
 mod large;
 mod membership;

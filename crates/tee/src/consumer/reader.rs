@@ -86,6 +86,12 @@ impl TeeReader {
         &self.name
     }
 
+    /// Returns the time since the tee started.
+    pub fn get_age(&self) -> Duration {
+        let started_at = self.segment.header().started_at.load(Relaxed);
+        Duration::from_nanos(read_monotonic_clock().0.saturating_sub(started_at))
+    }
+
     /// Maps the part of the segment that belongs to the agent. Fails on a second call. Drop the
     /// region no later than the reader, since the tee then passes it to the next reader.
     pub fn map_agent_region(&mut self) -> io::Result<AgentRegion> {

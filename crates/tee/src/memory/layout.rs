@@ -28,6 +28,8 @@ const REGION_ALIGNMENT: usize = 64 << 10;
 #[repr(C)]
 pub(crate) struct Header {
     pub producer: AtomicU64,
+    /// When the tee started, by the monotonic clock.
+    pub started_at: AtomicU64,
     /// The `config_hash` of the configuration that the tee uses.
     pub applied_config_hash: AtomicU64,
     /// Nonzero while the tee copies nothing because its ring could be swapped.

@@ -15,7 +15,7 @@ use super::baggage::Skip;
 use super::control;
 use super::ring::Ring;
 use crate::memory::{CHUNK_BYTES, Segment};
-use crate::{ExchangeCopy, TeeCounters};
+use crate::{ExchangeCopy, TeeCounters, read_monotonic_clock};
 
 /// Which way an exchange crosses the production service's boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +92,7 @@ impl Tee {
         let is_swappable = segment.lock_pages().is_err() && crate::can_swap();
         let producer = ProducerId(rand::random());
         segment.header().producer.store(u64::from_be_bytes(producer.0), Relaxed);
+        segment.header().started_at.store(read_monotonic_clock().0, Relaxed);
         let shared = Arc::new(Shared {
             ring: Ring::new(segment),
             rules: ArcSwapOption::empty(),
