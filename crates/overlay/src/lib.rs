@@ -101,7 +101,8 @@ pub fn open_image(
     })
 }
 
-fn check_fuse() -> Result<(), OverlayError> {
+/// Fails unless this process may open the FUSE device.
+pub fn check_fuse() -> Result<(), OverlayError> {
     let device = File::options().read(true).write(true).open(FUSE_DEVICE);
     device.map(drop).describe_path("open", FUSE_DEVICE.as_ref())
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod configuration;
 mod controllers;
+mod layers;
 
 use std::path::Path;
 use std::process::Command;

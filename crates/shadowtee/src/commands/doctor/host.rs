@@ -98,13 +98,13 @@ async fn check_database(config: &DatabaseConfig) -> anyhow::Result<String> {
 }
 
 fn check_fuse() -> Check {
-    match std::fs::File::options().read(true).write(true).open("/dev/fuse") {
-        Ok(_) => Check::new("overlays", Outcome::Ok, "/dev/fuse is accessible"),
+    match shadowtee_overlay::check_fuse() {
+        Ok(()) => Check::new("overlays", Outcome::Ok, "/dev/fuse is accessible"),
         Err(error) => Check::new(
             "overlays",
             Outcome::Warning,
             format!(
-                "/dev/fuse: {error}. Each sandbox gets a full copy of the snapshot unless the data directory is on \
+                "{error}. Each sandbox gets a full copy of the snapshot unless the data directory is on \
                  XFS or Btrfs: give this user read and write access to /dev/fuse"
             ),
         ),
