@@ -135,6 +135,22 @@ and with no other session to supply misses, the header was rewritten. Load was t
 wrong: the one-in-nine token explains the rate. A serial is now never applied under a name that had its
 value in the request that generated it.
 
+## One token for every session
+
+A candidate that gave one constant token to 12 sessions matched 12 times. Each session saw the value once, and it
+had the right shape. Options:
+
+| Option | Why not |
+|---|---|
+| A table of recent candidate values | At 15,000 new values a second, a rare route's constant is evicted before it returns. |
+| Three distinct control values for one of the candidate's | With four processes that each cache a token, the first three requests meet that about once in 40 runs. |
+| **The last 16 new values of each route and field** | Chosen |
+
+The candidate is blamed if it has one value five times in that window, and the other sides have no value twice. A
+per-process cache nearly always repeats on the control within 16 values. The price is that the first four requests
+match, and that a candidate which cycles through more than about four constants is missed. The mapping is still
+learned, so the session goes on without further differences.
+
 ## What the stricter rules cost
 
 Accuracy on seed 2 was 99.995% before the rules against unverified matches. With them it is 99.910% on seed 1 and

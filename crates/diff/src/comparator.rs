@@ -14,8 +14,8 @@ use shadowtee_capture::{
 };
 use shadowtee_config::CompareConfig;
 use shadowtee_verdict::{
-    Channel, Comparison, Difference, Disposition, GroupKey, InconclusiveReason, MAX_EXAMPLE_COUNT,
-    Measurement, Side, Suspect, Verdict, VerdictKind,
+    Channel, Comparison, Difference, DifferenceKind, Disposition, GroupKey, InconclusiveReason,
+    MAX_EXAMPLE_COUNT, Measurement, Side, Suspect, Verdict, VerdictKind,
 };
 
 use self::body_patch::BodyPatch;
@@ -24,7 +24,7 @@ use crate::channel::{RowComparison, compare_calls, compare_responses, is_write_r
 use crate::evidence::{EvidenceBuilder, MAX_BODY_BYTES};
 use crate::findings::{Finding, FindingList, Findings};
 use crate::identifier::{
-    AliasStatistics, Rewriter, SessionState, echo_generated_values, mark_coincidences,
+    AliasStatistics, RecentValues, Rewriter, SessionState, echo_generated_values, mark_coincidences,
 };
 use crate::input::{
     Caveats, Effects, Production, Reply, Sides, TextMasker, format_route, is_safe_method,
@@ -46,6 +46,7 @@ pub struct Comparator {
     /// The lowest key that a shadow sequence has produced.
     lowest_serial: AtomicU64,
     replay_delays: ReplayDelays,
+    recent_values: RecentValues,
     /// How often evidence was built for each group. `None` if every request gets evidence.
     example_counts: Option<Mutex<HashMap<GroupKey, usize>>>,
 }
@@ -153,6 +154,7 @@ impl Comparator {
             aliases: AliasStatistics::default(),
             lowest_serial: AtomicU64::new(u64::MAX),
             replay_delays: ReplayDelays::default(),
+            recent_values: RecentValues::default(),
             example_counts: Some(Mutex::default()),
         }
     }
@@ -229,9 +231,13 @@ impl Comparator {
         });
         if !candidate.calls.is_empty() {
             // The calls are not complete, so only what is learned from them is kept.
-            let discarded = self.create_findings(&route, FindingList::default());
+            let early = self.create_findings(&route, FindingList::default());
             let control = control.as_ref().map(|reply| (reply.calls, &[][..]));
-            compare_calls(&discarded, session, &production, (candidate.calls, &[]), control);
+            compare_calls(&early, session, &production, (candidate.calls, &[]), control);
+            // A reuse shows only when the value is learned.
+            let is_reuse = |found: &Finding| found.difference.kind == DifferenceKind::Reused;
+            let early_findings = early.list.into_inner().findings;
+            findings.list.borrow_mut().findings.extend(early_findings.into_iter().filter(is_reuse));
         }
         let serials = session.take_new_serials();
         mark_coincidences(session, &production.capture.exchange.request, &serials);
@@ -313,6 +319,7 @@ impl Comparator {
             rules: &self.rules,
             has_shadow_sequences,
             replay_delays: Some(&self.replay_delays),
+            recent_values: Some(&self.recent_values),
             list: list.into(),
         }
     }

@@ -8,6 +8,7 @@ use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition, OVERFLOW_KEY};
 
 use crate::cause::Signature;
+use crate::identifier::RecentValues;
 use crate::input::{NoMasking, TextMasker};
 use crate::replay_delay::ReplayDelays;
 use crate::rules::{Rule, Rules};
@@ -60,6 +61,8 @@ pub(crate) struct Findings<'a> {
     pub(crate) has_shadow_sequences: bool,
     /// `None` outside a run.
     pub(crate) replay_delays: Option<&'a ReplayDelays>,
+    /// `None` outside a run.
+    pub(crate) recent_values: Option<&'a RecentValues>,
     pub(crate) list: RefCell<FindingList>,
 }
 
@@ -111,6 +114,7 @@ impl<'a> Findings<'a> {
             rules,
             has_shadow_sequences: true,
             replay_delays: None,
+            recent_values: None,
             list: RefCell::default(),
         }
     }
@@ -125,6 +129,12 @@ impl<'a> Findings<'a> {
         if !used_rules.contains(&rule.name) {
             used_rules.push(rule.name.clone());
         }
+    }
+
+    /// Calls [`RecentValues::check_reuse`], unless a rule declares `field` generated.
+    pub(crate) fn check_reuse(&self, field: &str, values: [&str; 3]) -> bool {
+        self.recent_values.is_some_and(|recent| recent.check_reuse(self.route, field, values))
+            && self.use_rule(RuleAction::Generated, field).is_none()
     }
 
     pub(crate) fn add_noise(&self, channel: Channel, field: &str) {

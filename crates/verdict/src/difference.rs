@@ -36,6 +36,8 @@ define_reasons! {
         Failed = "failed",
         /// The array has the same elements in another order.
         Reordered = "reordered",
+        /// The candidate repeats one value where the other sides generate a new one each time.
+        Reused = "reused",
     }
 }
 

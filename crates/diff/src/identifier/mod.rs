@@ -2,12 +2,14 @@
 
 mod equality;
 mod name;
+mod reuse;
 mod rewrite;
 mod session;
 mod shape;
 
 pub(crate) use self::name::{FieldName, Namespace};
 pub use self::name::{is_quantity_name, split_name};
+pub(crate) use self::reuse::RecentValues;
 pub use self::rewrite::echo_generated_values;
 pub(crate) use self::rewrite::{AliasStatistics, Rewriter, mark_coincidences};
 pub(crate) use self::session::NewMapping;

@@ -1,16 +1,17 @@
 //! Decides which of the control's differences from production are generated, and learns them.
 
 use shadowtee_config::RuleAction;
-use shadowtee_verdict::Side;
+use shadowtee_verdict::{DifferenceKind, Disposition, Side};
 
 use super::{Control, Judge, Variation, find_delta, get_name};
+use crate::findings::Judgement;
 use crate::identifier::{
     FieldName, Generated, Namespace, NewMapping, SessionState, are_independent, is_opaque,
 };
 use crate::text::Term;
 use crate::timestamp::{Time, to_unix_seconds};
-use crate::value::is_digits;
-use crate::walk::Delta;
+use crate::value::{Value, is_digits};
+use crate::walk::{Delta, Operand};
 
 /// Fields that measure the execution itself.
 const TIMING_NAMES: &[&str] =
@@ -251,7 +252,29 @@ impl<'a> Judge<'a> {
         {
             (variation.is_conforming, mapping.candidate) = (false, "");
         }
+        if variation.is_conforming && (generated.is_identifier() || is_long_cookie(delta)) {
+            self.report_reuse(delta, &mapping);
+        }
         session.learn(mapping);
+    }
+
+    /// Reports the candidate's value of a new `mapping` if other requests got it too. Without a
+    /// control, production's values may only be those of many hosts.
+    fn report_reuse(&self, witness: &Delta, mapping: &NewMapping) {
+        let values = [mapping.production, mapping.control, mapping.candidate];
+        if matches!(self.control, Control::Deltas(_))
+            && self.findings.check_reuse(&witness.field, values)
+        {
+            let actual = Some(Operand::Owned(Value::String(mapping.candidate.into())));
+            let judgement = Judgement {
+                delta: &Delta { kind: DifferenceKind::Reused, actual, ..witness.clone() },
+                disposition: Disposition::Regression,
+                production: witness.reference.as_deref(),
+                control: witness.actual.as_deref(),
+                terms: None,
+            };
+            self.findings.add(self.channel, judgement);
+        }
     }
 
     /// Learns the whole of each cookie, and of each credential that consists of several terms, such

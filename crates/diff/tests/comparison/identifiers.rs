@@ -251,3 +251,62 @@ proptest! {
         prop_assert_eq!(requests.candidate.target, "/a");
     }
 }
+
+/// Compares 12 requests in as many sessions. `get_seeds` gives the seeds of the tokens of
+/// production, the control and the candidate.
+fn describe_sessions(
+    build_behavior: fn(&str) -> Behavior,
+    get_seeds: fn(u64) -> [u64; 3],
+) -> Vec<String> {
+    let mut session = Session::new();
+    let describe_session = |index| {
+        session.state = Default::default();
+        let seeds = get_seeds(index);
+        let sides = [0, 1, 2].map(|side| {
+            let hash = xxhash_rust::xxh3::xxh3_128_with_seed(&[side as u8], seeds[side]);
+            build_behavior(&format!("{hash:032x}"))
+        });
+        session.describe("POST /login", sides)
+    };
+    (0..12).map(describe_session).collect()
+}
+
+#[test]
+fn a_token_that_only_the_candidate_gives_to_many_sessions_is_a_mismatch() {
+    type BuildBehavior = fn(&str) -> Behavior;
+    let cases: [(BuildBehavior, &str); 3] = [
+        (|token| respond_ok(&format!(r#"{{"token":"{token}"}}"#)), "body.token"),
+        (
+            |token| respond_ok("").with_header("set-cookie", &format!("sid={token}")),
+            "cookies.sid.value",
+        ),
+        (
+            |token| respond_ok("").with_attempt("POST /charges", "{}", token, 200),
+            "POST pay.test/charges headers.idempotency-key",
+        ),
+    ];
+    for (build_behavior, field) in cases {
+        let mismatch = format!("mismatch; {field} reused");
+        let expected = [vec!["match"; 4], vec![&mismatch; 8]].concat();
+        assert_eq!(describe_sessions(build_behavior, |index| [index, index, 0]), expected);
+        let cached_tokens: [fn(u64) -> [u64; 3]; 4] = [
+            |index| [index; 3],
+            // Each side refreshes at its own time, or has several processes.
+            |index| [index, (index + 2) / 5, index / 5],
+            |index| [index, index % 4, 0],
+            |index| [0, index, 0],
+        ];
+        for get_seeds in cached_tokens {
+            assert_eq!(describe_sessions(build_behavior, get_seeds), ["match"; 12], "{field}");
+        }
+    }
+}
+
+#[test]
+fn a_token_that_only_the_candidate_writes_to_many_rows_is_a_mismatch() {
+    let insert_row =
+        |token: &str| respond_ok("").with_row("users", "", &format!("id=1,salt={token}"));
+    let descriptions = describe_sessions(insert_row, |index| [index, index, 0]);
+    assert_eq!(descriptions, [vec!["match"; 4], vec!["mismatch; users.salt reused"; 8]].concat());
+    assert_eq!(describe_sessions(insert_row, |index| [index; 3]), ["match"; 12]);
+}

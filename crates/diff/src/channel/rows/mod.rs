@@ -333,6 +333,14 @@ impl RowComparison<'_> {
         if terms.is_empty() {
             return;
         }
+        // Production's rows are not captured.
+        if looks_random(control)
+            && !names_existing_row
+            && self.findings.check_reuse(&delta.field, [control, control, candidate])
+        {
+            let delta = Delta { kind: DifferenceKind::Reused, ..delta.clone() };
+            return self.report(&delta, disposition, None);
+        }
         let is_generated = |term: &Term| {
             let name = get_name(delta, term, term.range.len() == control.len());
             self.is_generated(column, name, term)
