@@ -1,6 +1,7 @@
-.PHONY: baseline deb soak accuracy fault-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
+FORMAT_TEST = SHADOWTEE_LOG=error PYTHONPATH=tests unshare --net python3 -B -m formats
 BENCH_BUILD = cargo build --release --locked --workspace --lib --bins --example http_load \
 	--bench copy --bench shedding --bench capture_path --bench replay
 
@@ -24,7 +25,11 @@ test-dependencies:
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
+	$(FORMAT_TEST)
 	$(FAULT_TEST) --size short
+
+format-test: build
+	@$(FORMAT_TEST) $(ARGUMENTS)
 
 bench-build:
 	@scripts/install-dependencies bench
@@ -54,7 +59,7 @@ lint: test-dependencies
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	.tools/python/bin/ruff check
 	.tools/python/bin/ruff format --check
-	.tools/python/bin/mypy --strict benches
+	.tools/python/bin/mypy --strict benches tests/formats
 	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
 	.tools/python/bin/mypy --strict tests/promises
 	.tools/node/node_modules/.bin/eslint
