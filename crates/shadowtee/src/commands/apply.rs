@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use serde_json::json;
-use shadowtee_cluster::{ActivePolicy, Settings};
+use shadowtee_cluster::{ActivePolicy, ControllerClient, ControllerError, Settings};
 use shadowtee_config::Config;
 use shadowtee_masking::{Key, Masker, Policy};
 
@@ -25,7 +25,7 @@ pub struct Arguments {
     /// Changes only the share of sessions to copy. Needs no key.
     #[arg(long, value_name = "RATIO", value_parser = parse_ratio)]
     sample_ratio: Option<f64>,
-    /// Changes only the kill switch: stops all copying. Needs no key.
+    /// Changes only the kill switch: stops all copying, until --enable. Needs no key.
     #[arg(long)]
     disable: bool,
     /// Changes only the kill switch: resumes copying. Needs no key.
@@ -55,7 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         capture.enabled = (capture.enabled || arguments.enable) && !arguments.disable;
         settings
     } else {
-        load_settings(&config)?
+        keep_kill_switch(&controller, load_settings(&config)?).await?
     };
     let version = controller.apply_settings(settings.clone()).await?;
     let Settings { policy: ActivePolicy { fingerprint, .. }, capture } = settings;
@@ -66,8 +66,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!(
             "Settings version {version} is active: fingerprint {fingerprint}, copying {percentage:.2}% of sessions."
         );
+        if !capture.enabled {
+            println!("The kill switch stays on until `shadowtee apply --enable`.");
+        }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns `settings`, disabled if the active ones are. An unrelated edit must not resume copying.
+pub async fn keep_kill_switch(
+    controller: &ControllerClient,
+    mut settings: Settings,
+) -> Result<Settings, ControllerError> {
+    let active = controller.get_settings().await?;
+    settings.capture.enabled &= active.is_none_or(|active| active.capture.enabled);
+    Ok(settings)
 }
 
 /// Reads the key and the policy that `config` names.

@@ -143,6 +143,8 @@ fn a_lost_controller_and_a_live_leader_are_replaced_without_losing_the_settings(
     assert_eq!(status["settings_version"], 2);
     assert_eq!(status["is_capture_enabled"], false);
     cluster.run_until_success("apply");
+    assert_contains(&cluster.run(0, "apply"), "copying 0.00%");
+    assert_contains(&cluster.run(0, "apply --enable"), "copying 100.00%");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use shadowtee_config::SnapshotMethod;
 use tokio::time::{Instant, sleep};
 
 use self::nodes::{Nodes, build_own_command};
-use super::apply::load_settings;
+use super::apply::{keep_kill_switch, load_settings};
 use super::options::{Admin, ConfigOption};
 use super::output::print_json;
 use super::run::{StartArguments, start_run};
@@ -132,7 +132,8 @@ async fn start_snapshots(
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     let find_problems = async || {
-        admin.controller.apply_settings(settings.clone()).await?;
+        let settings = keep_kill_switch(&admin.controller, settings.clone()).await?;
+        admin.controller.apply_settings(settings).await?;
         let status = admin.controller.get_status().await?;
         // An earlier run whose candidate fails must not keep the cluster from starting.
         Ok(status.node_problems)
