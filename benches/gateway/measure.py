@@ -31,8 +31,9 @@ SETTLE_SECONDS = 0.7
 WARMUP_SECONDS = 1
 SAVING_STATES = ["healthy", "shared_core", "slow_candidate"]
 DICTIONARY_MESSAGE = "trained a compression dictionary"
-DICTIONARY_REQUEST_COUNT = 10_000
-"""The log trains on at least 500 records of the first of its 8 shards."""
+PRIMING_REQUEST_COUNT = 10_000
+"""The log trains on at least 500 records of the first of its 8 shards. Baselines get these
+requests too, so that no case has a warmer proxy than its baseline."""
 LOAD_KEYS = ["request_count", "error_count", "rate", "p50_ms", "p99_ms"]
 
 
@@ -127,7 +128,6 @@ class Bench:
 
     def wait_for_dictionary(self) -> None:
         """Only a cluster's first seconds have no compression dictionary, and they cost more CPU."""
-        self.send_requests(DICTIONARY_REQUEST_COUNT, rate=BURST_RATE)
         output_file = self.directory / "output.log"
         wait_until(lambda: DICTIONARY_MESSAGE in output_file.read_text(), "a dictionary")
         self.send_requests(1000)  # The agent learns of it from the reply to an append.
@@ -170,6 +170,9 @@ class Bench:
             wait_for_port(self.port)
         if cluster:
             processes["agent"] = self.start_agent(cluster)
+        if self.case.rate and not self.case.state.startswith("shadow_"):
+            self.send_requests(PRIMING_REQUEST_COUNT, rate=BURST_RATE)
+        if cluster:
             self.enter_tee_state(cluster, processes["agent"])
         is_saving = self.case.proxy in FRONT_ENDS and self.case.state in SAVING_STATES
         return self.measure_load(processes, cluster if is_saving else None)
