@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Increment this whenever a key, policy and value give another result than before.
-const ALGORITHM_VERSION: u32 = 2;
+const ALGORITHM_VERSION: u32 = 3;
 const STANDARD_METHODS: &[&str] =
     &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
 
@@ -275,20 +275,15 @@ impl<'a> Walker<'a> {
     ) -> Result<Exchange> {
         let request = &exchange.request;
         self.path.reserve(128);
-        let message = Message {
-            root: self.policy.create_cursor(route),
-            direction,
-            authority: &request.authority,
-            body: None,
-        };
         let (mut method, mut authority) = (String::new(), String::new());
         let mut target = String::with_capacity(request.target.len());
         self.write_text(&request.method, true, &mut method)?;
         self.write_authority(&request.authority, &mut authority)?;
         self.write_target(route, &request.target, &mut target)?;
+        let root = self.policy.create_cursor(route);
+        let message = Message { root, direction, request, masked_target: &target, body: None };
         let (headers, body) =
             self.mask_message(message, "request", &request.headers, &request.body, false)?;
-        let request = Request { method, scheme: request.scheme, authority, target, headers, body };
         let outcome = match &exchange.outcome {
             Outcome::Failure(failure) => Outcome::Failure(*failure),
             Outcome::Response(response) => {
@@ -299,6 +294,7 @@ impl<'a> Walker<'a> {
                 Outcome::Partial(Box::new(PartialResponse { response, ..**partial }))
             }
         };
+        let request = Request { method, scheme: request.scheme, authority, target, headers, body };
         Ok(Exchange { request, outcome })
     }
 

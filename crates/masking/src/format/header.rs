@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use encoding_rs::mem::{decode_latin1, encode_latin1_lossy, is_str_latin1};
-use shadowtee_capture::Headers;
+use shadowtee_capture::{Headers, Request};
 
 use super::body::MaskedBody;
 use super::percent::{Dialect, write_encoded};
@@ -13,8 +13,7 @@ use crate::walker::{Walker, get_constant};
 use crate::{Direction, REDACTED_TEXT};
 
 const AUTHORIZATION_SCHEMES: &[&str] = &["basic", "bearer", "dpop", "token"];
-const KEPT_COOKIE_ATTRIBUTES: &[&str] =
-    &["domain", "expires", "max-age", "path", "priority", "samesite"];
+const KEPT_COOKIE_ATTRIBUTES: &[&str] = &["domain", "expires", "max-age", "priority", "samesite"];
 const COOKIE_FLAGS: &[&str] = &["httponly", "partitioned", "secure"];
 
 /// What the headers of a message depend on.
@@ -22,7 +21,8 @@ const COOKIE_FLAGS: &[&str] = &["httponly", "partitioned", "secure"];
 pub struct Message<'a, 'm> {
     pub root: Cursor<'a>,
     pub direction: Direction,
-    pub authority: &'m str,
+    pub request: &'m Request,
+    pub masked_target: &'m str,
     /// `None` if the message has no body, in which case its framing headers stay as they are.
     pub body: Option<&'m MaskedBody>,
 }
@@ -87,6 +87,9 @@ impl<'a> Walker<'a> {
                 let (cookie, attributes) = value.split_at(value.find(';').unwrap_or(value.len()));
                 self.write_cookies(message.root, cookie, output)?;
                 self.write_parameters(attributes, output, |walker, name, value, output| {
+                    if name == "path" {
+                        return walker.write_cookie_path(message, value, output);
+                    }
                     let is_flag =
                         COOKIE_FLAGS.iter().any(|flag| flag.eq_ignore_ascii_case(value.trim()));
                     walker.write_text(
@@ -99,7 +102,7 @@ impl<'a> Walker<'a> {
             _ if has_rule => return self.mask_value(field, value, output),
             ("baggage", _) => self.write_pairs(field, value, ',', output)?,
             ("location" | "content-location", _) => {
-                self.write_url(message.direction, message.authority, value, output)?
+                self.write_url(message.direction, &message.request.authority, value, output)?
             }
             ("content-disposition", _) => {
                 self.write_parameters(value, output, |walker, _, value, output| {
@@ -109,6 +112,26 @@ impl<'a> Walker<'a> {
             _ => return self.mask_value(field, value, output),
         }
         Ok(true)
+    }
+
+    /// A prefix of the request's own path is masked like it, so that the cookie still applies
+    /// there. Any other path is masked like a `Location`.
+    fn write_cookie_path(
+        &mut self,
+        message: Message<'a, '_>,
+        path: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        let prefix = path.trim_end_matches('/');
+        let rest = message.request.path().strip_prefix(prefix);
+        if !rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+            return self.write_url(message.direction, &message.request.authority, path, output);
+        }
+        let mut segment_ends = message.masked_target.match_indices(['/', '?']);
+        let end = segment_ends.nth(prefix.matches('/').count());
+        output.push_str(end.map_or(message.masked_target, |end| &message.masked_target[..end.0]));
+        output.push_str(&path[prefix.len()..]);
+        Ok(())
     }
 
     fn write_cookies(&mut self, root: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
