@@ -97,6 +97,24 @@ fn copies_bodies_of_exactly_the_limit_while_other_copies_are_open() {
 }
 
 #[test]
+fn a_body_can_exceed_the_limit_before_the_request_head_is_set() {
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), DEFAULT_RING_BYTES);
+    let body = vec![7; 10 << 20];
+    // Together these exceed the ring, so each must have returned its chunks.
+    for part_bytes in [1 << 20, body.len()].repeat(10) {
+        let build_upload = || build_head("/upload", to_fields(&[]));
+        let mut copy = tee.start_copy_without_head(Inbound, &build_upload());
+        body.chunks(part_bytes).for_each(|part| copy.push_request_body(part));
+        copy.end_request();
+        copy.set_request_head(build_upload());
+        assert_eq!(copy.outcome(), Some(shadowtee_tee::CopyOutcome::Published));
+        let capture = reader.read_next().unwrap();
+        assert!(capture.is_oversized && capture.exchange.request.body.is_empty());
+        assert_eq!(capture.exchange.request.target, "/upload");
+    }
+}
+
+#[test]
 fn concurrent_threads_lose_no_count_and_no_chunk() {
     const THREAD_COUNT: u8 = 8;
     const COPY_COUNT: usize = 20_000;

@@ -125,6 +125,9 @@ impl ExchangeCopy {
             writer.write(FrameKind::RequestLine, head.method, head.target)?;
             writer.write(FrameKind::Authority, b"", head.authority)?;
             writer.route_prefix = writer.chain;
+            if writer.summary.is_oversized {
+                return writer.publish_oversized();
+            }
             writer.write_fields(FrameKind::RequestHeader, head.headers)
         });
     }
@@ -425,12 +428,17 @@ impl Writer {
     /// Leaves the drop to the agent, which has the policy and so can count it under its route.
     #[cold]
     fn publish_oversized(&mut self) -> Result<(), Stop> {
+        self.shared.ring.truncate(&mut self.chain, self.route_prefix);
+        self.summary.is_oversized = true;
+        if self.route_prefix.is_empty() {
+            // `set_request_head` publishes the copy, and no more of the body is written until then.
+            self.body_budgets = [0; 2];
+            return Ok(());
+        }
         if self.is_provisional {
             // The response, which the tee will not see, may create a session.
             self.shared.ring.segment.header().drops.count_untraced();
         }
-        self.shared.ring.truncate(&mut self.chain, self.route_prefix);
-        self.summary.is_oversized = true;
         (self.has_request_ended, self.has_response_ended) = (true, true);
         self.publish_if_complete()
     }

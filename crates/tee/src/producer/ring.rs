@@ -37,6 +37,10 @@ pub(super) struct Chain {
 impl Chain {
     pub const EMPTY: Self =
         Self { first: NO_CHUNK, last: NO_CHUNK, offset: CHUNK_BYTES, chunk_count: 0 };
+
+    pub fn is_empty(&self) -> bool {
+        self.chunk_count == 0
+    }
 }
 
 fn replace_top(previous_top: u64, chunk: u32) -> u64 {
@@ -122,9 +126,11 @@ impl Ring {
         self.push_chunks(chain.first, chain.last);
     }
 
-    /// Restores `chain` to its earlier state `prefix`, which is not empty.
+    /// Restores `chain` to its earlier state `prefix`.
     pub fn truncate(&self, chain: &mut Chain, prefix: Chain) {
-        if chain.last != prefix.last {
+        if prefix.is_empty() {
+            self.discard(*chain);
+        } else if chain.last != prefix.last {
             self.push_chunks(self.segment.links()[prefix.last as usize].load(Relaxed), chain.last);
         }
         *chain = prefix;
