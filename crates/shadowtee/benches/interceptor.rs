@@ -1,7 +1,7 @@
 //! The CPU time of one answered call on kept-alive connections, in a real sandbox.
 //!
-//! Run `cargo bench -p shadowtee --bench interceptor`. The client is curl, whose time is excluded.
-//! The last line of output is JSON.
+//! Run `cargo bench -p shadowtee --bench interceptor [-- CASE_FILTER]`. The client is curl, whose time
+//! is excluded. The last line of output is JSON.
 
 use std::time::{Duration, Instant};
 
@@ -124,7 +124,8 @@ async fn run_benchmark() {
         "{:26} {:>11} {:>7} {:>7} {:>7}  (µs of CPU per call)",
         "", "interceptor", "worker", "total", "worst"
     );
-    for (name, scheme, options) in CASES {
+    let filter = std::env::args().skip(1).find(|argument| argument != "--bench").unwrap_or_default();
+    for (name, scheme, options) in CASES.into_iter().filter(|case| case.0.contains(&filter)) {
         let mut samples = Vec::new();
         for _ in 0..REPEAT_COUNT {
             let initial_times = pids.map(read_cpu_time);
