@@ -1,4 +1,4 @@
-.PHONY: baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: cgroup-test baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
 FORMAT_TEST = SHADOWTEE_LOG=error PYTHONPATH=tests unshare --net python3 -B -m formats
@@ -53,6 +53,10 @@ fault-test: build test-dependencies
 
 promise-check: build test-dependencies
 	@PYTHONPATH=tests .tools/python/bin/python -B -m promises $(ARGUMENTS)
+
+cgroup-test:
+	@scripts/install-dependencies runtime
+	@scripts/test-cgroups
 
 lint: test-dependencies
 	cargo fmt --all --check

@@ -68,7 +68,9 @@ things are ours:
   The development machine has its memory controller on cgroup v1, which systemd no longer supports and
   which was not built for. So the test boots Debian's Linux 6.1 in QEMU. With the sampler paused, two
   processes that would take 320 MiB peaked at the limit of 108 MiB. That boot also showed that 6.1 needs
-  the module `nft_objref`, which the error message did not list.
+  the module `nft_objref`, which the error message did not list. A one-off boot with systemd 252 ran the
+  shipped unit as an ordinary user: the controllers stayed enabled after `daemon-reload` and after a restart
+  by `SIGKILL`, and a process that filled a memory file, which the sampler cannot see, was killed.
 
 The worker spawns each launcher itself and passes it the namespaces. Spawning through the holder would
 have needed a protocol for pipes, signals and exit statuses.

@@ -124,7 +124,8 @@ async fn run_benchmark() {
         "{:26} {:>11} {:>7} {:>7} {:>7}  (µs of CPU per call)",
         "", "interceptor", "worker", "total", "worst"
     );
-    let filter = std::env::args().skip(1).find(|argument| argument != "--bench").unwrap_or_default();
+    let filter =
+        std::env::args().skip(1).find(|argument| argument != "--bench").unwrap_or_default();
     for (name, scheme, options) in CASES.into_iter().filter(|case| case.0.contains(&filter)) {
         let mut samples = Vec::new();
         for _ in 0..REPEAT_COUNT {

@@ -1,4 +1,4 @@
-//! The limits that need a cgroup. `scripts/test-cgroups` runs the ignored tests in a virtual machine.
+//! The limits that need a cgroup. `make cgroup-test` runs the ignored tests in a virtual machine.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -27,7 +27,7 @@ fn wrap_in_cgroup(workspace: &Workspace, command: &Command) -> (Command, PathBuf
 }
 
 #[test]
-#[ignore = "needs cgroup v2: run scripts/test-cgroups"]
+#[ignore = "needs cgroup v2: run `make cgroup-test`"]
 fn the_kernel_kills_a_runaway_service_at_its_total_while_every_supervisor_is_paused() {
     // No process reaches `RLIMIT_DATA`, and an unmapped memory file is in no process's resident size.
     let script = "
@@ -68,7 +68,7 @@ time.sleep(1000)";
 }
 
 #[test]
-#[ignore = "needs cgroup v2: run scripts/test-cgroups"]
+#[ignore = "needs cgroup v2: run `make cgroup-test`"]
 fn doctor_finds_a_delegated_cgroup() {
     let workspace = Workspace::create(User::Ordinary);
     let (mut command, _) =
