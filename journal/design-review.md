@@ -14,6 +14,8 @@ boilerplate. The lists of shared names found more, because real twins had drifte
 | Finding | Change |
 |---|---|
 | Three lists of personal words, in `masking`, `audit` and `report`, disagreed. The report proposed `keep` for `ssn`, `dob` and `salary`; `policy suggest` drafted it for a `zipcode` or `pin` with few values | Both ask `masking` |
+| `policy suggest` drafted `keep` for free text that had the name of an enum elsewhere (`reason`), or of a time (`status_update`) | Free text is never kept for its name |
+| Two changes that were each right collided: the Envoy module set the request head after the body, and an oversized copy returned to its head. Such an upload was counted as `tee_panic` | The copy waits for its head |
 | A public field, the count of omitted row changes, had no reader. The compiler cannot see that across crates, and it was a [wrong verdict](assumptions.md) | Fixed. A search for other such fields found only ones that are serialized or destructured |
 | The layering was only prose | `tests/cli/layers.rs` checks the table in `docs/architecture.md`, and that the user path and the sandbox link neither `masking` nor `rpc` |
 | The open-file limit was raised by the binary, the proxy and the overlay | Only by the binary, through `rlimit`. The interceptor sets a cap, which is another job |

@@ -25,12 +25,18 @@ impl Suggestion {
     pub fn is_enum(self) -> bool {
         self.0 == Action::Keep && self.1.contains("enum")
     }
+
+    /// Whether a type, a constraint or a join may still show that the field must be kept.
+    pub fn is_undecided(self) -> bool {
+        self == UNKNOWN || self == FREE_TEXT
+    }
 }
 
 pub const PERSONAL: Suggestion = Suggestion(Action::Tokenize, "named like personal data");
 pub const UNKNOWN: Suggestion =
     Suggestion(Action::Tokenize, "unknown: keep it if the service branches on it");
 
+pub const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 pub const FEW_VALUES: Suggestion = Suggestion(Action::Keep, "few distinct values, like an enum");
 
 /// One repeated value may be the sampled user's own, so an enum needs two.
@@ -51,6 +57,8 @@ pub struct ValueSummary {
     has_enumeration: bool,
     has_sensitive_value: bool,
     has_free_text: bool,
+    /// Whether some free text has no digit, and so is not a time.
+    has_prose: bool,
 }
 
 impl ValueSummary {
@@ -71,7 +79,9 @@ impl ValueSummary {
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
         self.has_enumeration |= value == ENUM_PLACEHOLDER;
         self.has_sensitive_value |= has_sensitive_value(value);
-        self.has_free_text |= value.len() > 64 || value.trim().contains(' ');
+        let is_free_text = value.len() > 64 || value.trim().contains(' ');
+        self.has_free_text |= is_free_text;
+        self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
     }
 }
 
@@ -104,12 +114,14 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
         && !snake_path.contains("address")
     {
         keep("named like an enum")
-    } else if is_listed(TIME_WORDS, last_word) {
+    } else if is_listed(TIME_WORDS, last_word) && !values.has_prose {
         keep("timestamp")
     } else if may_be_personal(&snake_path) {
         PERSONAL
     } else if values.has_few_values() && keys[0] != "cookie" {
         FEW_VALUES
+    } else if values.has_free_text {
+        FREE_TEXT
     } else {
         UNKNOWN
     }

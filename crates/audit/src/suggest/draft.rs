@@ -61,8 +61,8 @@ impl Draft {
             .map(|join| join.tokenized)
             .collect();
         for (field, suggestion) in &mut self.suggestions {
-            if *suggestion == UNKNOWN
-                && (enum_names.contains(&get_name(field)) || joined_fields.contains(field))
+            if (*suggestion == UNKNOWN && enum_names.contains(&get_name(field)))
+                || (suggestion.is_undecided() && joined_fields.contains(field))
             {
                 *suggestion = Suggestion(Action::Keep, "like an enum elsewhere");
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy, scrub_key};
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
-use super::classify::{Suggestion, UNKNOWN, ValueSummary, classify_field};
+use super::classify::{Suggestion, ValueSummary, classify_field};
 use super::draft::{Draft, Field};
 use super::quote_string;
 use crate::DatabaseSample;
@@ -68,7 +68,7 @@ fn refine_suggestion(table: &Table, column: &Column, by_name: Suggestion) -> Sug
     );
     let reason = match column_type {
         ColumnType::Boolean => "boolean",
-        _ if by_name != UNKNOWN => return by_name,
+        _ if !by_name.is_undecided() => return by_name,
         ColumnType::Enum(_) => "enum",
         ColumnType::DateTime => "date or time: check that it is not personal",
         _ if column.is_partition_key => "partition key",

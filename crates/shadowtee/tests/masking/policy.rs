@@ -114,6 +114,27 @@ fn suggests_provider_presets_and_keeps_fields_with_few_values() {
 }
 
 #[test]
+fn free_text_is_not_kept_for_its_name() {
+    let build_entry = |index: usize| {
+        let text = format!("ask {} next door", "m".repeat(index + 1));
+        let reason = ["late", "cold"][index % 2];
+        let body = json!({
+            "refund": {"reason": reason}, "complaint": {"reason": text}, "status_update": text,
+            "sent_at": format!("2026-01-31 12:00:{index:02}"),
+        });
+        let (url, post_data) = ("https://shop.test/help", json!({"text": body.to_string()}));
+        json!({"request": {"method": "POST", "url": url, "postData": post_data}})
+    };
+    let workspace = Workspace::create();
+    let entries = Vec::from_iter((0..40).map(build_entry));
+    workspace.write_file("a.har", json!({"log": {"entries": entries}}).to_string());
+    let policy = workspace.run_command("policy suggest --har a.har", 0);
+    let actions = ["refund.reason", "sent_at", "complaint.reason", "status_update"]
+        .map(|field| find_action(&policy, &format!("request.{field}")));
+    assert_eq!(actions, ["keep", "keep", "tokenize", "tokenize"].map(Some));
+}
+
+#[test]
 fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one() {
     let build_har = |url: &str, build_body: &dyn Fn(usize) -> Value| {
         let build_entry = |index| {
