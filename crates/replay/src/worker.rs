@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use shadowtee_cluster::{
     Assignment, ControllerClient, Generation, HEARTBEAT_INTERVAL, WorkerHeartbeat, WorkerId,
@@ -83,6 +84,7 @@ impl Worker {
             match &result {
                 Ok(plan) => {
                     self.apply_plan(plan);
+                    self.remove_unused_images(plan);
                     if plan.generations != known_generations {
                         known_generations = plan.generations.clone();
                         self.remove_expired_snapshots(plan.generations.clone());
@@ -95,6 +97,14 @@ impl Worker {
             }
             was_reachable = result.is_ok();
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    fn remove_unused_images(&self, plan: &WorkerPlan) {
+        let is_assigned = |id| plan.runs.iter().any(|run| run.id == id);
+        let images = self.host.images.take_unused(Instant::now(), is_assigned);
+        if !images.is_empty() {
+            tokio::task::spawn_blocking(move || drop(images));
         }
     }
 

@@ -1,11 +1,9 @@
-//! The shadow database of one side, and the migrated images that a worker's partitions share.
+//! The shadow database of one side, and the migration that precedes it.
 
 use std::cell::Cell;
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use shadowtee_capture::{GenerationId, RunId};
 use shadowtee_cluster::Generation;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_database::{
@@ -13,33 +11,14 @@ use shadowtee_database::{
     LiveTableSession, ShadowDatabase,
 };
 use shadowtee_sandbox::{Sandbox, Service};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 
+use super::images::ImageCell;
 use super::instance::Launcher;
 use crate::ReplayError;
 
 /// After its change stream has failed, how long to wait for the server's own account of why.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A run, a generation, and the service whose migration has been applied, if any.
-type ImageKey = (RunId, GenerationId, Option<String>);
-type ImageCell = OnceCell<DatabaseImage>;
-
-/// The images that some database of this worker uses.
-#[derive(Default)]
-pub(crate) struct ImageCache(parking_lot::Mutex<HashMap<ImageKey, Weak<ImageCell>>>);
-
-impl ImageCache {
-    fn get_cell(&self, key: ImageKey) -> Arc<ImageCell> {
-        let mut cells = self.0.lock();
-        cells.retain(|_, cell| cell.strong_count() > 0);
-        cells.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let cell = Arc::default();
-            cells.insert(key, Arc::downgrade(&cell));
-            cell
-        })
-    }
-}
 
 pub(crate) struct InstanceDatabase {
     changes: Mutex<ChangeStream>,
@@ -62,15 +41,15 @@ impl InstanceDatabase {
     ) -> Result<Self, ReplayError> {
         let (host, run) = (&launcher.context.host, launcher.context.run.id);
         let to_error = |error: DatabaseError| launcher.to_startup_error(&error);
+        let snapshot = match host.snapshots.get_snapshot(generation).await {
+            Err(error) if error.is_snapshot_lost() => {
+                let (generation, cause) = (generation.id, error.to_string());
+                return Err(ReplayError::GenerationLost { generation, cause });
+            }
+            result => result.map_err(to_error)?,
+        };
         let base_cell = host.images.get_cell((run, generation.id, None));
         let open_image = async || {
-            let snapshot = match host.snapshots.get_snapshot(generation).await {
-                Err(error) if error.is_snapshot_lost() => {
-                    let (generation, cause) = (generation.id, error.to_string());
-                    return Err(ReplayError::GenerationLost { generation, cause });
-                }
-                result => result.map_err(to_error)?,
-            };
             DatabaseImage::open(&snapshot, config, &host.get_overlay_root()).await.map_err(to_error)
         };
         let mut image = base_cell.get_or_try_init(open_image).await?;
@@ -80,7 +59,10 @@ impl InstanceDatabase {
             image = migrated_cell.get_or_try_init(|| migrate_image(launcher, image)).await?;
         }
         let directory = host.allocate_overlay_directory();
-        let database = ShadowDatabase::start(sandbox, image, &directory).await.map_err(to_error)?;
+        let result = ShadowDatabase::start(sandbox, image, &directory).await;
+        // The image may be the cause, so the next attempt makes another.
+        let result = result.inspect_err(|_| host.images.remove_generation(run, generation.id));
+        let database = result.map_err(to_error)?;
         let size = database.get_size().await.map_err(to_error)?;
         Ok(Self {
             changes: Mutex::new(database.open_change_stream().await.map_err(to_error)?),
@@ -150,11 +132,18 @@ async fn migrate_image(
     image: &DatabaseImage,
 ) -> Result<DatabaseImage, ReplayError> {
     let to_error = |error: DatabaseError| launcher.to_startup_error(&error);
+    let started_at = Instant::now();
     let served = launcher.create_sandbox().await?;
     let directory = launcher.context.host.allocate_overlay_directory();
     let database =
         ShadowDatabase::start(&served.sandbox, image, &directory).await.map_err(to_error)?;
     let result = Service::migrate(&served.sandbox, &launcher.build_service_config()).await;
     result.map_err(|error| launcher.to_startup_error(&error))?;
-    database.freeze().await.map_err(to_error)
+    let image = database.freeze().await.map_err(to_error)?;
+    tracing::info!(
+        "ran the migration of `{}` in {:.1?}",
+        launcher.service.name,
+        started_at.elapsed()
+    );
+    Ok(image)
 }

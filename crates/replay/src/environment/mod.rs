@@ -4,6 +4,7 @@ mod calls;
 mod database;
 mod execute;
 mod finalize;
+mod images;
 mod instance;
 mod late_calls;
 mod live_tables;
@@ -22,8 +23,9 @@ use shadowtee_cluster::Generation;
 use shadowtee_diff::{Caveats, Effects, ObservedCall, PendingComparison};
 use shadowtee_verdict::{Comparison, RunSummary, Side};
 
-pub(crate) use self::database::{ImageCache, InstanceDatabase};
+pub(crate) use self::database::InstanceDatabase;
 pub(crate) use self::execute::Execution;
+pub(crate) use self::images::ImageCache;
 use self::instance::{Instance, Launcher};
 use self::late_calls::{LateCallState, LateCaller};
 use self::live_tables::LiveTables;

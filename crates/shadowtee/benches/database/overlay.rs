@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use shadowtee_config::{Config, DatabaseConfig, OverlayBackend};
 use shadowtee_database::*;
+use shadowtee_rpc::{Role, Transport};
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio::process::Command;
 
@@ -37,6 +38,9 @@ pub struct Options {
     /// How many FUSE overlays read the same table in the page cache measurement.
     #[arg(long, default_value_t = 50)]
     overlay_count: usize,
+    /// Also times this SQL as a migration, and the fetch of the snapshot. See `journal/migrations.md`.
+    #[arg(long = "migration", value_name = "SQL")]
+    migrations: Vec<String>,
     /// A server parameter for every backend.
     #[arg(long = "setting", value_name = "NAME=VALUE")]
     settings: Vec<String>,
@@ -209,6 +213,32 @@ impl Bench {
         self.publish(server, partial).await
     }
 
+    async fn measure_migration(&self, snapshot: &Snapshot, script: &str) -> anyhow::Result<()> {
+        let image = self.open_image(snapshot, OverlayBackend::Fuse).await?;
+        let (directory, started_at) = (self.directory.join("migration"), Instant::now());
+        let database = ShadowDatabase::start(&self.sandbox, &image, &directory).await?;
+        database.connect_as_admin().await?.batch_execute(script).await?;
+        let _migrated_image = database.freeze().await?;
+        let seconds = started_at.elapsed().as_secs_f32();
+        let layer_mib = shadowtee_overlay::get_directory_size(&directory)? >> 20;
+        println!("{}", json!({ "migration": script, "seconds": seconds, "layer_mib": layer_mib }));
+        Ok(())
+    }
+
+    /// Fetches `snapshot` over loopback, without TLS.
+    async fn measure_fetch(&self, snapshot: &Snapshot) -> anyhow::Result<()> {
+        let address = shadowtee_testing::allocate_address().to_string();
+        let listener = Transport::new(Role::Admin, None)?.bind(&address).await?;
+        let _server = listener.serve(self.store.create_router());
+        let (directory, mut config) = (tempfile::tempdir_in(&self.directory)?, Config::default());
+        config.cluster.data_directory = directory.path().into();
+        let (generation, started_at) = (snapshot.to_generation(Some(address)), Instant::now());
+        SnapshotStore::new(&config).get_snapshot(&generation).await?;
+        let rate = generation.size_bytes as f64 / 1e6 / started_at.elapsed().as_secs_f64();
+        println!("{}", json!({ "fetch_megabytes_per_second": rate.round() }));
+        Ok(())
+    }
+
     /// This process serves the overlays, so its disk reads are theirs.
     async fn measure_cache_sharing(&self, snapshot: &Snapshot) -> anyhow::Result<()> {
         let image = self.open_image(snapshot, OverlayBackend::Fuse).await?;
@@ -272,6 +302,12 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
             }
         }
         snapshot = bench.measure_plain_directory(snapshot).await?;
+    }
+    for script in &bench.options.migrations {
+        bench.measure_migration(&snapshot, script).await?;
+    }
+    if !bench.options.migrations.is_empty() {
+        bench.measure_fetch(&snapshot).await?;
     }
     bench.measure_cache_sharing(&snapshot).await
 }

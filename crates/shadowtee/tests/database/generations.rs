@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::wait_until;
+use crate::cluster::{find_processes, wait_until};
 use crate::fixture::{assert_contains, find_files_containing, query_text};
 use crate::run_fixture::{FOLLOW_ITEMS, RunFixture};
 
@@ -164,4 +164,30 @@ fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
     );
     assert_eq!(fixture.list_verdicts("1").last().unwrap(), "newer match");
     assert_eq!(fixture.list_generations().len(), 4);
+}
+
+#[test]
+fn a_migration_runs_once_per_generation_although_the_sandboxes_are_replaced() {
+    let fixture = RunFixture::start("");
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    fixture.cluster.read_output(&["run", "start", "--candidate", "constrained"]);
+    let count_migrations =
+        || fixture.cluster.read_stderr("first").matches("ran the migration").count();
+    fixture.post("shopper", &["/visit"]);
+    fixture.wait_for_verdicts("2", 1);
+    let worker_id = fixture.cluster.get_process_id("first");
+    find_processes(worker_id, "interceptor")[0].send_signal(Signal::KILL);
+    fixture.wait_for_stderr("first", "starting again on new overlays");
+    fixture.post("shopper", &["/visit"]);
+    assert_eq!(fixture.wait_for_verdicts("2", 2), ["shopper match"; 2]);
+    assert_eq!(count_migrations(), 1);
+
+    fixture.cluster.read_output(&["snapshot", "create"]);
+    fixture.wait_until_generation_is_used(2);
+    assert_eq!(count_migrations(), 2);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    wait_until(|| {
+        let paths = fixture.list_directory("worker-data/worker/first/overlays");
+        paths.is_empty().then_some(()).ok_or(format!("{paths:?} remain"))
+    });
 }
