@@ -10,9 +10,10 @@ fail without the fix: the refusal's header and the `Origin` check were only reas
 
 | Assumption | Fact | Effect | Fix |
 |---|---|---|---|
-| `test_decoding` writes in the client's encoding | It writes in the database's, and the WAL sender converts nothing | In a LATIN1 database every non-ASCII letter became U+FFFD, so `é` equalled `è`; a non-ASCII table name ended the stream | The server converts each non-ASCII row change |
+| `test_decoding` writes in the client's encoding | It writes in the database's, and the WAL sender converts nothing | In a LATIN1 database every non-ASCII letter became U+FFFD, so `é` equalled `è`; a non-ASCII table name ended the stream | The server converts each non-ASCII row change. Invalid bytes of an `SQL_ASCII` database are escaped |
 | Every table of a shadow database is logged | A migration can create an unlogged table or make one so | Its writes were invisible: a false match, or missing rows | The event trigger makes it logged |
 | Changes past 16 MiB of a transaction are "counted" | Nothing read the count | A false match, or a false mismatch where the two cuts differed | A marker for each table reaches the comparison: `unverified_rows`, and rows that only the larger side can have are still a mismatch |
+| Every write is decoded | Large objects are in a system catalog, which is not | A wrong content matched | A row that gets a new `oid` value has the same marker. Finding the writes themselves would need a scan of `pg_largeobject` for each read |
 | `session_replication_role = replica` disables all triggers | Those enabled `ALWAYS` or `REPLICA` fire, and so do such rules | The follower would repeat their writes | `follow` is refused for such a table |
 | Three timeouts can end a snapshot's sessions | Release 14 added `idle_session_timeout`, and 17 `transaction_timeout` | A long snapshot fails | Both are set to 0 where they exist |
 | `sslrootcert=system` only names the roots | In libpq it also makes `verify-full` the default and the only valid mode | Without `sslmode`, unmasked rows could cross the network in plain text | As in libpq |
@@ -66,16 +67,15 @@ memory. A restart holds the log since the checkpoint, about 256 MiB for each sha
 | Keepalives | Their position is used only between transactions, and never moves back | Reading |
 | Sequences | They are not in the stream, and are read from production for each generation | Test |
 
-Left as they are. Only the first and the last can hide a difference:
+Left as they are. Only the first can hide a difference:
 
-- Writes to large objects are not decoded, so they are not compared.
+- A write to a large object is not noticed unless the request also stores its OID in an `oid` column.
 - A key that contains a generated column makes the follower diverge, and reload, when the other key columns
   are not unique.
 - A continued or cyclic sequence that was restarted and not used since is left at its start value.
 - `lc_monetary`, `lc_numeric` and `lc_time` are not copied, and neither is a server parameter that the reading
   role overrides. Materialized views are refreshed in UTC.
-- In an `SQL_ASCII` database, bytes that are not UTF-8 fail the snapshot. If the service writes such bytes,
-  they compare as equal.
+- In an `SQL_ASCII` database, bytes that are not UTF-8 fail the snapshot.
 
 ## FUSE (fuser 0.23) and the preloaded library
 

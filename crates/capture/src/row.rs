@@ -48,7 +48,8 @@ pub enum RowOperation {
     Delete,
     /// Removed every row of the table. Has no values.
     Truncate,
-    /// Stands for the table's changes past the size limit of a transaction. Has no values.
+    /// Stands for changes of the table that are not reported: those past the size limit of a
+    /// transaction, or the content of a large object. Has no values.
     Omitted,
 }
 

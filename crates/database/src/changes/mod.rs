@@ -33,7 +33,8 @@ pub struct Transaction {
     /// When it committed: after the service sent `COMMIT`, and before it got the answer. It is
     /// wrong if the wall clock was stepped since the stream opened: see [`ClockReading::find_step`].
     pub committed_at: Instant,
-    /// Its changes, in order. Past 16 MiB, one [`RowOperation::Omitted`] stands for each table's.
+    /// Its changes, in order. [`RowOperation::Omitted`] stands for a large object, and for each
+    /// table's changes past 16 MiB.
     pub changes: Vec<RowChange>,
 }
 
@@ -76,6 +77,23 @@ struct OpenTransaction {
 fn allocate_number() -> u64 {
     static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
     NEXT_NUMBER.fetch_add(1, Ordering::Relaxed)
+}
+
+/// Logical decoding omits large objects. Returns a marker for that if `change` stores a reference to one.
+fn mark_large_object(change: &RowChange) -> Option<RowChange> {
+    let mut columns = change.table.columns.iter().zip(&change.new_values).enumerate();
+    let has_reference = columns.any(|(index, (column, value))| {
+        column.type_name == "oid" && value.is_some() && change.old_values.get(index) != Some(value)
+    });
+    has_reference.then(|| RowChange::without_values(change.table.clone(), RowOperation::Omitted))
+}
+
+/// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.
+fn escape_invalid_utf8(content: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(content).map(Cow::Borrowed).unwrap_or_else(|_| {
+        let chunks = content.utf8_chunks();
+        chunks.map(|chunk| format!("{}{}", chunk.valid(), chunk.invalid().escape_ascii())).collect()
+    })
 }
 
 impl ChangeStream {
@@ -158,7 +176,7 @@ impl ChangeStream {
     /// Only a row change is converted, since a logical message can have any bytes.
     async fn convert_to_utf8<'a>(&self, content: &'a [u8]) -> Result<Cow<'a, str>> {
         if !self.needs_conversion || content.is_ascii() || !content.starts_with(b"table ") {
-            return Ok(String::from_utf8_lossy(content));
+            return Ok(escape_invalid_utf8(content));
         }
         let query = "SELECT convert_from($1, getdatabaseencoding())";
         let row = self.client.query_typed_one(query, &[(&content, Type::BYTEA)]).await;
@@ -186,7 +204,9 @@ impl ChangeStream {
                 }
             }
             Message::Row(row) => {
-                transaction.changes.extend(self.tables.convert_row(&self.client, row).await?);
+                let change = self.tables.convert_row(&self.client, row).await?;
+                let marker = change.as_ref().and_then(mark_large_object);
+                transaction.changes.extend(change.into_iter().chain(marker));
                 transaction.byte_count += byte_count;
             }
             Message::Truncate(names) => {

@@ -83,6 +83,12 @@ async fn check_decoding(programs: &Programs) {
              ALTER TABLE added SET UNLOGGED; DELETE FROM added",
             &["Insert counters () (1); Delete added (2|null) ()"],
         ),
+        (
+            "CREATE TABLE files (content oid); INSERT INTO files VALUES (NULL);
+             UPDATE files SET content = lo_from_bytea(90001, 'a')",
+            &["Insert files () (NULL); Update files (NULL) (90001); Omitted files () ()"],
+        ),
+        ("UPDATE files SET content = content", &["Update files (90001) (90001)"]),
         ("CREATE TABLE brief AS SELECT 1 AS a; DROP TABLE brief", &["Insert brief () (1)"]),
     ] {
         client.batch_execute(&format!("BEGIN; {statement}; COMMIT")).await.unwrap();
@@ -127,16 +133,21 @@ async fn decodes_changes_on_the_newest_release() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn decodes_changes_of_a_database_that_is_not_utf8() {
-    let script =
-        "UPDATE pg_database SET encoding = pg_char_to_encoding('LATIN1'), datcollate = 'C',
-                  datctype = 'C' WHERE datname = 'shop'";
-    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
-    fixture.production.execute("SET ROLE app; CREATE TABLE cafés (name text)").await;
-    let shadow = fixture.start_shadow().await;
-    assert_eq!(shadow.query("SHOW server_encoding").await, "LATIN1");
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
-    shadow.query("INSERT INTO cafés VALUES ('é'), ('è')").await;
-    assert_eq!(read_transactions(&mut stream).await, ["Insert cafés () (é); Insert cafés () (è)"]);
+    for (encoding, [first, second]) in [("LATIN1", ["é", "è"]), ("SQL_ASCII", [r"\xe9", r"\xe8"])]
+    {
+        let script = format!(
+            "UPDATE pg_database SET encoding = pg_char_to_encoding('{encoding}'), datcollate = 'C',
+             datctype = 'C' WHERE datname = 'shop'"
+        );
+        let fixture = Fixture::create(&script, KEEP_ALL_POLICY).await;
+        fixture.production.execute("SET ROLE app; CREATE TABLE cafés (name text)").await;
+        let shadow = fixture.start_shadow().await;
+        assert_eq!(shadow.query("SHOW server_encoding").await, encoding);
+        let mut stream = shadow.database.open_change_stream().await.unwrap();
+        shadow.query(r"INSERT INTO cafés VALUES (E'\xe9'), (E'\xe8')").await;
+        let expected = format!("Insert cafés () ({first}); Insert cafés () ({second})");
+        assert_eq!(read_transactions(&mut stream).await, [expected]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
