@@ -5,16 +5,16 @@ use std::marker::PhantomData;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use parking_lot::Mutex;
+use rustix::buffer::spare_capacity;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::task::AbortOnDropHandle;
 
+const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_FRAME_BYTES: usize = 512 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -23,15 +23,19 @@ pub(crate) fn open_channel<T>(writer: UnixStream) -> io::Result<(Arc<Sender>, Re
     writer.set_nonblocking(true)?;
     // Unlike tokio's `UnixStream`, this is not polled for writability, which would wake the process
     // each time that its peer reads.
-    let reader = pipe::Receiver::from_owned_fd_unchecked(writer.try_clone()?.into())?;
+    let socket = pipe::Receiver::from_owned_fd_unchecked(writer.try_clone()?.into())?;
     let (written_sender, written_count) = watch::channel(0);
     let sender = Arc::new(Sender { queue: Mutex::default(), ready: Notify::new(), written_count });
     let task = tokio::spawn(write_frames(sender.clone(), writer, written_sender));
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    let frames = FramedRead::with_capacity(reader, codec, BUFFER_BYTES);
     Ok((
         sender,
-        Receiver { frames, _writer_task: AbortOnDropHandle::new(task), message: PhantomData },
+        Receiver {
+            socket,
+            buffer: Vec::new(),
+            frame_start: 0,
+            _writer_task: AbortOnDropHandle::new(task),
+            message: PhantomData,
+        },
     ))
 }
 
@@ -57,10 +61,10 @@ impl Sender {
         }
         let mut queue = self.queue.lock();
         let start = queue.bytes.len();
-        queue.bytes.extend_from_slice(&[0; 4]);
+        queue.bytes.extend_from_slice(&[0; LENGTH_BYTES]);
         postcard::to_io(message, &mut queue.bytes).expect("messages have known lengths");
-        let length = (queue.bytes.len() - start - 4) as u32;
-        queue.bytes[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        let length = (queue.bytes.len() - start - LENGTH_BYTES) as u32;
+        queue.bytes[start..start + LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
         queue.frame_count += 1;
         self.ready.notify_one();
         queue.frame_count
@@ -101,7 +105,10 @@ async fn write_bytes(mut socket: &UnixStream, bytes: &[u8]) -> io::Result<()> {
 }
 
 pub(crate) struct Receiver<T> {
-    frames: FramedRead<pipe::Receiver, LengthDelimitedCodec>,
+    socket: pipe::Receiver,
+    buffer: Vec<u8>,
+    /// The index in `buffer` of the next frame.
+    frame_start: usize,
     _writer_task: AbortOnDropHandle<()>,
     message: PhantomData<fn() -> T>,
 }
@@ -109,6 +116,68 @@ pub(crate) struct Receiver<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// Returns `None` if the peer closed the channel or sent a malformed frame. Cancel safe.
     pub(crate) async fn receive(&mut self) -> Option<T> {
-        postcard::from_bytes(&self.frames.next().await?.ok()?).ok()
+        loop {
+            let unread = &self.buffer[self.frame_start..];
+            let length = unread.first_chunk().map_or(0, |length| u32::from_be_bytes(*length));
+            let frame_length = LENGTH_BYTES + length as usize;
+            if let Some(message) = unread.get(LENGTH_BYTES..frame_length) {
+                self.frame_start += frame_length;
+                return postcard::from_bytes(message).ok();
+            }
+            if frame_length > MAX_FRAME_BYTES {
+                return None;
+            }
+            self.buffer.drain(..std::mem::take(&mut self.frame_start));
+            let capacity = frame_length.max(BUFFER_BYTES);
+            self.buffer.shrink_to(capacity);
+            self.buffer.reserve_exact(capacity - self.buffer.len());
+            self.read_bytes().await.ok()?;
+        }
+    }
+
+    /// Appends to `buffer`. A short read has emptied the socket, so no second one has to find that out.
+    async fn read_bytes(&mut self) -> io::Result<()> {
+        self.socket.readable().await?;
+        let result = self.socket.try_io(|| {
+            match rustix::io::read(&self.socket, spare_capacity(&mut self.buffer))? {
+                0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                _ if self.buffer.len() == self.buffer.capacity() => Ok(()),
+                // Reporting `WouldBlock` clears the readiness.
+                _ => Err(io::ErrorKind::WouldBlock.into()),
+            }
+        });
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
+            result => result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_of_any_size_arrive_in_order_before_the_end() {
+        let (left, right) = UnixStream::pair().unwrap();
+        let (sender, own_receiver) = open_channel::<()>(left).unwrap();
+        let (_, mut receiver) = open_channel::<bytes::Bytes>(right).unwrap();
+        let lengths = (BUFFER_BYTES - 9..BUFFER_BYTES).chain([0, 3 << 20, 1]).chain(0..1000);
+        let messages: Vec<bytes::Bytes> =
+            lengths.map(|length| vec![length as u8; length].into()).collect();
+        let send = async {
+            for batch in messages.chunks(7) {
+                let numbers = batch.iter().map(|message| sender.send(message));
+                sender.wait_until_written(numbers.max().unwrap()).await;
+            }
+            drop(own_receiver);
+        };
+        let receive = async {
+            for message in &messages {
+                assert!(receiver.receive().await.as_ref() == Some(message), "{}", message.len());
+            }
+            assert_eq!(receiver.receive().await, None);
+        };
+        tokio::join!(send, receive);
     }
 }
