@@ -41,3 +41,29 @@ later change to row attribution.
   since a rule cannot select by value.
 - Mark the render time as `generated`, and compare the repository's size and SSH URL with the control,
   as both depend on the host.
+
+## The second time
+
+The same two releases, with a new script of the same kind (17 routes, 4 concurrent sessions) on a development build.
+Writing the script took a few minutes. From its first run to the last result took 11 minutes, with two builds.
+
+| Attempt | Requests | `match` | `mismatch` | `inconclusive` |
+|---|---|---|---|---|
+| The draft, unchanged | 244 | 12 | 12 | 220 `control_differs` |
+| The first two fixes below, and 5 `keep` | 244 | 48 | 36 | 24 `control_differs`, 136 `unverified_rows` |
+| The other fixes, 3 `accept`, 1 `generated`, 2 `use_control` | 2,072 | 2,072 | 0 | 0 |
+
+Serial replays settled 3 verdicts of the last attempt. Besides the version number, the second attempt found a true difference
+between the releases: on an issue's page, 1.25.5 gives a label a link where 1.25.4 has `#`.
+
+| Failure | Fix |
+|---|---|
+| The repeated password was tokenized and the password redacted, so every sign-up failed again. The token was also reversible. | `policy suggest` redacts a field that mostly equals a redacted value of the same exchange. |
+| Equal Unix times joined 23 columns, which were all tokenized for it | Times are no evidence of a join, and `unix` and `epoch` name kept times. |
+| The calibration listed the failed sign-up 23rd of 24, and the rest followed from it | Frequent differences are listed in the order of their first occurrence. |
+| It proposed keeping `oauth2_authorization_code.code` for any difference in a page, and columns whose names a page contained | A column needs a clue besides its own name, and a body over 1 KB is no error message. |
+| Each API read updates its token's row. One stale `size` in a read so counted as a write that the control had missed, and made the rest of the session `unverified_rows`. | Only a wrong status makes a read count. |
+
+Left to the user: the literal segment of `/api/v1/user/repos`, which looks like a user name; token scopes; and `labels` and
+`milestone`, which hold IDs. The page's render time was a mismatch in 7 requests, where the control's equalled production's by
+chance, until it had a `generated` rule. Treating every `2ms` as generated was rejected, since a configured timeout looks the same.

@@ -161,6 +161,9 @@ Accuracy on seed 2 was 99.995% before the rules against unverified matches. With
   are random and not seeded, which would explain why seed 31 had none. `policy check` knew that such fields are joined, and
   `policy suggest` did not. Both now use one index, and the draft gives joined fields the strictest action. Tokenizing
   `customer` in the preset would only have moved the break to every policy that keeps the column.
+- "Strictest" alone was wrong, and cut `pantry` to 77.6%. The preset tokenizes `metadata.order_id`, so every `order_id` and
+  `orders.id` was tokenized by name. The checkout's plain `id` was not, as three-digit values join nothing, and each later
+  request got 404. A field that is named like a kept identifier is now kept if only the object around it was tokenized.
 - Seed 31 had 106 `ambiguous_call` in `checkout`, which propagates its context. The first guess was a late call that had
   lost it. A 15-second run reproduced 44, and its gate gave the clue: 120 refusals of the undeclared host, and 119 requests
   with one. hyper's pool races a new connection against an idle one, and keeps the loser. That connection sends nothing, so
