@@ -48,6 +48,18 @@ build, 3,845 requests. Each row after the third includes the ones before it.
 - A process test found that a request waited only for its predecessor's late calls. It now waits for
   those of every open request of its session, with or without context.
 
+## Under overload
+
+Seed 7 on an overloaded machine once had 5 false mismatches in 5,721, all on calls after the response. With everything pinned to 3
+shared cores it had 1, after the [races with background tasks](background-tasks.md) were fixed: a checkout lacked its text
+message. The candidate's log had 6 messages that got status 501, and several concurrent logins had an extra one. So a slow late
+call was given to a request in flight, whose session the recording contradicted.
+
+Why that request ranked first was not isolated. A wrong guess was that the control's order ID made the call look like another
+session's, but only production's messages count there. The fix does not depend on the ranking: an omitted call and an
+unanswered one to the same destination, in overlapping call windows, excuse each other. A candidate that really moves a call to
+another request is then inconclusive, unless it propagates its context.
+
 ## Not built
 
 - **Assign each recording from production's messages alone.** A partition sees only its own requests,

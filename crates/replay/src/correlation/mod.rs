@@ -27,7 +27,8 @@ use self::recordings::{Entry, RouteRecordings, Usage};
 pub(crate) use self::requests::RequestIndex;
 use self::requests::{KnownCall, OpenRequest, OpenRequests};
 use self::selection::{GeneratedCounts, Selection};
-use self::tokens::{Tokens, hash_content, hash_destination};
+pub(crate) use self::tokens::hash_destination;
+use self::tokens::{Tokens, hash_content};
 use crate::attribution::RouteKey;
 
 /// The learned sets stop growing at this size.

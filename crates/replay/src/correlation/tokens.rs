@@ -146,7 +146,7 @@ pub(super) fn hash_content(call: &Request) -> u64 {
 }
 
 /// Hashes the method, the authority, and the path segments that have no digit.
-pub(super) fn hash_destination(call: &Request) -> u64 {
+pub(crate) fn hash_destination(call: &Request) -> u64 {
     let segments =
         call.path().split('/').filter(|part| !part.bytes().any(|byte| byte.is_ascii_digit()));
     let parts = [&*call.method, &call.authority].into_iter().chain(segments);

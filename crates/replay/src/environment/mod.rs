@@ -11,6 +11,7 @@ mod live_tables;
 mod service_log;
 mod timing;
 mod uncorrelated;
+mod unpaired_calls;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ use self::instance::{Instance, Launcher};
 use self::late_calls::{LateCallState, LateCaller};
 use self::live_tables::LiveTables;
 use self::uncorrelated::CorrelationState;
+use self::unpaired_calls::UnansweredCalls;
 use crate::ReplayError;
 use crate::attribution::{Attribution, DisputedMatches, RouteKey, WindowId};
 use crate::context::RunContext;
@@ -145,6 +147,7 @@ pub(crate) struct Environment {
     attribution: RefCell<Attribution>,
     disputed_matches: RefCell<DisputedMatches<(Sequence, Box<ComparedRequest>)>>,
     correlator: RefCell<Correlator>,
+    unanswered_calls: RefCell<UnansweredCalls>,
 }
 
 impl Environment {
@@ -167,6 +170,7 @@ impl Environment {
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
             paced_routes: RefCell::default(),
+            unanswered_calls: RefCell::default(),
             call_omitting_routes: RefCell::default(),
             disputed_matches: RefCell::default(),
         });

@@ -28,10 +28,12 @@ fn describe_connection(destination: &str) -> Request {
 /// What correlation has found out about one request.
 pub(super) struct CorrelationState {
     pub request_index: RequestIndex,
+    /// No call before this time is the request's.
+    pub opened_at: Instant,
     /// The index of the request's first recording without context.
     pub first_recording_index: usize,
     /// Whether a call that it has may be another request's.
-    has_ambiguous_call: bool,
+    pub has_ambiguous_call: bool,
     /// Whether it may have made a call that the comparison cannot check, and so is no match.
     has_unverified_call: bool,
     /// The calls without context that it may have made, and that got no answer.
@@ -45,6 +47,7 @@ impl CorrelationState {
     pub fn new(request_index: RequestIndex, first_recording_index: usize) -> Self {
         Self {
             request_index,
+            opened_at: Instant::now(),
             first_recording_index,
             has_ambiguous_call: false,
             has_unverified_call: false,
@@ -191,6 +194,9 @@ impl Environment {
         request: Request,
         is_withheld: bool,
     ) {
+        if side == Side::Candidate {
+            self.unanswered_calls.borrow_mut().add(&request);
+        }
         let mut open_requests = self.open_requests.borrow_mut();
         for id in owners {
             let Some(owner) = open_requests.get_mut(id) else { continue };
@@ -294,6 +300,8 @@ impl Environment {
                 open_request.correlation.has_ambiguous_call = true;
             }
         }
+        open_request.correlation.has_ambiguous_call |=
+            self.context.has_uncorrelated_calls.get() && self.pair_calls(open_request);
         let (state, mut correlator) = (&mut open_request.correlation, self.correlator.borrow_mut());
         // A later call may have shown that the destination is a background job's.
         let is_background = |call| correlator.is_background_call(call);

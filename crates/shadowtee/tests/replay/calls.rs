@@ -62,6 +62,23 @@ fn a_repeated_and_an_omitted_call_without_context_affect_only_their_own_requests
 }
 
 #[test]
+fn a_call_without_context_that_one_request_lacks_and_another_has_is_blamed_on_neither() {
+    let (mut fixture, _) = start_faulty_run(&[]);
+    // After the first omission, the session does not wait for the end of the call window.
+    for (label, path, phone) in [
+        ("first", "/notify", "+15550001111"),
+        ("lacking", "/notify", "+15550002222"),
+        ("surplus", "/announce", "+15550003333"),
+    ] {
+        let body = json!({ "phone": phone, "fault": "omit", "has_context": false });
+        fixture.send_request(path, &[("cookie", "sid=customer"), ("x-label", label)], body);
+        // Production sends the message meanwhile.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+    assert_eq!(fixture.list_non_matches()[1..], ["lacking inconclusive", "surplus inconclusive"]);
+}
+
+#[test]
 fn an_omitted_call_without_context_is_no_match_in_a_run_without_a_control() {
     let (mut fixture, _) = start_faulty_run(&["--no-control"]);
     send_traffic_without_context(&mut fixture);

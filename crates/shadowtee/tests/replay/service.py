@@ -197,6 +197,12 @@ class Handler(BaseHTTPRequestHandler):
             threading.Timer(delay, send_message, (self.session, self.body, self.baggage)).start()
         return {}
 
+    def handle_announce(self):
+        """The faulty variant sends a message that fits no recording."""
+        if VARIANT == "faulty":
+            call_provider("/provider/message", self.body, None)
+        return {}
+
     def handle_delivery(self):
         return {"is_sent": self.session in notified_sessions}
 
