@@ -31,10 +31,17 @@ const FORMATS: [(&str, &str, [&str; 3]); 8] = [
 ];
 
 /// Returns the megabytes per second of the best of three passes, by format and size.
-pub fn measure_formats(key: &Key, random: &mut StdRng) -> Value {
+pub fn measure_formats(
+    key: &Key,
+    random: &mut StdRng,
+    is_selected: impl Fn(&str) -> bool,
+) -> Value {
     let policy = Policy::parse(&format!("{ROUTE}keep = ['body.sku', 'body.dish', 'body.menu']"));
     let (mut masker, mut results) = (Masker::new(key, &policy.unwrap()), json!({}));
     for (name, content_type, [prefix, record, suffix]) in FORMATS {
+        if !is_selected(&format!("formats/{name}/")) {
+            continue;
+        }
         let measure_size = |size: usize| {
             let mut byte_count = 0;
             let generate = |_| {

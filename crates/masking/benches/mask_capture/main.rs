@@ -86,9 +86,8 @@ fn main() {
         results[name] = json!({"mask_us": mask_us, "mask_compress_checksum_us": total_us});
     }
 
-    if is_selected("formats") {
-        results["formats_megabytes_per_second"] = formats::measure_formats(&key, &mut random);
-    }
+    results["formats_megabytes_per_second"] =
+        formats::measure_formats(&key, &mut random, is_selected);
     if is_selected("four_word_column") {
         let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
         let text_type = ColumnType::Text { max_length: None };
