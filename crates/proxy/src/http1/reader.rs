@@ -1,5 +1,6 @@
 //! The receiving half of an HTTP/1 connection.
 
+use std::cell::RefCell;
 use std::future::pending;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
@@ -18,9 +19,15 @@ use crate::socket::Socket;
 const INITIAL_BUFFER_BYTES: usize = 4 << 10;
 /// A buffer up to this size is kept between messages.
 pub(super) const RETAINED_BUFFER_BYTES: usize = 32 << 10;
-const MAX_BUFFER_BYTES: usize = 128 << 10;
+const LARGE_BUFFER_BYTES: usize = 256 << 10;
+const MAX_SPARE_BUFFER_COUNT: usize = 8;
 const MAX_CHUNK_LINE_BYTES: usize = 4096;
 const INVALID_CHUNK: Refusal = Refusal::bad_request("the chunked coding is not valid");
+
+thread_local! {
+    /// Empty large buffers. A new one would cost a page fault for each 4 KiB.
+    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What the next bytes of a body are.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,8 +84,7 @@ impl Reader {
         let was_full = self.buffer.len() == self.buffer.capacity();
         self.buffer.drain(..std::mem::take(&mut self.start));
         if was_full {
-            let capacity = (self.buffer.capacity() * 4).min(MAX_BUFFER_BYTES);
-            self.buffer.reserve_exact(capacity.saturating_sub(self.buffer.len()));
+            self.grow_buffer();
         }
         let byte_count = match self.socket.read_buf(&mut self.buffer).await {
             // A TLS peer closed without `close_notify`. The framing detects a truncated body.
@@ -97,9 +103,28 @@ impl Reader {
         }
     }
 
+    fn grow_buffer(&mut self) {
+        if self.buffer.capacity() < RETAINED_BUFFER_BYTES {
+            self.buffer.reserve_exact(RETAINED_BUFFER_BYTES - self.buffer.len());
+        } else if self.buffer.capacity() < LARGE_BUFFER_BYTES {
+            let spare = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
+            let mut large = spare.unwrap_or_else(|| Vec::with_capacity(LARGE_BUFFER_BYTES));
+            large.extend_from_slice(&self.buffer);
+            self.buffer = large;
+        }
+    }
+
     pub(super) fn shrink_buffer(&mut self) {
         if self.buffer.capacity() > RETAINED_BUFFER_BYTES && self.input().is_empty() {
-            (self.buffer, self.start) = (Vec::with_capacity(RETAINED_BUFFER_BYTES), 0);
+            let mut large =
+                std::mem::replace(&mut self.buffer, Vec::with_capacity(RETAINED_BUFFER_BYTES));
+            self.start = 0;
+            large.clear();
+            SPARE_BUFFERS.with_borrow_mut(|spares| {
+                if spares.len() < MAX_SPARE_BUFFER_COUNT {
+                    spares.push(large);
+                }
+            });
         }
     }
 

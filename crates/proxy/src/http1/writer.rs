@@ -1,23 +1,38 @@
 //! The sending half of an HTTP/1 connection.
 
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
 
 use http::{Method, StatusCode};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::reader::RETAINED_BUFFER_BYTES;
 use crate::message::{BodySink, BodySize, Frame, Request, RequestSink, Response, ResponseSink};
 use crate::socket::{Socket, Transport};
 
 const CHUNKED_LINE: &[u8] = b"transfer-encoding: chunked\r\n";
+/// Smaller data is buffered, so that it shares a system call with what follows.
+const MIN_DIRECT_WRITE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Coding {
-    Sized,
+    /// The number of bytes that have not been pushed.
+    Sized(u64),
     Chunked,
     UntilClose,
     /// The proxy's own response to `HEAD`.
     Omitted,
+}
+
+impl From<BodySize> for Coding {
+    fn from(body_size: BodySize) -> Self {
+        match body_size {
+            BodySize::Empty => Self::Sized(0),
+            BodySize::Known(length) => Self::Sized(length),
+            BodySize::Unknown => Self::Chunked,
+        }
+    }
 }
 
 /// What a client's request implies for the response.
@@ -45,7 +60,7 @@ impl Writer {
             socket,
             buffer: Vec::new(),
             start: 0,
-            coding: Coding::Sized,
+            coding: Coding::Sized(0),
             context,
             has_responded: false,
         }
@@ -61,9 +76,8 @@ impl Writer {
         if request.accepts_trailers {
             self.push(&[b"connection: te\r\nte: trailers\r\n"]);
         }
-        self.coding = Coding::Sized;
-        if request.body_size == BodySize::Unknown {
-            self.coding = Coding::Chunked;
+        self.coding = request.body_size.into();
+        if self.coding == Coding::Chunked {
             self.push(&[CHUNKED_LINE]);
         } else if request.scheme.is_some()
             && matches!(request.method, Method::POST | Method::PUT | Method::PATCH)
@@ -113,15 +127,40 @@ impl Writer {
     fn push(&mut self, parts: &[&[u8]]) {
         parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
     }
+
+    /// Like [`Writer::push`], but large `data` is buffered only as far as the socket does not take
+    /// it at once. A failure is left for the next flush to find.
+    fn push_data(&mut self, data: &[u8], suffix: &[u8]) {
+        let mut sent_count = 0;
+        if data.len() >= MIN_DIRECT_WRITE_BYTES {
+            let parts = [&self.buffer[self.start..], data, suffix].map(IoSlice::new);
+            let mut context = Context::from_waker(Waker::noop());
+            let result = Pin::new(&mut self.socket).poll_write_vectored(&mut context, &parts);
+            if let Poll::Ready(Ok(byte_count)) = result {
+                sent_count = byte_count.saturating_sub(parts[0].len());
+                self.start += byte_count - sent_count;
+            }
+        }
+        let sent_suffix_count = sent_count.saturating_sub(data.len());
+        self.push(&[&data[sent_count - sent_suffix_count..], &suffix[sent_suffix_count..]]);
+    }
 }
 
 impl BodySink for Writer {
     fn push_frame(&mut self, frame: Frame<'_>) {
         match (self.coding, frame) {
-            (Coding::Sized | Coding::UntilClose, Frame::Data(bytes)) => self.push(&[bytes]),
+            // The last bytes wait for the flush, so that a complete body is never seen before its copy.
+            (Coding::Sized(remaining), Frame::Data(bytes)) if bytes.len() as u64 >= remaining => {
+                self.push(&[bytes]);
+            }
+            (Coding::Sized(remaining), Frame::Data(bytes)) => {
+                self.coding = Coding::Sized(remaining - bytes.len() as u64);
+                self.push_data(bytes, b"");
+            }
+            (Coding::UntilClose, Frame::Data(bytes)) => self.push_data(bytes, b""),
             (Coding::Chunked, Frame::Data(bytes)) if !bytes.is_empty() => {
                 let _ = write!(self.buffer, "{:x}\r\n", bytes.len());
-                self.push(&[bytes, b"\r\n"]);
+                self.push_data(bytes, b"\r\n");
             }
             (Coding::Chunked, Frame::End(trailers)) => {
                 self.push(&[b"0\r\n", trailers.unwrap_or_default().as_lines(), b"\r\n"]);
@@ -168,8 +207,7 @@ impl ResponseSink for Writer {
             self.coding = match response.body_size {
                 _ if is_head => Coding::Omitted,
                 BodySize::Unknown if is_http10 => Coding::UntilClose,
-                BodySize::Unknown => Coding::Chunked,
-                _ => Coding::Sized,
+                body_size => body_size.into(),
             };
             self.context.is_keep_alive &= !is_last && self.coding != Coding::UntilClose;
             let connection_line: &[u8] = match (self.context.is_keep_alive, is_http10) {

@@ -1,5 +1,6 @@
 //! What passes through a gateway over HTTP/1.1, byte for byte.
 
+use std::io::Read;
 use std::net::Shutdown;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use shadowtee_proxy::Mode;
 use shadowtee_testing::{assert_contains, wait_until};
 
 use crate::harness::*;
-use crate::support::wire::Upstream;
+use crate::support::wire::{Upstream, Wire};
 
 #[test]
 fn messages_pass_unchanged_on_reused_connections() {
@@ -193,4 +194,38 @@ fn a_silent_or_absent_upstream_gets_a_gateway_error() {
         shadowtee_testing::allocate_address()
     )));
     assert_contains(&proxy.connect().send(GET).read_to_close(), "HTTP/1.1 502");
+}
+
+/// The bodies exceed the sockets' buffers and are read in small pieces, so most writes are partial.
+#[test]
+fn large_bodies_pass_unchanged_to_a_slow_reader() {
+    let body: String = (0..1_000_000).map(|number| format!("{number},")).collect();
+    let upstream = Upstream::bind();
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&upstream.url()));
+    let head = format!("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n", body.len());
+    let (mut client, mut server) = proxy.open(&upstream, &head);
+    let read_exactly = |wire: &mut Wire, length: usize| {
+        let mut bytes = vec![0; length];
+        bytes.chunks_mut(500).for_each(|piece| wire.0.read_exact(piece).unwrap());
+        String::from_utf8(bytes).unwrap()
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            server.read_head();
+            assert!(read_exactly(&mut server, body.len()) == body);
+            server.send("HTTP/1.1 200 OK\r\n\r\n").send(&body);
+            server.0.shutdown(Shutdown::Write).unwrap();
+        });
+        client.send(&body).read_head();
+        let mut received = String::new();
+        while let length @ 1.. =
+            usize::from_str_radix(client.read_until("\r\n").trim(), 16).unwrap()
+        {
+            received += &read_exactly(&mut client, length);
+            client.expect("\r\n");
+        }
+        assert!(received == body);
+    });
+    let exchange = reader.read_next().unwrap().exchange;
+    assert!(exchange.request.body == body && exchange.outcome.response().unwrap().body == body);
 }
