@@ -171,6 +171,26 @@ impl<'a> Walker<'a> {
         }
     }
 
+    /// Like [`Self::mask_value`], but leaves tokens to `batch`. Returns `None`, and does nothing,
+    /// unless the leaf is tokenized as plain text. The result adds no punctuation to `text`.
+    #[inline(always)]
+    pub fn try_queue_value(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        batch: &mut TokenBatch,
+        output: &mut String,
+    ) -> Result<Option<bool>> {
+        if cursor.get_action() != Action::Tokenize
+            || may_be_json(text)
+            || text.as_bytes().contains(&b'%')
+        {
+            return Ok(None);
+        }
+        self.choose_action(cursor, text);
+        self.queue_spans(text, split_spans(text), batch, output).map(Some)
+    }
+
     pub fn write_value(
         &mut self,
         cursor: Cursor<'a>,
@@ -270,7 +290,7 @@ impl<'a> Walker<'a> {
     }
 
     /// Appends `text` with `spans` replaced, if there are any. Some tokens are left to `batch`.
-    pub fn queue_spans(
+    fn queue_spans(
         &mut self,
         text: &str,
         spans: impl Iterator<Item = (Range<usize>, SpanKind)>,

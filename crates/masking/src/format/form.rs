@@ -3,6 +3,7 @@
 use super::percent::{Dialect, write_encoded};
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
+use crate::token::TokenBatch;
 use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
@@ -13,6 +14,7 @@ impl<'a> Walker<'a> {
         dialect: Dialect,
         output: &mut String,
     ) -> Result<()> {
+        let (mut batch, mut decoded) = (TokenBatch::default(), String::new());
         for (index, pair) in text.split('&').enumerate() {
             if index > 0 {
                 output.push('&');
@@ -34,11 +36,20 @@ impl<'a> Walker<'a> {
                     Ok(true)
                 })?;
                 output.push('=');
+                let start = output.len();
+                if decode_plain_words(value, dialect, &mut decoded)
+                    && walker.try_queue_value(field, &decoded, &mut batch, output)? == Some(true)
+                {
+                    memchr::memchr_iter(b'+', value.as_bytes())
+                        .for_each(|index| output.replace_range(start + index..=start + index, "+"));
+                    return Ok(());
+                }
                 write_encoded(value, dialect, output, |value, output| {
                     walker.mask_value(field, value, output)
                 })
             })?;
         }
+        batch.flush(self.tokenizer, output);
         Ok(())
     }
 
@@ -49,6 +60,12 @@ impl<'a> Walker<'a> {
         name: &str,
         output: &mut String,
     ) -> Result<Cursor<'a>> {
+        if name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && !name.bytes().any(|byte| matches!(byte, b'[' | b']' | b'.'))
+        {
+            let (field, key_kind) = self.enter_key(cursor, name);
+            return self.write_key(key_kind, name, output).map(|()| field);
+        }
         for piece in name.split_inclusive(['[', ']']) {
             let key = piece.trim_end_matches(['[', ']']);
             let key_kind = self.get_key_kind(cursor, key);
@@ -65,4 +82,24 @@ impl<'a> Walker<'a> {
         }
         Ok(cursor)
     }
+}
+
+/// Decodes `value` into `decoded` if it is only ASCII words, whose tokens have their lengths and
+/// need no escapes. It has at least one.
+fn decode_plain_words(value: &str, dialect: Dialect, decoded: &mut String) -> bool {
+    let is_plain = |byte: u8| {
+        byte.is_ascii_alphanumeric()
+            | (byte == b'-')
+            | (byte == b'_')
+            | ((byte == b'+') & dialect.is_plus_space)
+    };
+    let has_only_words = value.bytes().fold(true, |all, byte| all & is_plain(byte))
+        && value.bytes().any(|byte| byte.is_ascii_alphanumeric());
+    if has_only_words {
+        decoded.clear();
+        decoded.extend(
+            value.bytes().map(|byte| char::from(if byte == b'+' { b' ' } else { byte & 0x7f })),
+        );
+    }
+    has_only_words
 }

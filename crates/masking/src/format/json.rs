@@ -7,7 +7,7 @@ use super::json_reader::{JsonReader, needs_escape};
 use crate::Action;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
-use crate::token::{MIN_CARD_LENGTH, SpanKind, TokenBatch, split_spans};
+use crate::token::{MIN_CARD_LENGTH, SpanKind, TokenBatch};
 use crate::walker::{Walker, may_be_json};
 
 /// The state of one pass over one document.
@@ -99,13 +99,10 @@ impl<'a> Walker<'a> {
         let output = document.rewriter.copy_until(document.reader.index + 1);
         let (text, output_start) = (document.reader.read_string()?, output.len());
         // Tokens of text without escapes need none, so the output does not move under the batch.
-        if let (Cow::Borrowed(text), Action::Tokenize) = (&text, cursor.get_action())
-            && !may_be_json(text)
-            && !text.as_bytes().contains(&b'%')
+        if let Cow::Borrowed(text) = &text
+            && let Some(is_replaced) =
+                self.try_queue_value(cursor, text, &mut document.batch, output)?
         {
-            self.choose_action(cursor, text);
-            let is_replaced =
-                self.queue_spans(text, split_spans(text), &mut document.batch, output)?;
             if is_replaced {
                 output.push('"');
             }

@@ -10,6 +10,7 @@ use super::Rewriter;
 use crate::MaskError;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
+use crate::token::TokenBatch;
 use crate::walker::{MAX_DEPTH, Walker, create_depth_error};
 
 fn create_syntax_error(index: usize) -> Box<MaskError> {
@@ -20,6 +21,13 @@ fn create_syntax_error(index: usize) -> Box<MaskError> {
 fn get_range(source: &str, part: &str) -> Range<usize> {
     let start = part.as_ptr().addr() - source.as_ptr().addr();
     start..start + part.len()
+}
+
+/// An element's text or an attribute's value, decoded from `range` of the source.
+struct Leaf<'t> {
+    range: Range<usize>,
+    text: &'t str,
+    is_attribute: bool,
 }
 
 impl<'a> Walker<'a> {
@@ -37,6 +45,7 @@ impl<'a> Walker<'a> {
         let mut rewriter = Rewriter::new(source, output);
         // The cursor and path length outside each open element.
         let mut parents = Vec::new();
+        let mut batch = TokenBatch::default();
         let (mut cursor, mut text, mut text_start) = (root, String::new(), 0);
         loop {
             let start = reader.buffer_position() as usize;
@@ -52,12 +61,9 @@ impl<'a> Walker<'a> {
                 }
                 _ => {
                     if !text.trim_ascii().is_empty() {
-                        self.rewrite_xml(
-                            &mut rewriter,
-                            text_start..start,
-                            false,
-                            |walker, output| walker.mask_value(cursor, &text, output),
-                        )?;
+                        let leaf =
+                            Leaf { range: text_start..start, text: &text, is_attribute: false };
+                        self.rewrite_xml_value(&mut rewriter, &mut batch, cursor, leaf)?;
                     }
                     text.clear();
                     text_start = end;
@@ -67,11 +73,12 @@ impl<'a> Walker<'a> {
                 Event::Start(_) if parents.len() == MAX_DEPTH => return Err(create_depth_error()),
                 Event::Start(tag) => {
                     parents.push((cursor, self.path.len()));
-                    cursor = self.visit_tag(cursor, &tag, start, &mut rewriter)?;
+                    cursor = self.visit_tag(cursor, &tag, start, &mut rewriter, &mut batch)?;
                 }
                 Event::Empty(tag) => {
-                    _ =
-                        self.descend(|walker| walker.visit_tag(cursor, &tag, start, &mut rewriter))?
+                    _ = self.descend(|walker| {
+                        walker.visit_tag(cursor, &tag, start, &mut rewriter, &mut batch)
+                    })?
                 }
                 Event::End(tag) => {
                     let (parent, path_length) =
@@ -99,6 +106,7 @@ impl<'a> Walker<'a> {
                 Event::Text(_) | Event::CData(_) | Event::GeneralRef(_) => {}
             }
         }
+        batch.flush(self.tokenizer, rewriter.output);
         rewriter.finish();
         Ok(())
     }
@@ -110,6 +118,7 @@ impl<'a> Walker<'a> {
         tag: &BytesStart,
         start: usize,
         rewriter: &mut Rewriter,
+        batch: &mut TokenBatch,
     ) -> Result<Cursor<'a>> {
         let source = rewriter.source;
         let (element, key_kind) = self.enter_key(parent, tag.local_name().into_inner());
@@ -124,22 +133,45 @@ impl<'a> Walker<'a> {
             let (name, range) = (attribute.key.0, get_range(source, &attribute.value));
             self.rewrite_xml_text(rewriter, get_range(source, name), true)?;
             let value = unescape(&attribute.value).map_err(|_| create_syntax_error(start))?;
-            self.rewrite_xml(rewriter, range, true, |walker, output| {
-                if name == "xmlns"
-                    || ["xmlns:", "xsi:", "xml:"].iter().any(|prefix| name.starts_with(prefix))
-                {
-                    return walker.mask_text(&value, true, output);
-                }
-                walker.descend(|walker| {
-                    let field = walker.enter_field(
-                        element,
-                        &format!("@{}", attribute.key.local_name().into_inner()),
-                    );
-                    walker.mask_value(field, &value, output)
-                })
+            if name == "xmlns"
+                || ["xmlns:", "xsi:", "xml:"].iter().any(|prefix| name.starts_with(prefix))
+            {
+                self.rewrite_xml(rewriter, range, true, |walker, output| {
+                    walker.mask_text(&value, true, output)
+                })?;
+                continue;
+            }
+            self.descend(|walker| {
+                let key = ["@", attribute.key.local_name().into_inner()].concat();
+                let field = walker.enter_field(element, &key);
+                let leaf = Leaf { range, text: &value, is_attribute: true };
+                walker.rewrite_xml_value(rewriter, batch, field, leaf)
             })?;
         }
         Ok(element)
+    }
+
+    fn rewrite_xml_value(
+        &mut self,
+        rewriter: &mut Rewriter,
+        batch: &mut TokenBatch,
+        cursor: Cursor<'a>,
+        Leaf { range, text, is_attribute }: Leaf,
+    ) -> Result<()> {
+        let needs_no_escape =
+            |byte: u8| (byte >= b' ') & !matches!(byte, b'<' | b'>' | b'&' | b'\'' | b'"');
+        if text.bytes().fold(true, |all, byte| all & needs_no_escape(byte))
+            && let Some(is_replaced) =
+                self.try_queue_value(cursor, text, batch, rewriter.copy_until(range.start))?
+        {
+            if is_replaced {
+                rewriter.skip_until(range.end);
+            }
+            return Ok(());
+        }
+        self.rewrite_xml(rewriter, range, is_attribute, |walker, output| {
+            walker.mask_value(cursor, text, output)
+        })
     }
 
     /// Replaces `range` with the escaped output of `mask`, if that returns true.

@@ -1,3 +1,5 @@
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use std::io::{Read, Write};
 
 use flate2::Compression;
@@ -230,5 +232,26 @@ fn refuses_bodies_past_the_limits() {
         (JSON, "", oversized),
     ] {
         assert_eq!(get_drop_reason(content_type, coding, &body), DropReason::MaskingLimit);
+    }
+}
+
+const FIELD_VALUE: &str = "(([a-zA-Z]{1,9}|[0-9]{1,17}|[0-9a-f]{32}|20[0-9]{2}-0[1-9]-1[0-9]|\
+    0770[0-9] [0-9]{6}|4242 4242 4242 4242|sk_live_[a-z0-9]{12})[ _-]{0,2}){0,5}";
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+    })]
+
+    /// Forms and XML compute the tokens of many fields together.
+    #[test]
+    fn every_field_gets_the_token_that_it_has_alone(values in prop::collection::vec(FIELD_VALUE, 1..30)) {
+        let build_form = |value: &String| format!("a={}", value.replace(' ', "+"));
+        let build_xml = |value: &String| format!("<a b='{value}'>{value}</a>");
+        let tokens: Vec<_> = values.iter().map(|value| tokenize(value)).collect();
+        let [form, expected] = [&values, &tokens].map(|all| all.iter().map(build_form).collect::<Vec<_>>().join("&"));
+        prop_assert_eq!(mask_body("", "application/x-www-form-urlencoded", &form), expected);
+        let [xml, expected] = [&values, &tokens].map(|all| all.iter().map(build_xml).collect::<String>());
+        prop_assert_eq!(mask_body("", "text/xml", &xml), expected);
     }
 }
