@@ -88,6 +88,8 @@ impl Environment {
         let Ok(Ok((requests, assumed_signature))) = prepared else {
             return Ok(Err(DropReason::Unreplayable));
         };
+        // The requests that are ready are sent in a row, so that a service wakes once for them all.
+        tokio::task::yield_now().await;
         for instance in instances {
             instance.wait_until_ready().await?;
         }
