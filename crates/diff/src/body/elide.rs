@@ -6,14 +6,26 @@
 
 use std::ops::Range;
 
+use shadowtee_capture::Headers;
+
+use super::{Format, get_message_format};
 use crate::text::get_common_length;
 
 /// The bodies are compared in blocks, so that one that differs early ends the scan of the others.
 const BLOCK_LENGTH: usize = 256;
 
+/// Calls [`elide_shared_containers`] if each of `messages` has a JSON body.
+pub(crate) fn elide_json_bodies<'a>(
+    messages: impl IntoIterator<Item = (&'a Headers, &'a [u8])>,
+) -> Option<Vec<Vec<u8>>> {
+    let get_json_body =
+        |(headers, body)| (get_message_format(headers, body) == Format::Json).then_some(body);
+    elide_shared_containers(&messages.into_iter().map(get_json_body).collect::<Option<Vec<_>>>()?)
+}
+
 /// Returns `bodies` without the containers that all of them share, or `None` if they differ in a
 /// key, in their structure or in whitespace. It does not validate them.
-pub(crate) fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
+fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     let mut remainders = bodies.to_vec();
     let mut outputs: Vec<_> = bodies.iter().map(|_| Vec::with_capacity(256)).collect();
     let mut containers = Vec::new();

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
 
-pub(crate) use self::elide::elide_shared_containers;
+pub(crate) use self::elide::elide_json_bodies;
 pub(crate) use self::json::parse_json;
 use crate::value::{Member, Value};
 

@@ -9,9 +9,9 @@ use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request};
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::message::build_headers;
+use super::message::{are_headers_equal, build_headers};
 use super::walk_side;
-use crate::body::{decode_message_body, parse_form};
+use crate::body::{Format, decode, decode_message_body, elide_json_bodies, parse_form};
 use crate::findings::Findings;
 use crate::identifier::{FieldName, SessionState};
 use crate::input::{CallAnswer, ObservedCall, Production, is_safe_method};
@@ -67,8 +67,12 @@ pub fn get_idempotency_key(request: &Request) -> Option<&[u8]> {
 }
 
 fn build_tree(request: &Request) -> Value<'_> {
+    build_tree_with_body(request, decode_message_body(&request.headers, &request.body))
+}
+
+fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> {
     Value::Object(vec![
-        ("body".into(), decode_message_body(&request.headers, &request.body)),
+        ("body".into(), body),
         ("path".into(), Value::String(request.path().into())),
         ("query".into(), Value::Object(parse_form(request.query().unwrap_or_default()))),
         ("headers".into(), build_headers(&request.headers)),
@@ -141,6 +145,28 @@ fn find_label<'a>(request: &Request, recordings: &[Capture], labels: &'a [String
         })
 }
 
+/// Whether a side made exactly the recorded calls, in order and modulo its known identifiers.
+fn are_calls_equal(
+    session: &SessionState,
+    side: Side,
+    recordings: &[Capture],
+    (calls, refusals): SideCalls,
+) -> bool {
+    let is_equal = |expected, actual| session.is_equal_modulo_identifiers(side, expected, actual);
+    refusals.is_empty()
+        && calls.len() == recordings.len()
+        && calls.iter().enumerate().all(|(index, ObservedCall { request, answer })| {
+            let expected = &recordings[index].exchange.request;
+            // Only `fold_retries` can tell whether a repeated call is a retry.
+            let is_repeat = |earlier: &Capture| earlier.exchange.request.target == expected.target;
+            *answer == CallAnswer::Recording(index)
+                && is_equal(expected.target.as_bytes(), request.target.as_bytes())
+                && is_equal(&expected.body, &request.body)
+                && are_headers_equal(session, side, &expected.headers, &request.headers)
+                && !recordings[..index].iter().any(is_repeat)
+        })
+}
+
 /// Compares the calls of each side with production's. Returns whether the control has a difference
 /// from production that the candidate lacks.
 pub(crate) fn compare_calls(
@@ -151,8 +177,10 @@ pub(crate) fn compare_calls(
     control: Option<SideCalls>,
 ) -> bool {
     let recordings = &production.calls;
-    let is_empty = |(calls, refusals): SideCalls| calls.is_empty() && refusals.is_empty();
-    if recordings.is_empty() && is_empty(candidate) && control.is_none_or(is_empty) {
+    if are_calls_equal(session, Side::Candidate, recordings, candidate)
+        && control
+            .is_none_or(|control| are_calls_equal(session, Side::Control, recordings, control))
+    {
         return false;
     }
     let labels: Vec<_> =
@@ -253,7 +281,12 @@ pub(crate) fn list_changed_terms(
 ) {
     let rules = Rules::new(&[]);
     let findings = Findings::without_masking(&rules, "", 0);
-    let trees = (build_tree(recorded), build_tree(shadow));
+    let bodies = elide_json_bodies([recorded, shadow].map(|call| (&call.headers, &*call.body)));
+    let build_elided_trees = || {
+        let [left, right] = [0, 1].map(|index| decode(Format::Json, &bodies.as_ref()?[index]).ok());
+        Some((build_tree_with_body(recorded, left?), build_tree_with_body(shadow, right?)))
+    };
+    let trees = build_elided_trees().unwrap_or_else(|| (build_tree(recorded), build_tree(shadow)));
     let deltas: Vec<Delta> =
         walk_side(&findings, &SessionState::default(), Side::Candidate, |walker| {
             walker.compare(&trees.0, &trees.1);

@@ -5,9 +5,7 @@ use shadowtee_verdict::{Channel, DifferenceKind, Disposition, Side, Suspect};
 
 use super::message::{are_headers_equal, build_cookies, build_headers};
 use super::walk_side;
-use crate::body::{
-    Format, decode, decode_message_body, elide_shared_containers, get_message_format,
-};
+use crate::body::{Format, decode, decode_message_body, elide_json_bodies};
 use crate::findings::{Findings, Judgement};
 use crate::identifier::SessionState;
 use crate::input::Production;
@@ -62,7 +60,8 @@ pub(crate) fn compare_responses(
     });
     // Elision assumes that elements correspond by index.
     let can_elide = has_other_body && !findings.rules.has_unordered_array(findings.route);
-    let elided_bodies = can_elide.then(|| elide_bodies(&responses)).flatten();
+    let messages = responses.iter().map(|response| (&response.headers, &*response.body));
+    let elided_bodies = can_elide.then(|| elide_json_bodies(messages)).flatten();
     let mut bodies = match has_other_body {
         true => decode_bodies(&responses, elided_bodies.as_deref()).into_iter(),
         false => Default::default(),
@@ -90,14 +89,6 @@ pub(crate) fn compare_responses(
     let judge =
         Judge { findings, production: Some(production), channel: Channel::Response, control };
     judge.judge(session, candidate_deltas.as_deref().unwrap_or_default()) || has_other_status
-}
-
-fn elide_bodies(responses: &[&Response]) -> Option<Vec<Vec<u8>>> {
-    let is_json = |response: &&Response| {
-        get_message_format(&response.headers, &response.body) == Format::Json
-    };
-    let bodies: Vec<_> = responses.iter().map(|response| &*response.body).collect();
-    responses.iter().all(is_json).then(|| elide_shared_containers(&bodies))?
 }
 
 fn decode_bodies<'a>(
