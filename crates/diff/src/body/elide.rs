@@ -28,7 +28,7 @@ pub(crate) fn elide_json_bodies<'a>(
 fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     let mut remainders = bodies.to_vec();
     let mut outputs: Vec<_> = bodies.iter().map(|_| Vec::with_capacity(256)).collect();
-    let mut containers = Vec::new();
+    let (mut containers, mut open_brackets) = (Vec::new(), Vec::new());
     loop {
         let first = *remainders.first()?;
         let mut common_length = 0;
@@ -40,7 +40,17 @@ fn elide_shared_containers(bodies: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
                 break;
             }
         }
-        let shared_length = find_containers(&first[..common_length], &mut containers);
+        // The members after the last difference need no scan. Inside an array they do, since its
+        // elements may only have changed places.
+        if !open_brackets.is_empty()
+            && open_brackets.iter().all(|&(bracket, _)| bracket == b'{')
+            && remainders.iter().all(|remainder| remainder.len() == common_length)
+        {
+            outputs.iter_mut().for_each(|output| output.extend(open_brackets.iter().map(|_| b'}')));
+            return Some(outputs);
+        }
+        let shared_length =
+            find_containers(&first[..common_length], &mut containers, &mut open_brackets);
         let is_finished = remainders.iter().all(|remainder| remainder.len() == shared_length);
         for (remainder, output) in remainders.iter_mut().zip(&mut outputs) {
             let scalar_length =
@@ -85,15 +95,24 @@ fn get_scalar_length(text: &[u8]) -> Option<usize> {
 
 /// Replaces `containers` with the outermost ones that are complete in `text`. Returns the length of
 /// `text` without a scalar that may continue after its end.
-fn find_containers(text: &[u8], containers: &mut Vec<Range<usize>>) -> usize {
+///
+/// `open_brackets` has the byte and the index of each bracket that earlier texts left open.
+fn find_containers(
+    text: &[u8],
+    containers: &mut Vec<Range<usize>>,
+    open_brackets: &mut Vec<(u8, usize)>,
+) -> usize {
     containers.clear();
-    let mut starts = Vec::new();
+    let mut earlier_count = open_brackets.len();
     let mut index = 0;
     while let Some(&byte) = text.get(index) {
         match byte {
-            b'[' | b'{' => starts.push(index),
+            b'[' | b'{' => open_brackets.push((byte, index)),
             b']' | b'}' => {
-                if let Some(start) = starts.pop() {
+                let opening = open_brackets.pop();
+                if open_brackets.len() < earlier_count {
+                    earlier_count -= 1;
+                } else if let Some((_, start)) = opening {
                     while containers.pop_if(|inner| inner.start > start).is_some() {}
                     containers.push(start..index + 1);
                 }
@@ -128,6 +147,18 @@ mod tests {
             .unwrap(),
             r#"[null,{"b":"]\"x","c":null},12] [null,{"b":"]\"yy","c":null},123]"#
         );
+    }
+
+    #[test]
+    fn omits_the_members_after_the_last_difference_unless_an_array_has_it() {
+        assert_eq!(
+            elide([r#"{"a":[1],"b":{"c":2,"d":3},"e":4}"#, r#"{"a":[5],"b":{"c":6,"d":3},"e":4}"#])
+                .unwrap(),
+            r#"{"a":[1],"b":{"c":2}} {"a":[5],"b":{"c":6}}"#
+        );
+        let swapped =
+            [r#"{"a":[{"b":1,"c":0},{"b":2,"c":0}]}"#, r#"{"a":[{"b":2,"c":0},{"b":1,"c":0}]}"#];
+        assert_eq!(elide(swapped).unwrap(), swapped.join(" "));
     }
 
     #[test]
