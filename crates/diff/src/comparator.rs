@@ -77,9 +77,10 @@ impl SideOutcome {
         if let Outcome::Response(response) = &mut outcome {
             response.body = match production.response() {
                 Some(expected) if expected.body == response.body => expected.body.clone(),
-                _ => Bytes::copy_from_slice(
-                    &response.body[..response.body.len().min(MAX_RETAINED_BODY_BYTES)],
-                ),
+                _ if response.body.len() <= MAX_RETAINED_BODY_BYTES => {
+                    std::mem::take(&mut response.body)
+                }
+                _ => Bytes::copy_from_slice(&response.body[..MAX_RETAINED_BODY_BYTES]),
             };
         }
         Self { measurement: Measurement { latency, is_error: is_error(&outcome) }, outcome }

@@ -215,13 +215,18 @@ impl<'a> Rewriter<'a> {
     }
 
     fn find_mapping(&self, term: &[u8], site: Site) -> Option<usize> {
-        let is_integer = term.iter().all(u8::is_ascii_digit);
-        if !is_integer && self.length_mask & 1 << (term.len() % 64) == 0 {
+        // The alias statistics also count the integers that are not mapped.
+        let may_be_counted = || {
+            term.iter().all(u8::is_ascii_digit)
+                && (site.is_in_path || is_identifier_name(site.name))
+        };
+        let has_known_length = self.length_mask & 1 << (term.len() % 64) != 0;
+        if !has_known_length && !may_be_counted() {
             return None;
         }
         let term = std::str::from_utf8(term).ok()?;
         let find_mappings = || self.session.find_by_production(term);
-        if !is_digits(term) {
+        if !is_digits(term) || (find_mappings().next().is_none() && !may_be_counted()) {
             return find_mappings().next().map(|(index, _)| index);
         }
         let (name, namespace) = site.parse_name()?;
@@ -269,6 +274,10 @@ impl<'a> Site<'a> {
         let word = if name.is_bare_identifier() { self.parent } else { self.name };
         Some((name, Namespace::from_name(std::str::from_utf8(word).ok()?)))
     }
+}
+
+fn is_identifier_name(word: &[u8]) -> bool {
+    std::str::from_utf8(word).is_ok_and(|word| FieldName::from_word(word).is_identifier())
 }
 
 /// The word before a bare `id` may be any value, so all bare ones count as one name.
