@@ -79,7 +79,7 @@ pub(crate) fn compare_responses(
         })
     });
     if let Some(deltas) = &mut candidate_deltas {
-        remove_masked_literals(findings.masker, production, deltas, control_deltas.as_mut());
+        remove_masked_literals(findings, production, deltas, control_deltas.as_mut());
     }
     let control = match (&control_deltas, control) {
         (Some(deltas), _) => Control::Deltas(deltas),

@@ -5,11 +5,13 @@
 
 use std::collections::HashMap;
 
-use shadowtee_verdict::Channel;
+use shadowtee_verdict::{Channel, Side};
 
 use super::variation::is_long_cookie;
-use crate::input::{Production, TextMasker};
-use crate::selector::is_field_kept;
+use super::{Control, Judge};
+use crate::findings::Findings;
+use crate::identifier::SessionState;
+use crate::input::Production;
 use crate::timestamp::Time;
 use crate::walk::Delta;
 
@@ -17,13 +19,15 @@ use crate::walk::Delta;
 const MAX_CACHE_LENGTH: usize = 4096;
 
 /// Removes from both sorted lists each delta in which the sides have the same text, and production
-/// has that text's token. `control` is `None` without a usable control.
+/// has each of its terms or that term's token. `control` is `None` without a usable control.
 pub(crate) fn remove_masked_literals<'a>(
-    masker: &dyn TextMasker,
+    findings: &Findings,
     production: &Production,
     candidate: &mut Vec<Delta<'a>>,
     control: Option<&mut Vec<Delta<'a>>>,
 ) {
+    let (production, channel) = (Some(production), Channel::Response);
+    let judge = Judge { findings, production, channel, control: Control::Absent };
     let mut cache = HashMap::<_, bool>::new();
     let witnesses = control.as_deref().unwrap_or(candidate);
     let mut is_removed = [candidate.len(), witnesses.len()].map(|length| vec![false; length]);
@@ -45,8 +49,8 @@ pub(crate) fn remove_masked_literals<'a>(
         }
         let key = (&*delta.field, texts);
         let is_literal = cache.get(&key).copied().unwrap_or_else(|| {
-            let is_literal = !is_field_kept(masker, production, Channel::Response, &delta.field)
-                && masker.mask_text(texts.1) == texts.0;
+            let is_literal =
+                judge.resolve(&SessionState::default(), delta, Side::Candidate, false).is_empty();
             if cache.len() < MAX_CACHE_LENGTH {
                 cache.insert(key, is_literal);
             }
