@@ -1,5 +1,7 @@
 //! The release gate.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
@@ -43,9 +45,16 @@ impl Gate {
             create_check("comparisons", Vec::from_iter(check_comparisons(report, input))),
             create_check("refusals", refusals.collect()),
         ];
-        checks.extend(
-            report.routes.iter().map(|route| check_route(report, route, &input.compare.gate)),
-        );
+        let mut failures_by_route = HashMap::<&str, Vec<_>>::new();
+        for group in report.differences.iter().flat_map(|cause| cause.groups()) {
+            let failure =
+                format!("{} in {} requests", describe_group(group), format_count(group.count));
+            failures_by_route.entry(&group.location.route).or_default().push(failure);
+        }
+        checks.extend(report.routes.iter().map(|route| {
+            let failures = failures_by_route.remove(&*route.route).unwrap_or_default();
+            check_route(route, failures, &input.compare.gate)
+        }));
         Self { passed: checks.iter().all(|check| check.failures.is_empty()), checks }
     }
 }
@@ -68,12 +77,8 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     })
 }
 
-fn check_route(report: &Report, route: &RouteReport, config: &GateConfig) -> Check {
-    let groups = report.differences.iter().flat_map(|cause| cause.groups());
-    let mut failures: Vec<_> = groups
-        .filter(|group| group.location.route == route.route)
-        .map(|group| format!("{} in {} requests", describe_group(group), format_count(group.count)))
-        .collect();
+/// `failures` describes the route's differences.
+fn check_route(route: &RouteReport, mut failures: Vec<String>, config: &GateConfig) -> Check {
     let is_optional =
         config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route));
     let (conclusive_count, total) = (route.verdicts.conclusive(), route.verdicts.total());

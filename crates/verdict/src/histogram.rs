@@ -1,6 +1,5 @@
 //! A mergeable latency histogram.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,10 +7,10 @@ use serde::{Deserialize, Serialize};
 /// Each power of two has `2^PRECISION_BITS` buckets, so a bucket is at most 6.25% wide.
 const PRECISION_BITS: u32 = 4;
 
-/// Counts by the lower bound of a bucket, in microseconds. It has at most 464 buckets.
+/// Counts, sorted by the lower bound of their bucket in microseconds. It has at most 464 buckets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct LatencyHistogram(BTreeMap<u32, u64>);
+pub struct LatencyHistogram(Vec<(u32, u64)>);
 
 /// Returns the width of the bucket that contains `microseconds`.
 fn get_bucket_width(microseconds: u32) -> u32 {
@@ -22,24 +21,29 @@ impl LatencyHistogram {
     /// Counts one latency.
     pub fn add(&mut self, latency: Duration) {
         let microseconds = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
-        *self.0.entry(microseconds & !(get_bucket_width(microseconds) - 1)).or_default() += 1;
+        self.add_count(microseconds & !(get_bucket_width(microseconds) - 1), 1);
+    }
+
+    fn add_count(&mut self, lower_bound: u32, count: u64) {
+        match self.0.binary_search_by_key(&lower_bound, |bucket| bucket.0) {
+            Ok(index) => self.0[index].1 += count,
+            Err(index) => self.0.insert(index, (lower_bound, count)),
+        }
     }
 
     /// Adds every count of `other`.
     pub fn merge(&mut self, other: &Self) {
-        for (&lower_bound, count) in &other.0 {
-            *self.0.entry(lower_bound).or_default() += count;
-        }
+        other.0.iter().for_each(|&(lower_bound, count)| self.add_count(lower_bound, count));
     }
 
     /// The number of latencies.
     pub fn count(&self) -> u64 {
-        self.0.values().sum()
+        self.0.iter().map(|bucket| bucket.1).sum()
     }
 
     /// Iterates over the midpoint and count of each bucket that is not empty, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (Duration, u64)> {
-        self.0.iter().map(|(&lower_bound, &count)| {
+        self.0.iter().map(|&(lower_bound, count)| {
             let midpoint = u64::from(lower_bound) + u64::from(get_bucket_width(lower_bound) / 2);
             (Duration::from_micros(midpoint), count)
         })
