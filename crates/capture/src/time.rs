@@ -5,7 +5,7 @@ use std::ops::{Add, Sub};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Nanoseconds of `CLOCK_MONOTONIC`. Comparable only within one boot of one host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +23,11 @@ pub struct Timestamp(pub u64);
 impl Timestamp {
     /// Later than every capture.
     pub const MAX: Self = Self(u64::MAX);
+
+    /// Serializes the timestamp as it is displayed, for `#[serde(serialize_with)]`.
+    pub fn serialize_as_text<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
 
     /// The time since `earlier`, or zero if `earlier` is later.
     pub fn duration_since(self, earlier: Self) -> Duration {

@@ -20,6 +20,6 @@ pub use gate::{Check, Gate};
 pub use html::{render_document, render_evidence, render_html, render_sections};
 pub use junit::render_junit;
 pub use model::*;
-pub use request::{render_comparison, render_differences, render_verdict_line};
+pub use request::{VerdictLine, render_comparison, render_differences};
 pub use sections::{describe_group, format_count, format_ratio, list_values};
 pub use text::{render_calibration, render_gate, render_text};

@@ -1,42 +1,58 @@
 //! Formats for a single request.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use serde_json::json;
-use shadowtee_capture::Request;
+use serde::Serialize;
+use shadowtee_capture::{CaptureId, Request, SessionId, Timestamp};
 use shadowtee_verdict::{
-    Channel, Comparison, Difference, Disposition, MessageView, SideView, Verdict, VerdictKind,
+    Channel, Comparison, Difference, Disposition, InconclusiveReason, MessageView, SideView,
+    Verdict, VerdictKind,
 };
 
 use crate::text::Lines;
 
-/// Returns one line of the JSON Lines format, without its line break.
-///
-/// `request` is the masked request, unless retention has purged it. The headers that the policy
-/// keeps have their real values, so they join with production's logs.
-pub fn render_verdict_line(verdict: &Verdict, request: Option<&Request>) -> String {
-    let mut headers = BTreeMap::<_, String>::new();
-    for (name, value) in request.iter().flat_map(|request| request.headers.iter()) {
-        let value = String::from_utf8_lossy(value);
-        headers
-            .entry(name)
-            .and_modify(|values| *values += &format!(", {value}"))
-            .or_insert_with(|| value.into());
+/// One line of the JSON Lines format.
+#[derive(Serialize)]
+pub struct VerdictLine<'a> {
+    capture_id: CaptureId,
+    session: SessionId,
+    #[serde(serialize_with = "Timestamp::serialize_as_text")]
+    time: Timestamp,
+    route: &'a str,
+    target: Option<&'a str>,
+    headers: BTreeMap<&'a str, Cow<'a, str>>,
+    verdict: &'a str,
+    reason: Option<InconclusiveReason>,
+    differences: &'a [Difference],
+}
+
+impl<'a> VerdictLine<'a> {
+    /// `request` is the masked request, unless retention has purged it. The headers that the policy
+    /// keeps have their real values, so they join with production's logs.
+    pub fn new(verdict: &'a Verdict, request: Option<&'a Request>) -> Self {
+        let mut headers = BTreeMap::<_, Cow<str>>::new();
+        for (name, value) in request.into_iter().flat_map(|request| request.headers.iter()) {
+            let value = String::from_utf8_lossy(value);
+            headers
+                .entry(name)
+                .and_modify(|values| values.to_mut().extend([", ", &value]))
+                .or_insert(value);
+        }
+        let reason =
+            if let VerdictKind::Inconclusive(reason) = verdict.kind { Some(reason) } else { None };
+        Self {
+            capture_id: verdict.capture_id,
+            session: verdict.session,
+            time: verdict.timestamp,
+            route: &verdict.route,
+            target: request.map(|request| &*request.target),
+            headers,
+            verdict: verdict.kind.as_str(),
+            reason,
+            differences: &verdict.differences,
+        }
     }
-    let reason =
-        if let VerdictKind::Inconclusive(reason) = verdict.kind { Some(reason) } else { None };
-    json!({
-        "capture_id": verdict.capture_id,
-        "session": verdict.session,
-        "time": verdict.timestamp.to_string(),
-        "route": verdict.route,
-        "target": request.map(|request| &request.target),
-        "headers": headers,
-        "verdict": verdict.kind.as_str(),
-        "reason": reason,
-        "differences": verdict.differences,
-    })
-    .to_string()
 }
 
 /// Returns each difference with its values, for a terminal.

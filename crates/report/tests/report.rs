@@ -1,6 +1,6 @@
 //! The gate, the calibration and each format, from a summary built by hand.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use shadowtee_capture::{DropReason, Fingerprint, Timestamp};
 use shadowtee_cluster::RunReport;
 use shadowtee_config::{CompareConfig, ReplayConfig};
@@ -343,7 +343,7 @@ fn a_verdict_line_has_the_headers_of_its_request() {
     };
     let headers = [("x-request-id", "r1"), ("via", "a"), ("via", "b")].into_iter().collect();
     let request = shadowtee_capture::Request { headers, ..Default::default() };
-    let line: Value = serde_json::from_str(&render_verdict_line(&verdict, Some(&request))).unwrap();
+    let line = json!(VerdictLine::new(&verdict, Some(&request)));
     assert_eq!(line["headers"], json!({ "x-request-id": "r1", "via": "a, b" }));
     assert_eq!([&line["verdict"], &line["reason"]], ["inconclusive", "session_gap"]);
 }

@@ -1,16 +1,21 @@
 //! `shadowtee capture`
 
-use std::io::{BufWriter, ErrorKind, Write};
+use std::io::ErrorKind;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use serde_json::{Value, json};
-use shadowtee_capture::{Capture, CaptureKind, Headers, Scheme, SessionId, Timestamp};
+use serde::Serialize;
+use shadowtee_capture::{
+    Capture, CaptureId, CaptureKind, Failure, Headers, Scheme, SessionId, Slot, Timestamp,
+};
 use shadowtee_log::{LogClient, TimeRange};
 use shadowtee_rpc::{Role, Transport};
 
+use super::json_lines::{LineBuffer, LineWriter, split_batches};
 use super::options::ConfigOption;
 
 /// Reads saved captures.
@@ -68,25 +73,32 @@ async fn export_captures(arguments: ExportArguments) -> anyhow::Result<ExitCode>
         (arguments.from.unwrap_or_default(), arguments.to.unwrap_or(now).min(now));
     ensure!(after < through, "--from {after} must be before --to or the present, {through}");
 
-    let (mut reader, mut decoder) =
-        (log.create_merged_reader(TimeRange { after, through }), log.create_decoder()?);
-    let (mut output, mut exit_code) = (BufWriter::new(std::io::stdout().lock()), ExitCode::SUCCESS);
-    while let Some(records) = reader.read_records().await? {
-        for record in records.iter().filter(|record| arguments.selects(record.header.kind)) {
-            match decoder.decode(record) {
-                Ok(capture) => writeln!(output, "{}", format_capture(&capture))?,
-                Err(error) => {
-                    eprintln!("cannot decode capture {}: {error}", record.header.id);
-                    exit_code = ExitCode::FAILURE;
+    let mut reader = log.create_merged_reader(TimeRange { after, through });
+    let (mut writer, has_failed) = (LineWriter::default(), Arc::new(AtomicBool::new(false)));
+    while let Some(mut records) = reader.read_records().await? {
+        records.retain(|record| arguments.selects(record.header.kind));
+        for batch in split_batches(records, |record| record) {
+            let (mut decoder, has_failed) = (log.create_decoder()?, has_failed.clone());
+            let format = move |lines: &mut LineBuffer| {
+                for record in &batch {
+                    match decoder.decode(record) {
+                        Ok(capture) => lines.push_line(&CaptureLine::new(&capture))?,
+                        Err(error) => {
+                            eprintln!("cannot decode capture {}: {error}", record.header.id);
+                            has_failed.store(true, Ordering::Relaxed);
+                        }
+                    }
                 }
-            }
+                Ok(())
+            };
+            writer.write_batch(format).await?;
         }
-        output.flush()?;
     }
+    writer.finish().await?;
     if let Some(purged_through) = reader.purged_through() {
         eprintln!("retention has purged captures through {purged_through}");
     }
-    Ok(exit_code)
+    Ok(if has_failed.load(Ordering::Relaxed) { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
 impl ExportArguments {
@@ -98,49 +110,94 @@ impl ExportArguments {
     }
 }
 
-fn format_capture(capture: &Capture) -> Value {
-    let (header, request) = (capture.header, &capture.exchange.request);
-    let (kind, session, parent) = match header.kind {
-        CaptureKind::Inbound { session, .. } => ("inbound", Some(session), None),
-        CaptureKind::Call { parent } => ("call", None, Some(parent)),
-        CaptureKind::ContextFreeCall => ("context_free_call", None, None),
-        CaptureKind::UncorrelatedCall => ("uncorrelated_call", None, None),
-    };
-    let outcome = &capture.exchange.outcome;
-    json!({
-        "id": header.id,
-        "time": header.timestamp.to_string(),
-        "timestamp": header.timestamp,
-        "kind": kind,
-        "slot": header.slot,
-        "session": session,
-        "parent": parent,
-        "route": capture.route,
-        "latency_us": capture.latency.as_micros() as u64,
-        "request": {
-            "method": request.method,
-            "scheme": if request.scheme == Scheme::Https { "https" } else { "http" },
-            "authority": request.authority,
-            "target": request.target,
-            "headers": format_headers(&request.headers),
-            "body": format_bytes(&request.body),
-        },
-        "response": outcome.received_response().map(|response| json!({
-            "status": response.status,
-            "headers": format_headers(&response.headers),
-            "body": format_bytes(&response.body),
-            "trailers": format_headers(&response.trailers),
-        })),
-        "failure": outcome.failure(),
-    })
+#[derive(Serialize)]
+struct CaptureLine<'a> {
+    id: CaptureId,
+    #[serde(serialize_with = "Timestamp::serialize_as_text")]
+    time: Timestamp,
+    timestamp: Timestamp,
+    kind: &'a str,
+    slot: Slot,
+    session: Option<SessionId>,
+    parent: Option<CaptureId>,
+    route: &'a str,
+    latency_us: u64,
+    request: RequestView<'a>,
+    response: Option<ResponseView<'a>>,
+    failure: Option<Failure>,
 }
 
-fn format_headers(headers: &Headers) -> Value {
-    headers.iter().map(|(name, value)| json!([name, format_bytes(value)])).collect()
+#[derive(Serialize)]
+struct RequestView<'a> {
+    method: &'a str,
+    scheme: &'a str,
+    authority: &'a str,
+    target: &'a str,
+    headers: Vec<(&'a str, Content<'a>)>,
+    body: Content<'a>,
 }
 
-/// Returns a string, or `{"base64": ...}` if `bytes` are not UTF-8.
-fn format_bytes(bytes: &[u8]) -> Value {
-    std::str::from_utf8(bytes)
-        .map_or_else(|_| json!({ "base64": STANDARD.encode(bytes) }), Value::from)
+#[derive(Serialize)]
+struct ResponseView<'a> {
+    status: u16,
+    headers: Vec<(&'a str, Content<'a>)>,
+    body: Content<'a>,
+    trailers: Vec<(&'a str, Content<'a>)>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Content<'a> {
+    Text(&'a str),
+    Binary { base64: String },
+}
+
+impl<'a> Content<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        str::from_utf8(bytes)
+            .map_or_else(|_| Self::Binary { base64: STANDARD.encode(bytes) }, Self::Text)
+    }
+}
+
+fn list_fields(headers: &Headers) -> Vec<(&str, Content<'_>)> {
+    headers.iter().map(|(name, value)| (name, Content::new(value))).collect()
+}
+
+impl<'a> CaptureLine<'a> {
+    fn new(capture: &'a Capture) -> Self {
+        let (header, request) = (capture.header, &capture.exchange.request);
+        let (kind, session, parent) = match header.kind {
+            CaptureKind::Inbound { session, .. } => ("inbound", Some(session), None),
+            CaptureKind::Call { parent } => ("call", None, Some(parent)),
+            CaptureKind::ContextFreeCall => ("context_free_call", None, None),
+            CaptureKind::UncorrelatedCall => ("uncorrelated_call", None, None),
+        };
+        let outcome = &capture.exchange.outcome;
+        Self {
+            id: header.id,
+            time: header.timestamp,
+            timestamp: header.timestamp,
+            kind,
+            slot: header.slot,
+            session,
+            parent,
+            route: &capture.route,
+            latency_us: capture.latency.as_micros() as u64,
+            request: RequestView {
+                method: &request.method,
+                scheme: if request.scheme == Scheme::Https { "https" } else { "http" },
+                authority: &request.authority,
+                target: &request.target,
+                headers: list_fields(&request.headers),
+                body: Content::new(&request.body),
+            },
+            response: outcome.received_response().map(|response| ResponseView {
+                status: response.status,
+                headers: list_fields(&response.headers),
+                body: Content::new(&response.body),
+                trailers: list_fields(&response.trailers),
+            }),
+            failure: outcome.failure(),
+        }
+    }
 }

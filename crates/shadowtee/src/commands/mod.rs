@@ -39,6 +39,7 @@ mod diff;
 mod doctor;
 mod gateway;
 mod init;
+mod json_lines;
 mod key;
 mod ledger;
 mod log;

@@ -1,15 +1,16 @@
 //! `shadowtee report`
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use shadowtee_capture::{PayloadDecoder, RunId, SlotRange};
+use shadowtee_capture::{RunId, SlotRange};
 use shadowtee_log::{LogClient, TimeRange, VerdictPageToken};
-use shadowtee_report::Report;
+use shadowtee_report::{Report, VerdictLine};
 use shadowtee_verdict::Verdict;
 
+use super::json_lines::{LineBuffer, LineWriter, split_batches};
 use super::options::{Admin, ConfigOption};
 
 /// Verdicts further apart than this are joined with their captures by separate reads.
@@ -98,9 +99,9 @@ async fn write_report(
         Format::Json => serde_json::to_string_pretty(report)? + "\n",
         Format::Junit => shadowtee_report::render_junit(report),
         Format::Html => shadowtee_report::render_html(report),
-        Format::Jsonl => write_verdicts(arguments, log, report.run.id, &mut output)
-            .await
-            .map(|()| String::new())?,
+        Format::Jsonl => {
+            write_verdicts(arguments, log, report.run.id).await.map(|()| String::new())?
+        }
     };
     output.write_all(document.as_bytes())?;
     match format {
@@ -111,66 +112,71 @@ async fn write_report(
     Ok(output.flush()?)
 }
 
-async fn write_verdicts(
-    arguments: &Arguments,
-    log: &LogClient,
-    run: RunId,
-    output: &mut impl Write,
-) -> anyhow::Result<()> {
-    let mut decoder = log.create_decoder()?;
+async fn write_verdicts(arguments: &Arguments, log: &LogClient, run: RunId) -> anyhow::Result<()> {
+    let mut writer = LineWriter::default();
     let mut next_page = Some(VerdictPageToken::default());
     while let Some(token) = next_page {
         let mut page = log.read_verdicts(run, token).await?;
-        let slots = log.shard_map().get_slots(token.shard());
         next_page = page.next_page;
         if let Some(route) = &arguments.route {
             page.verdicts.retain(|verdict| verdict.route == *route);
         }
-        page.verdicts.sort_by_key(|verdict| (verdict.timestamp, verdict.capture_id));
         if arguments.verdicts_only {
-            for verdict in &page.verdicts {
-                writeln!(output, "{}", shadowtee_report::render_verdict_line(verdict, None))?;
-            }
-            continue;
-        }
-        for verdicts in page
-            .verdicts
-            .chunk_by(|earlier, later| later.timestamp <= earlier.timestamp + MAX_JOIN_GAP)
-        {
-            write_joined_verdicts(log, slots, verdicts, &mut decoder, output).await?;
+            write_bare_verdicts(page.verdicts, &mut writer).await?;
+        } else {
+            let slots = log.shard_map().get_slots(token.shard());
+            write_joined_verdicts(log, slots, page.verdicts, &mut writer).await?;
         }
     }
-    Ok(())
+    writer.finish().await
 }
 
-/// Writes each of `verdicts`, which are sorted and not empty, with its request from the log.
+async fn write_bare_verdicts(
+    mut verdicts: Vec<Verdict>,
+    writer: &mut LineWriter,
+) -> anyhow::Result<()> {
+    writer
+        .write_batch(move |lines| {
+            verdicts.sort_by_key(|verdict| (verdict.timestamp, verdict.capture_id));
+            verdicts
+                .iter()
+                .try_for_each(|verdict| lines.push_line(&VerdictLine::new(verdict, None)))
+        })
+        .await
+}
+
+/// Writes each of `verdicts` with its request from the log.
 async fn write_joined_verdicts(
     log: &LogClient,
     slots: SlotRange,
-    verdicts: &[Verdict],
-    decoder: &mut PayloadDecoder,
-    output: &mut impl Write,
+    verdicts: Vec<Verdict>,
+    writer: &mut LineWriter,
 ) -> anyhow::Result<()> {
-    let after = verdicts[0].timestamp - Duration::from_nanos(1);
-    let mut reader = log
-        .create_reader(slots, TimeRange { after, through: verdicts[verdicts.len() - 1].timestamp });
-    let mut unwritten: HashMap<_, _> =
-        verdicts.iter().map(|verdict| (verdict.capture_id, verdict)).collect();
-    while !reader.is_finished() {
-        for record in reader.read_chunk().await?.records {
-            if let Some(verdict) = unwritten.remove(&record.header.id) {
-                let request = decoder.decode(&record)?.exchange.request;
-                writeln!(
-                    output,
-                    "{}",
-                    shadowtee_report::render_verdict_line(verdict, Some(&request))
-                )?;
+    let mut unwritten: BTreeMap<_, _> = verdicts
+        .into_iter()
+        .map(|verdict| ((verdict.timestamp, verdict.capture_id), verdict))
+        .collect();
+    let timestamps: Vec<_> = unwritten.keys().map(|key| key.0).collect();
+    for timestamps in timestamps.chunk_by(|&earlier, &later| later <= earlier + MAX_JOIN_GAP) {
+        let (after, through) =
+            (timestamps[0] - Duration::from_nanos(1), timestamps[timestamps.len() - 1]);
+        let mut reader = log.create_reader(slots, TimeRange { after, through });
+        while !reader.is_finished() {
+            let pairs = reader.read_chunk().await?.records.into_iter().filter_map(|record| {
+                Some((unwritten.remove(&(record.header.timestamp, record.header.id))?, record))
+            });
+            for batch in split_batches(pairs, |pair| &pair.1) {
+                let mut decoder = log.create_decoder()?;
+                let format = move |lines: &mut LineBuffer| {
+                    batch.iter().try_for_each(|(verdict, record)| {
+                        let request = decoder.decode(record)?.exchange.request;
+                        lines.push_line(&VerdictLine::new(verdict, Some(&request)))
+                    })
+                };
+                writer.write_batch(format).await?;
             }
         }
     }
     // Retention has purged the captures of the rest.
-    for verdict in verdicts.iter().filter(|verdict| unwritten.contains_key(&verdict.capture_id)) {
-        writeln!(output, "{}", shadowtee_report::render_verdict_line(verdict, None))?;
-    }
-    Ok(())
+    write_bare_verdicts(unwritten.into_values().collect(), writer).await
 }
