@@ -117,7 +117,7 @@ async fn commit_verdicts(config: &Config, run: RunId, verdict_count: u64) {
     }
     let mut real_verdicts = real_verdicts.into_iter().peekable();
     let partition = PartitionId { run, slots: SlotRange::ALL };
-    let state = loop {
+    let mut state = loop {
         match log.get_partition(partition).await.unwrap() {
             Some(state) => break state,
             None => tokio::time::sleep(Duration::from_millis(100)).await,
@@ -143,8 +143,15 @@ async fn commit_verdicts(config: &Config, run: RunId, verdict_count: u64) {
         comparisons.iter().for_each(|comparison| summary.add(comparison));
         let verdicts = comparisons.into_iter().map(|comparison| comparison.verdict).collect();
         let (epoch, drops) = (state.epoch, Default::default());
-        let commit = Commit { partition, epoch, previous_cursor, cursor, verdicts, summary, drops };
-        assert_eq!(log.commit(&commit).await.unwrap(), CommitOutcome::Committed);
+        let mut commit =
+            Commit { partition, epoch, previous_cursor, cursor, verdicts, summary, drops };
+        let mut outcome = log.commit(&commit).await.unwrap();
+        // The controller assigns the partition to the stopped worker until that times out.
+        while let CommitOutcome::Fenced(epoch) = outcome {
+            (state.epoch, commit.epoch) = (epoch, epoch);
+            outcome = log.commit(&commit).await.unwrap();
+        }
+        assert_eq!(outcome, CommitOutcome::Committed);
     }
 }
 
