@@ -151,9 +151,9 @@ impl Correlator {
         self.requests.remove(index);
     }
 
-    /// Returns when the oldest open request started in production.
+    /// Returns a time before which no open request started in production.
     pub fn get_oldest_start(&self) -> Option<Timestamp> {
-        self.requests.entries.values().map(|request| *request.interval.start()).min()
+        self.requests.get_oldest_start()
     }
 
     /// Chooses the answer to `call`, and consumes it for the call's side. `mask_word` tokenizes a

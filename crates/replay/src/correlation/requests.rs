@@ -105,6 +105,8 @@ impl Links {
 pub(super) struct OpenRequests {
     pub entries: BTreeMap<RequestIndex, OpenRequest>,
     next_index: RequestIndex,
+    /// Each request that started before all later ones in production, with that time.
+    earliest_starts: VecDeque<(RequestIndex, Timestamp)>,
     /// The requests that each side has not answered.
     pub in_flight: [BTreeSet<RequestIndex>; 2],
     pub sessions: HashMap<SessionId, VecDeque<RequestIndex>>,
@@ -116,6 +118,9 @@ impl OpenRequests {
     pub fn insert(&mut self, request: OpenRequest, side_count: usize) -> RequestIndex {
         let index = self.next_index;
         self.next_index += 1;
+        let started_at = *request.interval.start();
+        while self.earliest_starts.pop_back_if(|last| last.1 >= started_at).is_some() {}
+        self.earliest_starts.push_back((index, started_at));
         self.sessions.entry(request.session).or_default().push_back(index);
         self.in_flight[..side_count].iter_mut().for_each(|indexes| _ = indexes.insert(index));
         let tokens: Vec<_> =
@@ -142,8 +147,15 @@ impl OpenRequests {
         }
     }
 
+    /// Returns a time before which no open request started in production.
+    pub fn get_oldest_start(&self) -> Option<Timestamp> {
+        self.earliest_starts.front().map(|first| first.1)
+    }
+
     pub fn remove(&mut self, index: RequestIndex) -> Option<OpenRequest> {
         let request = self.entries.remove(&index)?;
+        let first_index = self.entries.keys().next().map_or(self.next_index, |&first| first);
+        while self.earliest_starts.pop_front_if(|first| first.0 < first_index).is_some() {}
         self.in_flight.iter_mut().for_each(|indexes| _ = indexes.remove(&index));
         if let Some(indexes) = self.sessions.get_mut(&request.session) {
             if let Ok(position) = indexes.binary_search(&index) {

@@ -243,3 +243,15 @@ fn the_recordings_are_bounded_and_report_what_was_evicted() {
     fixture.recordings.remove_through(Timestamp::MAX);
     assert!(fixture.recordings.routes.is_empty());
 }
+
+#[test]
+fn the_oldest_start_covers_a_slow_request_until_it_is_closed() {
+    let mut fixture = Fixture::new(&[]);
+    let indexes = [(50, 60), (10, 70), (75, 80)]
+        .map(|interval| fixture.open_request(1, interval, "POST a b"));
+    let oldest_starts = indexes.map(|index| {
+        fixture.correlator.close_request(index);
+        fixture.correlator.get_oldest_start().map(|start| start.0 / 1_000_000 - 100_000)
+    });
+    assert_eq!(oldest_starts, [Some(10), Some(75), None]);
+}
