@@ -11,7 +11,9 @@ use shadowtee_verdict::Side;
 use super::instance::TimedOutcome;
 use super::late_calls::LateCaller;
 use super::uncorrelated::CorrelationState;
-use super::{AnsweredRequest, Environment, Instance, OpenRequest, get_replay_time};
+use super::{
+    AnsweredRequest, Environment, Instance, OpenRequest, count_extra_call_bytes, get_replay_time,
+};
 use crate::ReplayError;
 use crate::attribution::{RouteKey, WindowId, WindowSpec};
 use crate::content_coding::decode_body;
@@ -153,6 +155,7 @@ impl Environment {
         let mut to_reply = |side: Side, (answer, window_byte_count): (TimedOutcome, usize)| {
             byte_count += window_byte_count;
             let calls = &open_request.effects[side as usize].calls;
+            byte_count += count_extra_call_bytes(calls, open_request.recordings.len());
             Reply { outcome: answer.outcome, latency: answer.latency, calls }
         };
         let candidate = candidate.map(|answer| to_reply(Side::Candidate, answer));

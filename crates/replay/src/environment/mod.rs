@@ -42,6 +42,8 @@ use crate::session::Session;
 
 /// One request's calls and refusals beyond this count are not kept. It already differs.
 const MAX_EFFECT_COUNT: usize = 1024;
+/// The same for the bodies of the calls beyond the number that production made.
+const MAX_EXTRA_CALL_BYTES: usize = 32 << 20;
 
 /// Estimates of the memory of a short string in a list, and of a request's evidence.
 const ITEM_SIZE: usize = 80;
@@ -103,7 +105,7 @@ impl OpenRequest {
         self.last_effect_at = Some(Instant::now());
         self.late_calls.last_call_at = self.last_effect_at;
         let calls = &mut self.effects[side as usize].calls;
-        if calls.len() < self.recordings.len() + MAX_EFFECT_COUNT {
+        if has_room_for_call(calls, self.recordings.len()) {
             calls.push(call);
         }
     }
@@ -114,6 +116,15 @@ impl OpenRequest {
             refusals.push(destination);
         }
     }
+}
+
+fn has_room_for_call(calls: &[ObservedCall], recording_count: usize) -> bool {
+    calls.len() < recording_count + MAX_EFFECT_COUNT
+        && count_extra_call_bytes(calls, recording_count) < MAX_EXTRA_CALL_BYTES
+}
+
+fn count_extra_call_bytes(calls: &[ObservedCall], recording_count: usize) -> usize {
+    calls.iter().skip(recording_count).map(|call| call.request.body.len()).sum()
 }
 
 /// A request that both sides have answered, and whose call window is still open.
@@ -214,4 +225,21 @@ fn get_replay_time(capture: &Capture) -> ReplayTime {
     // Production checked a token when the request arrived, and it may have expired by the response.
     let captured_at = capture.header.timestamp - capture.latency;
     ReplayTime { captured_at, wall_clock: SystemTime::now().into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::Request;
+    use shadowtee_diff::CallAnswer;
+
+    use super::*;
+
+    #[test]
+    fn a_loop_of_large_calls_is_kept_only_up_to_the_byte_limit() {
+        let request =
+            Request { body: vec![0; MAX_EXTRA_CALL_BYTES / 4].into(), ..Request::default() };
+        let calls = vec![ObservedCall { request, answer: CallAnswer::Unanswered }; 10];
+        assert!(has_room_for_call(&calls, 7));
+        assert!(!has_room_for_call(&calls, 6));
+    }
 }
