@@ -148,8 +148,10 @@ def check_loss(results: Results) -> Outcome:
     )
     # For each surviving gateway, until the last of the lost node's shards acknowledged an append.
     survivors = set(results.topology.gateways) - set(results.topology.list_lost_gateways())
+    lost_shards = next(host["lost_shards"] for host in hosts.values() if "lost_shards" in host)
+    resumptions = [hosts[name]["append_resume_seconds"] for name in survivors]
     figures["append_resume_seconds"] = resume_seconds = summarize_values(
-        [max(hosts[name]["append_resume_seconds"], default=float("inf")) for name in survivors]
+        [max(times.get(str(shard), float("inf")) for shard in lost_shards) for times in resumptions]
     )
     partition_count = results.topology.shard_count * results.topology.sandboxes_per_shard
     loss_time = next(h["lost_worker_time"] for h in hosts.values() if "lost_worker_time" in h)
@@ -160,8 +162,8 @@ def check_loss(results: Results) -> Outcome:
         "only the lost gateways' copies are dropped": (
             figures["ledger"]["dropped"].keys() <= {"gateway_lost"}
         ),
-        "every shard accepts the median gateway's appends again in 2 s": (
-            resume_seconds["median"] <= MAX_LEADER_RECOVERY_SECONDS
+        "every shard accepts every gateway's appends again in 2 s": (
+            resume_seconds["max"] <= MAX_LEADER_RECOVERY_SECONDS
         ),
         "every partition is replaying again in 15 s": (
             figures["worker_recovery_seconds"] <= MAX_WORKER_RECOVERY_SECONDS

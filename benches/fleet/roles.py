@@ -63,7 +63,9 @@ def run_gateway(machine: Machine, phases: Phases) -> dict[str, Any]:
             for name in ["echo-gateway", "echo-agent"]:
                 machine.processes[name].kill()
     if loss := phases.get("loss"):
-        resumptions = list_events(machine, "echo-agent", "a shard accepts appends", loss)
+        resumptions: dict[str, float] = {}
+        for seconds, line in list_events(machine, "echo-agent", "a shard accepts appends", loss):
+            resumptions.setdefault(line.rpartition("shard=")[2], seconds)
         return {"load": results, "append_resume_seconds": resumptions}
     return {"load": results}
 
@@ -101,18 +103,24 @@ def run_log(machine: Machine, phases: Phases) -> dict[str, Any]:
         if (status["shards"][0] or {}).get("leader") == machine.name:
             sleep_until(loss_time)
             node.send_signal(signal.SIGSTOP)
-            return {"lost_log_time": time.time()}
+            leaders = [(shard or {}).get("leader") for shard in status["shards"]]
+            return {"lost_shards": [i for i, name in enumerate(leaders) if name == machine.name]}
         sleep_until(loss_time + SEGMENT_SECONDS)
-        return {"election_seconds": list_events(machine, "echo-log", "is_leader=true", loss)}
+        elections = list_events(machine, "echo-log", "is_leader=true", loss)
+        return {"election_seconds": [seconds for seconds, _ in elections]}
     return {}
 
 
-def list_events(machine: Machine, process_name: str, text: str, loss: Phase) -> list[float]:
-    """Returns the times of the lines with `text` within the segment after the loss of the hosts."""
-    lines = (machine.directory / f"{process_name}.log").read_text().splitlines()
-    times = [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if text in line]
+def list_events(machine: Machine, process: str, text: str, loss: Phase) -> list[tuple[float, str]]:
+    """Returns each line with `text` that `process` logged after the loss, and how long after."""
     loss_time = loss.start_time + LOSS_SECONDS
-    return [round(t - loss_time, 2) for t in times if 0 < t - loss_time < SEGMENT_SECONDS]
+    lines = (machine.directory / f"{process}.log").read_text().splitlines()
+    events = [
+        (round(datetime.fromisoformat(line.split()[0]).timestamp() - loss_time, 2), line)
+        for line in lines
+        if text in line
+    ]
+    return [(seconds, line) for seconds, line in events if seconds > 0]
 
 
 def run_worker(machine: Machine, phases: Phases) -> dict[str, Any]:
