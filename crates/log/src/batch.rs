@@ -14,6 +14,10 @@ use crate::SessionGap;
 
 const FIRST_REFUSAL_TAG: u8 = 4;
 const FIRST_GAP_TAG: u8 = 8;
+const CACHE_LINE_BYTES: usize = 64;
+const PREFETCH_BYTES: usize = 32 << 10;
+/// Loading a larger record costs more than one cache miss.
+const MAX_PREFETCHED_RECORD_BYTES: usize = 1 << 10;
 
 /// Appends `capture` to `batch`. This is the only public encoder of the log's records, so only
 /// what has passed the masker can be appended.
@@ -154,10 +158,21 @@ impl<'a> BatchItem<'a> {
 }
 
 /// Iterates over each item of `batch` and its encoded length, up to the first malformed one.
+///
+/// Each header is a cache miss whose address depends on the previous header. So after a small
+/// record, the following bytes are loaded in sequence, which overlaps their misses.
 pub(crate) fn decode_batch(mut batch: &[u8]) -> impl Iterator<Item = (BatchItem<'_>, usize)> {
+    let mut unloaded_length = batch.len();
     std::iter::from_fn(move || {
         let length_before = batch.len();
-        Some((BatchItem::take(&mut batch)?, length_before - batch.len()))
+        let item = BatchItem::take(&mut batch)?;
+        let length = length_before - batch.len();
+        if length <= MAX_PREFETCHED_RECORD_BYTES && batch.len() <= unloaded_length {
+            unloaded_length = batch.len().saturating_sub(PREFETCH_BYTES);
+            let lines = batch[..batch.len() - unloaded_length].iter().step_by(CACHE_LINE_BYTES);
+            std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+        }
+        Some((item, length))
     })
 }
 

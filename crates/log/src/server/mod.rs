@@ -37,6 +37,8 @@ use crate::state::ShardState;
 const REPLICA_COUNT: usize = 3;
 /// No user waits for an append, so latency is traded for fewer rounds of messages and fsyncs.
 const COMMIT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
+/// Covers the indexer, which is the last reader of a recent entry. Ordered reads come a closing lag later.
+const CACHE_DURATION: std::time::Duration = std::time::Duration::from_millis(400);
 /// Retention frees whole segments and whole index spans, so each is at most this share of it.
 const RETENTION_STEP_COUNT: u32 = 16;
 
@@ -205,6 +207,7 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
         preferred_leader: leader,
         segment_bytes,
         commit_interval: COMMIT_INTERVAL,
+        cache_duration: CACHE_DURATION,
         ..defaults
     }
 }
