@@ -1,6 +1,7 @@
 //! The response channel, the control and the rules.
 
 use shadowtee_capture::Failure;
+use shadowtee_diff::Caveats;
 
 use crate::support::*;
 
@@ -224,5 +225,22 @@ fn a_request_in_its_call_window_holds_no_body_and_its_evidence_is_still_complete
         assert_eq!(evidence, reference.compare("GET /a", build_sides()).evidence);
         assert!(session.pending_byte_count < 1500, "{}", session.pending_byte_count);
         assert!(reference.pending_byte_count > 9000, "{}", reference.pending_byte_count);
+    }
+}
+
+#[test]
+fn a_timing_caveat_excuses_what_the_control_confirms_and_keeps_the_difference() {
+    let none = Caveats::default();
+    for (caveats, reason) in [
+        (Caveats { sandbox_stall: true, ..none }, "sandbox_failed"),
+        (Caveats { replay_race: true, ..none }, "replay_race"),
+        (Caveats { live_table_race: true, ..none }, "stale_state"),
+    ] {
+        let mut session = Session { caveats, ..Session::new() };
+        let mut describe = |statuses: [u16; 3]| {
+            session.describe("GET /a", statuses.map(|status| respond(status, "{}")))
+        };
+        assert_eq!(describe([200, 200, 500]), format!("{reason}; status changed (unattributed)"));
+        assert_eq!(describe([200; 3]), "match");
     }
 }
