@@ -35,6 +35,15 @@ The serial replay first paced only the compared request, relative to the session
 between, that one overtook the task instead, and 2 of 3 verdicts stayed inconclusive. It now paces every request of the
 `call_window` before a compared one.
 
+A raced write first excused the rest of its session. Short checks were perfect with that. A full one (seed 53, 23,208 `pantry`
+requests) had 209 `replay_race` verdicts and a lowest recall of 75%. Hot sessions had been marked once, so each of their
+regressions needed a serial replay of over a thousand requests: batches of 27 and 77 were settled, and the one of 209 timed out.
+Three changes followed, and were measured only together:
+
+- A raced write explains the next 16 requests.
+- A route that has had a mismatch gets the full think time after a late call, so its next regression is not excused.
+- A counter's own increment is never a race. The planted wrong counter had matched concurrent values by chance.
+
 ## Where the verdict is decided
 
 The worker used to replace a finished mismatch with `sandbox_failed` or `stale_state`, and discard its differences. Races were

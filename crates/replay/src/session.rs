@@ -16,6 +16,10 @@ use crate::gaps::Continuity;
 /// `None` for a service without a database.
 pub(crate) type GenerationLease = Rc<Option<GenerationId>>;
 
+/// How many requests after a raced write it can explain. Each of their differences needs a serial
+/// replay of the whole session, which a long one cannot afford.
+const MAX_RACED_REQUEST_COUNT: u8 = 16;
+
 pub(crate) struct Session {
     pub generation: GenerationLease,
     /// The mappings of generated identifiers.
@@ -39,8 +43,8 @@ pub(crate) struct Session {
     pub was_stalled: Cell<bool>,
     /// Whether its sides may have seen different versions of a live table.
     pub has_raced_with_change: Cell<bool>,
-    /// Whether a race has changed the result of one of its requests with an unsafe method.
-    pub has_raced_write: Cell<bool>,
+    /// How many more of its requests a race in an earlier write can explain.
+    raced_request_count: Cell<u8>,
     /// When its last request with an unsafe method was answered, in production and in the replay.
     pub last_write: Cell<Option<(Timestamp, Instant)>>,
     /// The time in which a task of an earlier request may have been complete on one side only.
@@ -65,7 +69,7 @@ impl Session {
             has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
             has_raced_with_change: Cell::new(false),
-            has_raced_write: Cell::new(false),
+            raced_request_count: Cell::new(0),
             last_write: Cell::new(None),
             task_interval: Cell::new(None),
             has_executed_refused_request: Cell::new(false),
@@ -110,6 +114,16 @@ impl Session {
             .is_some_and(|(start, end)| start < in_flight.end && in_flight.start < end)
     }
 
+    /// Records that a race has changed the result of a request with an unsafe method.
+    pub fn record_raced_write(&self) {
+        self.raced_request_count.set(MAX_RACED_REQUEST_COUNT);
+    }
+
+    /// Counts one request, and returns whether it closely follows a raced write.
+    pub fn take_raced_write(&self) -> bool {
+        self.raced_request_count.replace(self.raced_request_count.get().saturating_sub(1)) > 0
+    }
+
     /// Takes account of the next request, which took `latency` in production, and returns its caveats.
     pub fn update_caveats(&self, continuity: Continuity, latency: Duration) -> Caveats {
         self.has_gap.update(|has_gap| has_gap || continuity.last_gap_at > self.snapshot_timestamp);
@@ -134,6 +148,14 @@ impl AsRef<WriteHistory> for Session {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_raced_write_explains_only_the_next_requests() {
+        let session = Session::new(Rc::new(None), Timestamp(20), Timestamp(10));
+        assert!(!session.take_raced_write());
+        session.record_raced_write();
+        assert_eq!((0..100).filter(|_| session.take_raced_write()).count(), 16);
+    }
 
     #[test]
     fn a_gap_after_the_snapshot_and_an_uncertain_order_last_for_the_session() {

@@ -215,6 +215,9 @@ fn a_value_that_a_concurrent_write_explains_is_no_mismatch() {
         let [control, candidate] = values.map(|value| respond_ok(&format!("{{\"n\":{value}}}")));
         assert_eq!(describe(concurrent, control, candidate), expected, "{values:?}");
     }
+    let [control, candidate] =
+        ["id=1,n=9", "id=1,n=8"].map(|row| write(&[("items", "id=1,n=10", row)]));
+    assert_eq!(describe(&sales, control, candidate), "mismatch");
     // A status, or a value in a row, is excused only if the request updated the same row.
     for (own_sale, expected) in [(sales[1], "replay_race"), (two_items[1], "mismatch")] {
         assert_eq!(describe(&sales[..1], write(&[own_sale]), respond(409, "{}")), expected);

@@ -102,9 +102,10 @@ impl Environment {
         let (capture, route) = (&execution.production.capture, execution.get_route_key());
         let started_at = capture.header.timestamp - capture.latency;
         let is_paced = execution.is_paced || self.paced_routes.borrow().contains(&route);
-        let is_early = self.late_callers.borrow().contains_key(&execution.session_id)
-            && Box::pin(self.wait_for_session_calls(execution.session_id, started_at, is_paced))
-                .await;
+        let is_early = self.late_callers.borrow().contains_key(&execution.session_id) && {
+            let is_paced = is_paced || self.mismatching_routes.borrow().contains(&route);
+            Box::pin(self.wait_for_session_calls(execution.session_id, started_at, is_paced)).await
+        };
         if is_paced && let Some((timestamp, answered_at)) = execution.session.last_write.get() {
             let think_time = started_at.duration_since(timestamp).min(MAX_PACED_THINK_TIME);
             Box::pin(sleep_until((answered_at + think_time).into())).await;

@@ -152,6 +152,9 @@ pub(crate) struct Environment {
     late_callers: RefCell<HashMap<SessionId, Vec<LateCaller>>>,
     /// The routes whose requests get production's think time, because one differed without it.
     paced_routes: RefCell<HashSet<RouteKey>>,
+    /// The routes that have had a mismatch. Their requests get it after a late call, so that the
+    /// next one needs no serial replay.
+    mismatching_routes: RefCell<HashSet<RouteKey>>,
     /// The routes for which a side has omitted a late call. Waiting `call_window` for each would
     /// stop the replay.
     call_omitting_routes: RefCell<HashSet<RouteKey>>,
@@ -181,6 +184,7 @@ impl Environment {
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
             paced_routes: RefCell::default(),
+            mismatching_routes: RefCell::default(),
             unanswered_calls: RefCell::default(),
             call_omitting_routes: RefCell::default(),
             disputed_matches: RefCell::default(),

@@ -13,6 +13,7 @@ use crate::stall::CandidateActivity;
 pub(super) struct LastingCauses {
     stall: bool,
     has_overtaken_task: bool,
+    follows_raced_write: bool,
     live_table_race: bool,
 }
 
@@ -37,6 +38,7 @@ impl Environment {
                     request.sent_at + candidate.latency,
                 ),
             has_overtaken_task,
+            follows_raced_write: session.take_raced_write(),
             // Work that outlasts the response may have read a live table before a change on one side,
             // and after it on the other.
             live_table_race: self.live_tables.get().is_some_and(|tables| {
@@ -46,7 +48,7 @@ impl Environment {
         caveats.sandbox_stall = was_stalled || causes.stall || session.was_stalled.get();
         caveats.replay_race = has_overtaken_task
             || late_calls.find_overtaken_interval().is_some()
-            || session.has_raced_write.get();
+            || causes.follows_raced_write;
         caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
         causes
     }
@@ -58,6 +60,9 @@ impl Environment {
         causes: LastingCauses,
         verdict: &Verdict,
     ) {
+        if verdict.kind == VerdictKind::Mismatch {
+            self.mismatching_routes.borrow_mut().insert(open_request.late_calls.route);
+        }
         let VerdictKind::Inconclusive(reason) = verdict.kind else { return };
         if causes.has_overtaken_task {
             self.paced_routes.borrow_mut().insert(open_request.late_calls.route);
@@ -73,10 +78,11 @@ impl Environment {
         }
         let session = &open_request.session;
         session.was_stalled.update(|is_set| is_set || causes.stall);
-        let has_raced = causes.has_overtaken_task || reason == InconclusiveReason::ReplayRace;
-        session
-            .has_raced_write
-            .update(|is_set| is_set || (has_raced && !open_request.late_calls.is_safe_method));
+        let has_raced = causes.has_overtaken_task
+            || (reason == InconclusiveReason::ReplayRace && !causes.follows_raced_write);
+        if has_raced && !open_request.late_calls.is_safe_method {
+            session.record_raced_write();
+        }
         session.has_raced_with_change.update(|is_set| is_set || causes.live_table_race);
     }
 

@@ -8,9 +8,10 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_verdict::{Channel, DifferenceKind, Disposition};
 
-use super::fold::hash_key;
+use super::fold::{format_table_name, hash_key};
 use crate::cause::Signature;
 use crate::findings::Finding;
+use crate::value::Decimal;
 
 /// Whether `concurrent_rows`, which other requests wrote on either side, can explain a regression
 /// among the `findings` of a request that wrote `own_rows`.
@@ -32,9 +33,11 @@ pub(crate) fn is_write_race<'a, 'b>(
         return false;
     }
     let own_keys: HashSet<_> = own_rows.filter_map(hash_updated_key).collect();
-    list_column_values(concurrent_rows).iter().any(|((key, _), values)| {
+    list_column_values(concurrent_rows).iter().any(|((key, field), values)| {
         regressions.iter().any(|finding| match finding.difference.channel {
             Channel::Response if finding.difference.field == "status" => own_keys.contains(key),
+            // A counter is compared by its increment, which the order does not change.
+            Channel::Rows if finding.difference.field == *field && is_counter(values) => false,
             // Small numbers in unrelated rows often coincide.
             Channel::Rows => own_keys.contains(key) && has_both_values(finding, values),
             _ => has_both_values(finding, values),
@@ -42,20 +45,25 @@ pub(crate) fn is_write_race<'a, 'b>(
     })
 }
 
+fn is_counter(values: &BTreeSet<&str>) -> bool {
+    values.iter().all(|value| Decimal::parse(value).is_some())
+}
+
 fn hash_updated_key(row: &RowChange) -> Option<u64> {
     (row.operation == RowOperation::Update).then(|| hash_key(&row.table, &row.old_values))
 }
 
-/// Returns the old and new values of each updated column, by its row's key and its name.
+/// Returns the old and new values of each updated column, by its row's key and its field.
 fn list_column_values<'a>(
     rows: impl Iterator<Item = &'a RowChange>,
-) -> HashMap<(u64, &'a str), BTreeSet<&'a str>> {
+) -> HashMap<(u64, String), BTreeSet<&'a str>> {
     let mut column_values = HashMap::<_, BTreeSet<_>>::new();
     for (key, row) in rows.filter_map(|row| Some((hash_updated_key(row)?, row))) {
         let changes = row.table.columns.iter().zip(row.old_values.iter().zip(&row.new_values));
         for (column, (old_value, new_value)) in changes.filter(|(_, (old, new))| old != new) {
             let values = [old_value, new_value].into_iter().flatten().map(String::as_str);
-            column_values.entry((key, &*column.name)).or_default().extend(values);
+            let field = format!("{}.{}", format_table_name(&row.table), column.name);
+            column_values.entry((key, field)).or_default().extend(values);
         }
     }
     column_values
