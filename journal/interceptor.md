@@ -7,7 +7,8 @@ the key are in the worker. An answer may cost 50 µs of CPU.
 
 ## Push or pull
 
-Only pull was built. The choice was made by counting messages.
+Only pull was built. The choice was made by counting messages, and [push's best case](#what-a-serial-call-can-cost)
+was measured later.
 
 | | Push recordings before each request | **Forward each call to the worker** |
 |---|---|---|
@@ -48,9 +49,7 @@ One HTTP/2 call at a time clearly misses the target, and the other cases are wit
 A later profile of a release build, one HTTP/1.1 call at a time, had 66% of the interceptor's samples in
 the kernel and 32% in the context switch alone. Per call it makes two `epoll_wait`, three reads and two
 writes. One of those reads only returns `EAGAIN`, because tokio's pipe reader does not take a short read
-as the end. Removing it should save about one system call in seven on each end. It is not done: at a load
-average above 150 the benchmark gave 79 and 95 µs for the two serial HTTP/1.1 cases, with single runs up
-to 323, so no gain could have been shown.
+as the end. It is removed: see below.
 
 ## Undeclared hosts
 
@@ -87,6 +86,43 @@ several recordings in the pool, got no answers. Its successors are in
 ## An idle machine costs more per serial call
 
 At load averages of 55 to 115, a serial call cost 48 to 94 µs. On a nearly idle machine, and with the timing of each
-call added, it costs 171 to 213 µs, while concurrent calls went only from 31 to 54 µs to 41 to 60. The likely cause is
-that every hop wakes an idle virtual CPU. That is not confirmed: an alternating comparison with the older commit hit its
-time limit of 70 s for both commits. Two thirds of the profile are the kernel, and one read per call is avoidable.
+call added, it costs 171 to 213 µs, while concurrent calls went only from 31 to 54 µs to 41 to 60.
+
+## What a serial call can cost
+
+We had guessed that every hop wakes an idle virtual CPU. `experiments/interceptor/roofline.c` confirms it. These are µs of
+CPU per call for server and worker together, in three alternating runs, with other CPUs of the machine under load:
+
+| Bare C program | 8 idle CPUs | 1 CPU, client included |
+|---|---|---|
+| The server answers alone | 38, 39, 36 | 9, 9, 9 |
+| It asks a worker | 124, 113, 113 | 26, 24, 21 |
+| It asks a worker, and the two are pinned to one CPU | 59, 48, 54 | |
+
+Each sleep and wake across idle CPUs costs about 30 µs. In our profile that is the two kernel functions in which the
+wake-up is sent (26%) and received (23%). Pipes in place of the socket made no difference beyond the noise.
+
+| Change, for HTTP/1.1 one call at a time | Idle CPUs | 1 CPU | Kept |
+|---|---|---|---|
+| Read the channel without zeroing and without a second read | 159, 152, 140 to 147, 137, 142 | 49, 50, 49, 59 to 46, 47, 45, 59 | Yes |
+| The same, measured again with four benchmarks side by side | | 58, 62, 63 to 63, 61, 60 | |
+| Then share one allocation among header values, and parse the origin only if needed | | 46, 47, 45, 59 to 47, 53, 61, 57 | No |
+| Push's best case | 46, 72, 63 | 64, 57, 58 to 27, 27, 26 | No |
+
+**The channel.** tokio's pipe reader zeroed the free part of a 64 KiB buffer before each read, which was the largest
+function in user space, and then read again to get `EAGAIN`. Without both, a call makes 9 system calls in place of 11.
+That gains about 5%, which is no more than the noise of this machine.
+
+**Push's best case** is `experiments/interceptor/push-best-case.patch`: the interceptor repeats one stored answer, matches
+nothing and tells the worker nothing. It is 2 to 3 times cheaper, so there is real headroom. It would meet the target for
+plain HTTP/1.1 on a busy CPU, and even so misses it on idle ones in two runs of three. A real push was not built, for these
+reasons:
+
+- Sent on the socket, the push and the report each wake a process again. A request with one call gains nothing. Avoiding
+  that needs rings in memory that the sandbox can write, drained before each comparison and each attribution of rows.
+- The answer depends on the call. It echoes the call's identifiers, then gets the session's mappings, then has its tokens
+  signed with a key that the interceptor must not have. A charge that echoes its order's ID would still need the round trip.
+- The gain is where CPU time is plentiful. On one busy CPU with 16 connections, the worker's whole part is 3 to 5 µs.
+
+Pinning the interceptor to its worker's CPU would halve the idle figure. It was not done, because a partition's thread
+and its two interceptors would then share one core at peak load.
