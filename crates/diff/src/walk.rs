@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::mem::discriminant;
 use std::ops::Deref;
+use std::rc::Rc;
 
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::DifferenceKind;
@@ -16,6 +17,8 @@ use crate::value::{Member, Value, are_numbers_equal};
 
 /// The field name of a key that is data.
 pub(crate) const KEY_FIELD: &str = "{key}";
+/// Further keys are translated at each occurrence.
+const MAX_TRANSLATION_COUNT: usize = 1024;
 
 /// A node of a tree, or a description that stands in for one. Unlike `Cow`, it is covariant.
 #[derive(Clone, Debug)]
@@ -61,6 +64,8 @@ pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
 pub(crate) struct Walker<'a, 'v> {
     findings: &'a Findings<'a>,
     translate_key: KeyTranslator<'a>,
+    /// A page repeats a few masked tag names, and masking one takes a microsecond.
+    translations: HashMap<&'v str, Rc<[String]>>,
     position: Vec<u64>,
     field: String,
     deltas: Vec<Delta<'v>>,
@@ -68,8 +73,8 @@ pub(crate) struct Walker<'a, 'v> {
 
 impl<'a, 'v> Walker<'a, 'v> {
     pub(crate) fn new(findings: &'a Findings<'a>, translate_key: KeyTranslator<'a>) -> Self {
-        let (position, field, deltas) = Default::default();
-        Self { findings, translate_key, position, field, deltas }
+        let (translations, position, field, deltas) = Default::default();
+        Self { findings, translate_key, translations, position, field, deltas }
     }
 
     /// Returns the deltas, sorted by position.
@@ -169,6 +174,16 @@ impl<'a, 'v> Walker<'a, 'v> {
         }
     }
 
+    fn get_translations(&mut self, key: &'v str) -> Rc<[String]> {
+        self.translations.get(key).cloned().unwrap_or_else(|| {
+            let spellings: Rc<[String]> = (self.translate_key)(key).into();
+            if self.translations.len() < MAX_TRANSLATION_COUNT {
+                self.translations.insert(key, spellings.clone());
+            }
+            spellings
+        })
+    }
+
     fn compare_objects(&mut self, reference: &'v [Member<'v>], actual: &'v [Member<'v>]) {
         let pairs = reference.iter().zip(actual);
         let common_length = pairs.clone().take_while(|(left, right)| left.0 == right.0).count();
@@ -177,6 +192,12 @@ impl<'a, 'v> Walker<'a, 'v> {
         }
         if common_length == reference.len().max(actual.len()) {
             return;
+        }
+
+        if let ([left], [right]) = (&reference[common_length..], &actual[common_length..])
+            && self.get_translations(&right.0).iter().any(|key| *key == left.0)
+        {
+            return self.compare_member(common_length, left, right);
         }
 
         // Members with the same key are paired in order.
@@ -189,7 +210,7 @@ impl<'a, 'v> Walker<'a, 'v> {
             extra.retain(|member| {
                 let mut take_index = |key: &str| unpaired.get_mut(key)?.pop();
                 let index = if is_translated {
-                    (self.translate_key)(&member.0).iter().find_map(|key| take_index(key))
+                    self.get_translations(&member.0).iter().find_map(|key| take_index(key))
                 } else {
                     take_index(&member.0)
                 };
