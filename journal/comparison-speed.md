@@ -61,7 +61,24 @@ by side. The worst run of a cell was up to twice the best.
   and 17% in searches for deltas. They gained 11%. They also remove a scan of up to 1,024 mappings from each
   request of a hot session, which this benchmark does not measure.
 
-Not tried: a cache of word tokens for mixed text, and deltas that share their position and field.
+Three later changes, each timed side by side with its parent on a loaded machine. Figures are ns/B at 10 KB and 800 KB:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The literal filter resolves a value term by term, as the judge does | Text, the same mixed line repeated | 291, 370 | 17, 24 |
+| | Text, distinct mixed lines | 402, 393 | 162, 178 |
+| | HTML | 409, 303 | 255, 334 |
+| A masked key is translated once, and one remaining member is paired without a map | HTML | 155, 223 | 48, 55 |
+| Members after the last difference are not scanned | 1 KB with a generated ID and time, µs | 8.7 to 12.0 | 8.2 to 12.5 |
+
+- A mixed line was masked three times: by the filter, which failed, and for each side. The first row's gain is mostly
+  the filter's cache, so the benchmark got the second case, in which no line repeats.
+- The filter was expected to fix HTML too. A profile showed the real cost: tag names are masked in production, so every
+  element had another key, which was masked again.
+- The last change gains nothing where the difference is near the end. Inside an array it is off, since a truncated
+  element would hide that elements only changed places.
+
+Not tried: a cache of word tokens, and deltas that share their position and field.
 
 ## The report
 

@@ -77,7 +77,7 @@ all ready requests are sent in a row, so a service should wake once for several.
 | No yield | 5,665, 6,226, 6,896 | 10,080, 10,090, 10,449 |
 | Yield | 5,503, 6,234, 6,234 | 9,460, 9,940, 10,060 |
 
-It was dropped.
+It was dropped, and adopted later on the evidence of a profile.
 
 ## Against the baseline
 
@@ -101,11 +101,48 @@ With those last changes (230e28e), on two other VMs:
 
 The loss is gone. Every pair of ranges overlaps, so no gain is shown.
 
+## A flat profile
+
+These shares are of the partition's thread with a control, from `perf` on a machine at a load average of 40 to 60,
+without LTO. Identical runs there differed by 25%, so a change of a few percent shows only as a share.
+
+| Stage | Share before | Least possible, µs | What bounds it |
+|---|---|---|---|
+| Read: log client, zstd, postcard | 8% | 3 | zstd at 1 GB/s |
+| Replay: two sends, two receives, epoll | 20% | 16 | A loopback send runs the receiver's TCP stack |
+| Replay: waking the services and interceptors | 10% | 0 | One interprocessor interrupt per send to an idle service |
+| Rewrite and compare, calls included | 19% | 3 | One scan of each body |
+| Commit | 1% | 0.5 | |
+| Allocator, moves, timers and bookkeeping | The rest | 0 | Cache misses: each request's state is touched again 5 s later |
+
+The least possible times are estimates. With about 12 µs for the calls in the interceptors, they sum to 35 µs, or
+29,000 requests per core-second.
+
+| Change | Its own gain |
+|---|---|
+| A monotonic queue for the oldest open start. Maintenance scanned all open requests five times a second. | 4.4% to under 0.1% of the profile |
+| A yield before sending, so that ready requests go out in a row | Waking the services fell from 8.4% to 3.7%, and epoll rose from 1.5% to 2.3%. The earlier trial could not resolve that in totals. |
+| Calls that equal the recordings modulo known IDs are not decoded. They were decoded on all sides twice. The echo's two calls are elided. An integer that cannot be an identifier gets no namespace. | See below |
+| mimalloc, preloaded again | None: 5,257, 5,350 and 6,570 against 5,564, 5,707 and 6,811. `malloc` has 10% of the samples, probably because it is first to touch cold memory. |
+
+With 1 MB responses and 260 KB in requests, calls and answers, the rewriter had 28% of the profile and decoding calls
+22%. The third change and the suffix elision of [comparison speed](comparison-speed.md) were timed only together,
+old and new side by side:
+
+| Traffic | Before, with a control | After | Before, without | After |
+|---|---|---|---|---|
+| That traffic | 53, 56, 63 | 86, 89, 105 | 75, 83, 92 | 122, 136, 163 |
+| 16 KB responses | 2,169, 3,048, 3,058 | 2,227, 3,144, 3,205 | 3,095, 3,663, 4,950 | 3,174, 4,115, 5,025 |
+
+The 16 KB case was expected to be bound by its bytes. It is not: zstd and the byte comparison have 12% of it. The
+benchmark's service needs longer than the worker for such a response, so the worker sleeps between requests and
+runs each with cold caches. One hot session has the same cause, with two wake-ups and one sleep for each request.
+
 ## What is left
 
-The target is missed with a control. Of the worker's time, 40% is the kernel: 30% sending on loopback, which
-includes the receiver's softirq and its wake-up. The allocator has 9%, zstd 5% and `memmove` 4%. No other function
-exceeds 2%. The kernel's part and the interceptors together are most of the target's 66 µs.
-
-Not tried: io_uring, to batch the sends and receives. Comparing modulo known IDs before parsing is in
-[comparison-speed.md](comparison-speed.md).
+- The interceptors wake for each call and for each answer. Batching those needs a deliberate delay, which would slow
+  a serial session. It was not built.
+- A higher `concurrency` would make batches longer, and row attribution more often ambiguous.
+- io_uring would save only the system call entries, which are under 1%.
+- While a session is rebuilt in a run with calls without context, each of its earlier requests costs one read of the
+  log. That was not measured.
