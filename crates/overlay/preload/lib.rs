@@ -2,7 +2,8 @@
 //!
 //! A FUSE read wakes two threads on other cores, which costs many times the read itself. Everything
 //! that this library does not recognize or cannot do still goes to the mount, which has the same
-//! bytes. It keeps no state for a descriptor, so it need not see `open`, `close` or `fork`.
+//! bytes. It keeps no state for a descriptor of the server, so it need not see `open`, `close` or
+//! `fork`.
 //!
 //! `build.rs` compiles it with `--cfg embedded`. It is also a Cargo example, so that it is linted.
 #![allow(unsafe_code, unexpected_cfgs)]
@@ -11,7 +12,9 @@
 mod block_map;
 
 use core::ffi::{c_char, c_int, c_uint, c_void};
-use core::sync::atomic::{AtomicPtr, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use core::sync::atomic::{
+    AtomicI32, AtomicPtr, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed,
+};
 use core::{ptr, slice};
 
 use crate::block_map::{MAP_PATH, MOUNT_VARIABLE, find_base_path};
@@ -22,6 +25,10 @@ const AT_EMPTY_PATH: c_int = 0x1000;
 const AT_STATX_DONT_SYNC: c_int = 0x4000;
 const STATX_INO: c_uint = 0x100;
 const O_RDONLY_CLOEXEC: c_int = 0o2000000;
+const F_DUPFD_CLOEXEC: c_int = 1030;
+/// Cached descriptors start here, far above the server's own. They take none of its budget, and if
+/// something closes one, reads of it fail, since the number is not reused for another file.
+const FIRST_CACHED_DESCRIPTOR: c_int = 8192;
 const SEEK_END: c_int = 2;
 const PROT_READ: c_int = 1;
 const MAP_SHARED: c_int = 1;
@@ -51,6 +58,7 @@ unsafe extern "C" {
     ) -> c_int;
     fn open(path: *const c_char, flags: c_int, ...) -> c_int;
     fn close(descriptor: c_int) -> c_int;
+    fn fcntl(descriptor: c_int, command: c_int, ...) -> c_int;
     fn lseek64(descriptor: c_int, offset: i64, whence: c_int) -> i64;
     fn mmap64(
         at: *mut c_void,
@@ -67,6 +75,8 @@ unsafe extern "C" {
 static MAP_ADDRESS: AtomicPtr<AtomicU8> = AtomicPtr::new(ptr::dangling_mut());
 static MAP_LENGTH: AtomicUsize = AtomicUsize::new(0);
 static MOUNT_DEVICE: AtomicU64 = AtomicU64::new(0);
+/// By inode number, a descriptor of the base file, or 0. None is ever closed.
+static BASE_DESCRIPTORS: [AtomicI32; 1 << 16] = [const { AtomicI32::new(0) }; _];
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -116,9 +126,18 @@ fn read_from_base(
         }
         let map = slice::from_raw_parts(MAP_ADDRESS.load(Relaxed), MAP_LENGTH.load(Relaxed));
         let path = find_base_path(map, status[STATX_INO_WORD], range)?;
-        let base @ 0.. = open(path.as_ptr().cast(), O_RDONLY_CLOEXEC) else { return None };
-        let read_length = read(base);
-        close(base);
+        let cached = BASE_DESCRIPTORS.get(status[STATX_INO_WORD] as usize);
+        let read_length = if let Some(base @ 1..) = cached.map(|cached| cached.load(Relaxed)) {
+            read(base)
+        } else {
+            let base @ 0.. = open(path.as_ptr().cast(), O_RDONLY_CLOEXEC) else { return None };
+            if let Some(cached) = cached {
+                cached.store(fcntl(base, F_DUPFD_CLOEXEC, FIRST_CACHED_DESCRIPTOR).max(0), Relaxed);
+            }
+            let read_length = read(base);
+            close(base);
+            read_length
+        };
         (read_length == length as isize).then_some(read_length)
     }
 }
