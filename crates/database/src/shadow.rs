@@ -20,7 +20,11 @@ const SOCKET_DIRECTORY: &str = "socket";
 
 /// `database.settings` can override these. An overlay is recomputed after a crash, so it is not
 /// flushed to disk.
-const DEFAULT_SETTINGS: [(&str, &str); 9] = [
+const DEFAULT_SETTINGS: [(&str, &str); 12] = [
+    // A write through FUSE waits for two wake-ups, which should not be in a service's transaction.
+    ("bgwriter_delay", "10ms"),
+    ("bgwriter_lru_maxpages", "1000"),
+    ("bgwriter_lru_multiplier", "10"),
     ("fsync", "off"),
     ("full_page_writes", "off"),
     ("log_checkpoints", "off"),
