@@ -74,8 +74,25 @@ could invalidate. Writes and changed blocks still cost a round trip.
 
 On an idle machine, with 2.1 GB and three runs of 2 s, tpcb-like went from 79 to 84% of a plain
 directory to 93 to 98%, and select-only from 49 to 53% to 87 to 94%. So much of the earlier gap was the
-load. Such short runs write few pages, which flatters both. A run of 20 GB on disk was stopped after
-125 s, before its snapshot was built, so the target is still unproven at that size.
+load. Such short runs write few pages, which flatters both.
+
+## At 20 GB
+
+On idle VMs, in tmpfs, with runs of 10 to 12 s. The first row ran on another VM than the others, whose host was busier.
+
+| Version | tpcb-like on FUSE | Share of plain, % | Select-only, share of plain, % |
+|---|---|---|---|
+| Direct reads | 6,632; 6,694; 6,616 | 79.7; 85; 80 | 88; 94; 85 |
+| Base files stay open | 6,179; 6,294; 6,287 | 83; 76; 90 | 94; 96; 124 |
+| And an eager background writer, on both sides | 6,284; 6,352; 6,978 | 93; 89; 83 | 98; 92; 85 |
+
+- A select lost about 15 µs to FUSE and a transaction 220 µs, which points at the one dirty page that each transaction
+  evicts. The background writer had changed nothing while reads dominated, and is now the default. Its gain of about 5 points
+  is no larger than the spread of the plain runs.
+- The library now keeps each base file open, at a descriptor of 8,192 or more. That number is outside PostgreSQL's budget and
+  is never reused, so a stray `close` makes a read fall back to FUSE and cannot make it read another file. The gain is within
+  the noise too. `statx` stays: without it the library would have to see every `close` and `dup2` of the server.
+- Direct writes would remove the remaining round trip, but each backend would have to update the journal. Not built.
 
 ## What went wrong
 

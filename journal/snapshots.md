@@ -59,6 +59,10 @@ The rate does not depend on the policy in either column, so the masker is not th
 loaders'. What limits the second column was not found: production's `COPY TO` reached 87 to 109 MB/s alone, and the
 CPUs were shared. A repeat at a load average of 190 gave 16 MB/s for the first column and was stopped.
 
+On an idle 32-vCPU VM, one stream reached 93 to 109 MB/s, and 80 to 84 with everything tokenized. That is the rate of
+production's `COPY TO` above. An earlier attempt there had failed, and its output was not kept. The benchmark is unchanged
+and ran once `scripts/install-dependencies runtime` preceded it, so a missing PostgreSQL is the likely cause.
+
 Rejected by reasoning: binary `COPY`, because `jsonb` is sent as text in it too; and `FREEZE`, which needs the
 transaction that created the table, and so one loader.
 

@@ -42,3 +42,21 @@ With the limit of two arenas, and on six cores of its own, 99.968% were correct 
 `control_differs` fell from 11,570 to 2, so they probably came from the overload. The largest log node had 36, 43, 36,
 45, 41, 39 and 43 MiB, which is flat. The worker had 45, 52, 51, 89, 67, 69 and 69 MiB: it keeps part of the burst's
 peak, and its 1.53 fails the limit of 1.5. Limiting its arenas too is untried. The 267 `ambiguous_call` were not examined.
+
+## What the worker kept
+
+`malloc_stats` in a short soak showed 31 arenas, of which the partition's had 25 MB and all others about 1 MB. So an arena
+limit had little to gain, and would have made partitions contend. heaptrack, two days after the burst, showed this:
+
+| Kept | Size in the short soak | Change |
+|---|---|---|
+| Every compression dictionary that the log client had fetched, up to 512 | 4.1 MB, growing by 59 KB per renewal | Released once each shard has purged its records |
+| The scheduler's ring buffer, at the capacity of the largest backlog | 1.0 MB | Shrinks below a quarter full |
+| The free end of the partition's arena, which `malloc_trim` spares | Not seen; up to the trim threshold of 16 MiB | The threshold is 2 MiB |
+
+The short soak passed even before (1.28), so it could not confirm a fix. The third row is inferred from the full run's step
+of 18 MiB. The three changes were measured only together, and the lower threshold's cost in page faults was not measured.
+
+The third full run passed, at a load average of 20 to 75, with 99.980% correct. The worker had 49, 55, 54, 91, 56, 55 and
+56 MiB, a ratio of 1.14, although the burst left 35,000 requests pending. The largest log node had 33, 36, 35, 35, 39, 44 and
+44 MiB, a ratio of 1.36. Its two steps were not examined.
