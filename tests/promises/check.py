@@ -42,8 +42,12 @@ def is_corruption_detected(evidence: Evidence, check: Check, corrupt: Corruption
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument(
+        "--clock-tolerance", type=float, default=0, help="seconds by which hosts' clocks may differ"
+    )
+    arguments = parser.parse_args()
     gc.disable()  # The evidence is millions of objects without cycles.
-    evidence = Evidence(parser.parse_args().output_directory)
+    evidence = Evidence(arguments.output_directory, arguments.clock_tolerance)
     print_summary(evidence)
     has_failed = False
     for check, corruptions in CORRUPTIONS.items():

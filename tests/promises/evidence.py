@@ -13,7 +13,8 @@ def get_request_id(capture: Json) -> str:
 
 
 class Evidence:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, clock_tolerance: float) -> None:
+        self.clock_tolerance = clock_tolerance
         start_path = next(directory.rglob("start_time.json"))
         self.plan = read_plan(start_path.parent, json.loads(start_path.read_text()))
         self.requests = {entry["id"]: entry for entry in read_records(directory, "requests.jsonl")}
@@ -51,7 +52,7 @@ class Evidence:
     def list_outages(self, host: str, role: str) -> list[tuple[float, float]]:
         """Returns when a proxy itself was down or paused, with 1 s for its start."""
         outages = [
-            (event["start_time"], event["time"] + 1)
+            (event["start_time"] - self.clock_tolerance, event["time"] + 1)
             for event in self.events
             if (event["event"], event["host"]) == ("fault", host)
             and event["role"] == role
