@@ -138,6 +138,14 @@ The 16 KB case was expected to be bound by its bytes. It is not: zstd and the by
 benchmark's service needs longer than the worker for such a response, so the worker sleeps between requests and
 runs each with cold caches. One hot session has the same cause, with two wake-ups and one sleep for each request.
 
+The default benchmark, alternating on eight cores of the loaded machine, before and after all of these. No gain is
+shown, since the load changed more than the code:
+
+| Version | With a control | Without |
+|---|---|---|
+| Before | 6,877, 5,917, 4,426 | 10,204, 10,309, 7,225 |
+| After | 9,049, 5,476, 5,010 | 12,077, 8,635, 8,554 |
+
 ## What is left
 
 - The interceptors wake for each call and for each answer. Batching those needs a deliberate delay, which would slow
