@@ -44,6 +44,10 @@ Three changes followed, and were measured only together:
 - A route that has had a mismatch gets the full think time after a late call, so its next regression is not excused.
 - A counter's own increment is never a race. The planted wrong counter had matched concurrent values by chance.
 
+On seed 67, at full size, no verdict was then `replay_race`, and one serial replay settled 2. The misses of `pantry` were 3
+`control_differs` in 23,373: the logouts of the three hot sessions, in `logins.token_hash`. The session has probably forgotten
+that mapping after 2,400 requests. The test that had flaked passed 12 of 12 times, four at a time on two shared cores.
+
 ## Where the verdict is decided
 
 The worker used to replace a finished mismatch with `sandbox_failed` or `stale_state`, and discard its differences. Races were

@@ -152,8 +152,8 @@ pub(crate) struct Environment {
     late_callers: RefCell<HashMap<SessionId, Vec<LateCaller>>>,
     /// The routes whose requests get production's think time, because one differed without it.
     paced_routes: RefCell<HashSet<RouteKey>>,
-    /// The routes that have had a mismatch. Their requests get it after a late call, so that the
-    /// next one needs no serial replay.
+    /// The routes that have had a mismatch. Their requests get production's think time after a late
+    /// call, so that the next mismatch needs no serial replay.
     mismatching_routes: RefCell<HashSet<RouteKey>>,
     /// The routes for which a side has omitted a late call. Waiting `call_window` for each would
     /// stop the replay.
