@@ -92,6 +92,37 @@ core goes to the tunnel and a sixth is stolen. Saved per second, in thousands:
   slowly. More nodes make a slow one more likely. [Shedding](shedding.md#one-threshold-for-each-shard)
   has the fix.
 
+## Scaling the log, with a threshold for each shard
+
+One run of size 1 is no baseline, since nodes differ so much. So the same 24 nodes ran first as eight separate
+units, and then as one log. Each unit had 20 three-core gateways that offered 200,000/s. Without LTO, except the first row:
+
+| Build | Eight units, in thousands saved per second | One log | Share |
+|---|---|---|---|
+| One threshold for the slowest shard (a28c45d) | | 194, falling to 18 for seconds | |
+| A threshold for each shard (fcf7815) | 1,083 (101 to 156 each) | 709, with 0.8% `late` | 65% |
+| The same, with paced appends | 1,138 in the seven units whose results were kept | 716 | |
+
+The oscillation is gone, and every log node is busy: 71% plus 24% stolen. The guess was that this would also give 85%, and it did not.
+The experiment grows the fleet with the log, so each node has 160 connections and not 20. At an equal rate per shard, in the warm-up, the log's own process
+took 0.25 cores at size 1 and 0.23 at size 8, while the rest of the host took 0.28 and 0.49. That rest is the tunnel and stolen time. Appends, keepalives
+and their acknowledgements are an estimated 1,750 more packets a second, so about 0.1 ms each. A node that also follows two faster shards has little left for its own:
+the shards stored 129 to 500 MiB, and the slowest was shard 0, which also answers every clock sample.
+
+Paced appends were meant to cut those packets. When its grant was below 128 KiB, an agent waited up to three times an append's latency and then sent a batch that much
+larger. That keeps the bytes in flight, and should need a third of the appends. It gained nothing that one run could show, while size 1, where it rarely applies, differed by 22% between the two runs. It was not kept.
+Sending keepalives only during a request was not built: a request that waits in a full link is unknown to the server, and that is the case that they exist for.
+
+With the same 160 gateways at every size, log nodes sent 19.8, 19.5, 23.6 and 18.1 MB/s each at sizes 1, 2, 4 and 8. The ledgers of the first three were lost, because the cluster was
+released before anyone noticed that the observer's files had not been copied.
+
+## A shard's recovery
+
+Polling `status` cannot time a failover, because each call waits 2 s for the frozen node. An agent now logs when a shard acknowledges an append after a failure, and the
+check takes the slowest shard of the slowest gateway. Reading the client for this showed a second wait. An append gives up on a silent leader after 1 s, which is about when the
+election ends. If the followers have no leader yet, the search returned to the frozen node for another second. It now skips a node whose connection is already silent. The
+time before that change was not measured.
+
 ## The checkout's 760 to 980 per second
 
 `make baseline` on an 8-core VM gave 883/s again. For the first 25 of its 34 s the machine was about

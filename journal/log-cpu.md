@@ -63,6 +63,26 @@ On an idle machine, alternated, without LTO and with the shared reads of the nex
 So the 7.7 above was a lucky run, and the target of 8 is still missed. Live reads fell from about 7 µs to about 2.
 Append p50 rose from 20 to 44 ms. Large captures cost 9 to 13 ns per byte, about twice the estimated roofline.
 
+## Cache misses and fresh pages
+
+A profile of the load alone, on a busy machine, had 15% in the record decoder, 6% in page faults and 8% in `malloc`. The kernel had 40%, of which 9 points wrote
+the page cache and 4 were `fdatasync`. The ten idle seconds after the load were 22% of the total. The decoder's samples were on its first load: about 190 ns per header, which is one miss
+that depends on the previous one. Three changes were added in turn. Each 8-core VM ran the four builds twice, half of them in reverse order, without LTO. These are the second rounds, in µs per capture:
+
+| Build | VM 1 | 2 | 3 | 4 | 5 | 6 | Its own gain, median |
+|---|---|---|---|---|---|---|---|
+| Before | 16.6 | 14.2 | 16.4 | 13.9 | 14.3 | 7.8 | |
+| The decoder loads the next 32 KiB in sequence | 15.0 | 14.4 | 15.0 | 13.4 | 12.9 | 7.5 | 6% |
+| And entries stay cached for 0.4 s, not 1 s | 14.6 | 13.2 | 13.5 | 12.8 | 12.3 | 7.6 | 5% |
+| And a commit round every 100 ms, not 50 (not kept) | 13.8 | 12.5 | 13.9 | 12.7 | 11.7 | 7.1 | 5% |
+
+The first run on each fresh VM cost a third to a half more, whichever build it was, so the first rounds are left out. The machines differ by more than all three changes: one was twice as fast as the
+others. The shorter cache also took the peak memory from 345 to 275 MiB. Part of its CPU gain is the heap's growth in a 5 s run, which a steady load does not pay. The longer round doubles the latency
+of every append and verdict commit, which was not worth 5%.
+
+Large captures are not far from what buffered I/O allows. At 1 MiB, 62% of the load's samples were in the kernel, and 22% wrote the page cache, at about 1 ns per byte and replica. Encryption was 6%.
+The rest of the gap to the roofline is the benchmark's fixed cost: 15 s of ticks are spread over 640 captures. Direct I/O would be the next step, and was not built.
+
 ## Reads
 
 An entry has half a second of one agent's records, of every slot. With six partitions per shard and a read per
