@@ -39,3 +39,12 @@ trains one for the cluster, from saved records. On the process tests' traffic it
 records from 174 KB to 91 KB. A second training 16 s later gained 2% and was discarded. The benchmark's
 2.5 KB captures take 490 bytes with their header and index; they have one route, so real traffic will
 take more.
+
+## The gateway benchmark measured a new cluster
+
+A profile of its `healthy` case had a quarter of the agent's samples in zstd building Huffman and FSE tables, which a dictionary
+supplies. The log trains its first dictionary after the closing lag, and the case ended after 6 s. So the 33 to 37 µs
+there, and the ratio of 0.58, were those of a cluster's first seconds. The case now waits for the dictionary, and its baseline gets
+the same warm-up. With no change to the agent it measured 22 and 26 µs (gateway and module, one round, idle machine).
+That is a correction of the measurement and no gain. A cheaper level without a dictionary would have moved the old figure
+too, and was not built, since it would help only those seconds.

@@ -45,9 +45,20 @@ The second column also has a cheaper agent and tee, so the generator's own share
 The rows of `docs/performance.md` for the gateway at other loads, for saturation and for the gateway's
 outage were taken with the old order, which cannot matter to a proxy with one thread.
 
-**Not explained:** the 10-minute run with the agent paused added 0.68 ms with the old order (0.96 to
-1.64) and 0.62 ms with the new one (0.73 to 1.34). Each is one run. Its p50 and CPU per request equal
-those of the short rounds. The next step is a p99 for each second of such a run, with the cores swapped.
+The 10-minute run with the agent paused added 0.68 ms with the old order (0.96 to 1.64) and 0.62 ms
+with the new one (0.73 to 1.34). Each was one run, with the p50 and CPU per request of the short rounds.
+The suspects were a state that the tee reaches late, such as an exhausted lease, and the guest's memory
+monitor paging out cold code. Three pairs side by side for 420 s on an idle machine, with a p99 for each second,
+**did not reproduce it**:
+
+| | p99 in ms | Median second | Worst second |
+|---|---|---|---|
+| Envoy alone | 0.80, 0.70, 0.71 | 0.74, 0.68, 0.69 | 3.9, 2.0, 1.7 |
+| Module, agent paused | 0.75, 0.73, 0.73 | 0.72, 0.71, 0.71 | 7.2, 1.9, 1.7 |
+
+No series had a step. All six were 0.2 to 0.5 ms higher in their first 30 s, with or without the module, so the machine
+moves a p99 by about as much as the unexplained figure. One long run has no median to remove that. This is the likely
+cause, and is not proven: the last 180 s of the earlier runs were not covered.
 
 An earlier outage run, with one Envoy worker on an overloaded machine, left 12% of the requests
 unanswered. With two workers on an idle machine, neither run nor its control left any.

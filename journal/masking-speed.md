@@ -59,3 +59,21 @@ three of them shed 2,038 of 11,343 other requests.
 | A second thread that takes the capture out of the ring | Chosen. The commit lists the deferred captures, so a restart counts them and records their sessions' gaps. |
 
 The price is that an overload of large exchanges drops single exchanges, not whole sessions.
+
+## Forms and XML
+
+A form's field has two to five words, too few to overlap their FF1 chains, and AES was 23% of its profile against 15% of JSON's. Both formats
+now share one batch for the document, as JSON does. A form's value takes that path only if it is ASCII words, whose tokens keep their
+lengths and need no escapes; a simple name is also looked up once and not twice.
+
+| Billions of instructions for the benchmark's five sizes | Before | After |
+|---|---|---|
+| Form | 22.3 | 18.0 |
+| XML | 17.1 | 15.3 |
+| JSON, unchanged | 12.8 | 12.7 |
+
+The output for 4 MB of random forms and XML, with cards, dates, JWTs and escapes, was byte for byte that of the earlier binary.
+
+Tokenized JSON did not get faster. Of a word's instructions, about a quarter are in the AES rounds, and the rest is spread over
+parameters, radix conversion, splitting and zstd. With AES alone the floor is about 200 MB/s, five times the present rate. VAES would
+shorten only that quarter, and was not built.
