@@ -139,24 +139,12 @@ impl TeeReader {
             self.cursor.position += 1;
             self.cursor.chunk_count += byte_count.div_ceil(CHUNK_BYTES) as u64;
             let capture = decode_capture(&self.segment, first_chunk, byte_count, &mut self.scratch);
-            self.prefetch_next();
             if capture.is_some() {
                 self.cursor.read_counts[direction] += 1;
                 return capture;
             }
             let undecodable_count = &mut self.cursor.undecodable_counts[direction];
             *undecodable_count = undecodable_count.saturating_add(1);
-        }
-    }
-
-    /// The next copy is in the cache of the tee's core, and arrives while this one is masked.
-    fn prefetch_next(&self) {
-        if let Some(next) = get_published(&self.segment, self.cursor.position)
-            && let chunk = next.first_chunk.load(Relaxed)
-            && chunk < self.segment.chunk_count()
-        {
-            let length = CHUNK_BYTES.min(next.byte_count.load(Relaxed) as usize);
-            self.segment.prefetch_chunk(chunk, length);
         }
     }
 
