@@ -48,3 +48,17 @@ there, and the ratio of 0.58, were those of a cluster's first seconds. The case 
 the same warm-up. With no change to the agent it measured 22 and 26 µs (gateway and module, one round, idle machine).
 That is a correction of the measurement and no gain. A cheaper level without a dictionary would have moved the old figure
 too, and was not built, since it would help only those seconds.
+
+## Prefetching the next copy
+
+`memmove` out of the ring was 8% of the agent, presumably misses on lines in the tee's cache. So the agent prefetched the next copy's first
+chunk. µs per capture in the agent, and in the gateway, without LTO on a loaded machine:
+
+| Prefetch | With a dictionary | Without | Gateway, both series |
+|---|---|---|---|
+| None | 22, 21, 22 | 27, 30, 29 | 65, 61, 64; 57, 78, 73 |
+| For writing | 21, 20, 19 | 27, 25, 30 | 72, 67, 67; 66, 78, 85 |
+| For reading | | 26, 28, 29 | 62, 65, 72 |
+
+The gain is at most 2 µs, and the first kind seems to cost the request thread more than that. Both were removed; the commit "Prefetch the next
+copy while the agent masks one" has the first.

@@ -72,6 +72,7 @@ lengths and need no escapes; a simple name is also looked up once and not twice.
 | XML | 17.1 | 15.3 |
 | JSON, unchanged | 12.8 | 12.7 |
 
+On an idle machine, 16 KiB forms went from 16, 18, 17 to 26, 25, 26 MB/s, and XML from 22, 21, 22 to 29, 27, 27.
 The output for 4 MB of random forms and XML, with cards, dates, JWTs and escapes, was byte for byte that of the earlier binary.
 
 Tokenized JSON did not get faster. Of a word's instructions, about a quarter are in the AES rounds, and the rest is spread over

@@ -32,9 +32,24 @@ isolation.
 
 With 1 MB bodies the gateway is only 1.4 times the best peer. In a profile, copies between the proxy's
 buffers took 7% and the ring 6%; the other large entries were the kernel's wake-ups (21%), socket copies
-(15%) and soft interrupts (7%). Envoy without a mirror has the same rate, 663 against 668. Writing straight
-from the read buffer would gain at most 7%, and would let a client see a complete body before its copy is
-published. `splice` would help only the exchanges that are not copied. Neither was built.
+(15%) and soft interrupts (7%). Envoy without a mirror has the same rate, 663 against 668. `splice` would
+help only the exchanges that are not copied, and was not built.
+
+A later profile also showed page faults, because each large message grew and freed its buffers. Three changes were made together,
+and not measured apart: data of 16 KiB or more is written from the read buffer, except a sized body's last bytes, which wait until the
+copy is published; each thread keeps eight large buffers; and those have 256 KiB, not 128.
+
+| 1 MB bodies | Before | After |
+|---|---|---|
+| Gateway, requests/s; own machine, alternating | 488, 557, 570 | 685, 637, 534 |
+| The same on 8 cores, without LTO | 547, 559, 579, 595 | 545, 659, 701, 718 |
+| Recorder's p50 in ms at 150/s, against 0.8 to 1.2 without it | 2.40, 2.53, 2.51 | 2.32, 2.67, 3.20 |
+| Recorder's added p99 | 2.35, 2.49, 1.46 | 2.26, 2.84, 2.64 |
+
+Throughput rose by 14 to 19% in the median. The hop was expected to fall below 1 ms, and **did not move**. One thread still moves 4 MB through
+the kernel for each exchange, in about as long as both endpoints together take. Buffers of 128 KiB to 1 MiB could not be told apart on a loaded
+machine. With 16 KB bodies, which take the same path as before, single runs ranged from 14,400 to 32,400 after and from 19,500 to 28,600 before;
+the median was lower after, for no known reason.
 
 ## Conformance
 
