@@ -226,7 +226,7 @@ fn a_tokenized_input_that_may_select_a_branch_is_listed_as_untested() {
     let expected =
         r#"[inbound."POST /checkout"] did not run: query.coupon, request.delivery_mode."#;
     assert!(untested[1].ends_with(expected), "{untested:?}");
-    assert!(untested[3].ends_with(r#"[table."menu_items"] did not run: price_cents."#));
+    assert!(untested[3].ends_with(r#"[table."menu_items"] did not run: code, price_cents."#));
 }
 
 #[test]
