@@ -146,6 +146,10 @@ shown, since the load changed more than the code:
 | Before | 6,877, 5,917, 4,426 | 10,204, 10,309, 7,225 |
 | After | 9,049, 5,476, 5,010 | 12,077, 8,635, 8,554 |
 
+On an idle VM, one run of a28c45d gave 10,245 with a control and 17,482 without. One of dac1b9d, which has later
+correctness fixes and the proxy's response reader but none of these changes, gave 8,968 and 13,003. So those may have
+cost more than these gained. An alternating run of the final code there timed out on both commits and gave no figure.
+
 ## What is left
 
 - The interceptors wake for each call and for each answer. Batching those needs a deliberate delay, which would slow
