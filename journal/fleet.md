@@ -114,7 +114,9 @@ larger. That keeps the bytes in flight, and should need a third of the appends. 
 Sending keepalives only during a request was not built: a request that waits in a full link is unknown to the server, and that is the case that they exist for.
 
 With the same 160 gateways at every size, log nodes sent 19.8, 19.5, 23.6 and 18.1 MB/s each at sizes 1, 2, 4 and 8. The ledgers of the first three were lost, because the cluster was
-released before anyone noticed that the observer's files had not been copied.
+released before anyone noticed that the observer's files had not been copied. On other machines, at f76a3af, that experiment saved 106,000 and 136,000/s at size 1, 203,000 at size 2,
+488,000 at size 4, and 552,000 at size 8. That last run came first on new machines, where one-machine runs also cost a third to a half more, and its log started late. So it was repeated, and saved
+922,000. Two runs that differ by that much settle nothing about 85%. In the second, five shards stored less than half as much as the fastest, and some captures were `late` from the 21st second of the overload on.
 
 ## A shard's recovery
 
@@ -122,6 +124,21 @@ Polling `status` cannot time a failover, because each call waits 2 s for the fro
 check takes the slowest shard of the slowest gateway. Reading the client for this showed a second wait. An append gives up on a silent leader after 1 s, which is about when the
 election ends. If the followers have no leader yet, the search returned to the frozen node for another second. It now skips a node whose connection is already silent. The
 time before that change was not measured.
+
+## The third run
+
+360 hosts, commit f76a3af. A rehearsal on 20 hosts first found that the machines lacked `nft`. Half of the gateway hosts had a third core, to separate a shared core's effect from the
+machines' noise. With [the agent's yield](agent-scheduling.md#an-idle-thread-still-holds-the-core), the two halves differed little. The burst's 95th percentile of added p99 fell from 3.2 to 7.4 ms
+to 2.3 to 3.5, against 2.5 with copying off. Four checks failed:
+
+- **`only sessions are shed`.** After the log's pause, 321,230 captures were `late`. The second run had none, because every agent shed for every shard: 8.3 million then, and 682,000 now. So 98% were saved and not 86%,
+  but the log took 18 s to catch up and not 8. The late ones were spread evenly over the gateways, 16 to 20 s after the log resumed. Shard 8 had elected another leader in the pause, and tried three times to
+  hand the leadership back. The preferred node had not flushed the log in time, so each attempt became an election that the same leader won. That is the likely cause, and is not confirmed, since the ledger has no drops by shard.
+  A successor may be 4,096 entries behind, which is seconds of such load. A much smaller limit for this handover, or a backoff, is the next thing to try. It is open.
+- **`the ledger agrees with the generators`**, for the burst's run only. It lacks 846 of those drops, which the cluster's ledger counted in the seconds after the run's end.
+- **`the run kept up`.** 27 requests stayed pending for about 5 s after the others. The second run had one such request. The cause is still unknown.
+- **`every shard accepts every gateway's appends again in 2 s`.** The election took 1.04 s. The 297 gateways resumed after 1.10 to 2.04 s, and 95% of them by 1.73 s. An append can start up to 0.5 s after the loss and
+  then waits a whole second, although the connection has been silent since before it. Counting that second from the last frame would remove the tail.
 
 ## The checkout's 760 to 980 per second
 
