@@ -134,6 +134,9 @@ Not built: continuing the old timeline from the agents' clocks, which would also
 A session that lost a copy before it was saved used to be inconclusive as `control_differs`. At 865f92b all
 132,852 such verdicts said `session_gap`, and each of those sessions did lack an earlier write.
 
+At 66dfeed, after the changes to clocks, leases and shedding, the full size passed at a load average of 25 to 95:
+1,030,130 requests, 199 faults, no violation and no wrong verdict. 117,001 verdicts were `session_gap`, and 618 `ambiguous_call`.
+
 ## Power cuts
 
 The first power cuts ran on the replication benchmark alone, which has no agent, ledger or export. So the

@@ -60,3 +60,6 @@ of 18 MiB. The three changes were measured only together, and the lower threshol
 The third full run passed, at a load average of 20 to 75, with 99.980% correct. The worker had 49, 55, 54, 91, 56, 55 and
 56 MiB, a ratio of 1.14, although the burst left 35,000 requests pending. The largest log node had 33, 36, 35, 35, 39, 44 and
 44 MiB, a ratio of 1.36. Its two steps were not examined.
+
+A fourth, at e4dc068 and a similar load, passed with 99.977% correct. Its 192 misses were all `sandbox_failed`. The worker's
+ratio was 1.19. The largest log node had 33, 36, 38, 43, 42, 40 and 49 MiB, a ratio of 1.48, which leaves no margin.
