@@ -16,6 +16,7 @@ use shadowtee_masking::{Masker, Policy};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
+use crate::attribution::LateCommits;
 use crate::correlation::UncorrelatedRecordings;
 use crate::credentials::TokenSigner;
 use crate::intake::RecordedRequest;
@@ -36,6 +37,8 @@ pub(crate) struct RunContext {
     pub has_correlated_calls: Cell<bool>,
     /// Whether production or a side has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
+    /// Shared by the generations, and copied to a serial replay.
+    pub late_commits: Rc<RefCell<LateCommits>>,
     /// Whether new environments apply the changes of `database.snapshot.live_tables`.
     pub applies_live_tables: Cell<bool>,
     /// The timestamp of the newest request that has started.
@@ -81,6 +84,7 @@ impl RunContext {
             context_free_recordings: RefCell::default(),
             uncorrelated_recordings: RefCell::default(),
             has_correlated_calls: Cell::new(false),
+            late_commits: Rc::default(),
             has_uncorrelated_calls: Cell::new(false),
             applies_live_tables: Cell::new(true),
             replay_position: Cell::new(run.start),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use shadowtee_capture::{Capture, DropReason, GenerationId, Outcome, Timestamp};
 use shadowtee_diff::{Caveats, SessionState};
 
-use crate::attribution::WriteHistory;
+use crate::attribution::{RouteKey, WriteHistory};
 use crate::credentials::AssumedSignature;
 use crate::gaps::Continuity;
 
@@ -43,6 +43,10 @@ pub(crate) struct Session {
     pub was_stalled: Cell<bool>,
     /// Whether its sides may have seen different versions of a live table.
     pub has_raced_with_change: Cell<bool>,
+    /// Whether its sides may have committed late transactions in different orders.
+    pub has_unordered_commits: Cell<bool>,
+    /// The route of its last request, and when both sides had answered it.
+    pub last_answer: Cell<Option<(RouteKey, Instant)>>,
     /// How many more of its requests a race in an earlier write can explain.
     raced_request_count: Cell<u8>,
     /// When its last request with an unsafe method was answered, in production and in the replay.
@@ -69,6 +73,8 @@ impl Session {
             has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
             has_raced_with_change: Cell::new(false),
+            has_unordered_commits: Cell::new(false),
+            last_answer: Cell::new(None),
             raced_request_count: Cell::new(0),
             last_write: Cell::new(None),
             task_interval: Cell::new(None),

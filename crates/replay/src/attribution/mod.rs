@@ -5,6 +5,7 @@
 //! the most of the effect's values wins. A close result is ambiguous.
 
 mod dispute;
+mod late_commits;
 mod overlap;
 mod scoring;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 mod tokens;
 mod window;
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
@@ -23,6 +25,7 @@ use shadowtee_capture::{Request, Response, RowChange, TableSchema};
 use shadowtee_verdict::Side;
 
 pub(crate) use self::dispute::{Dispute, DisputedMatches};
+pub(crate) use self::late_commits::LateCommits;
 use self::overlap::ClosedRows;
 use self::scoring::Choice;
 pub(crate) use self::tokens::WriteHistory;
@@ -48,6 +51,8 @@ pub(crate) struct AttributedEffects {
     pub last_committed_at: Option<Instant>,
     /// If a side committed after its response, the time in which the sides' rows may have differed.
     pub late_commit_times: Option<Range<Instant>>,
+    /// Whether a late commit and a later request's commit to the same tables may be in either order.
+    pub has_unordered_commits: bool,
 }
 
 #[derive(Default)]
@@ -62,8 +67,6 @@ struct SideState {
     /// For each identifier, the answered request that a later effect on it belongs to.
     holders: HashMap<TokenHash, WindowId>,
     known_shapes: HashSet<(RouteKey, Shape)>,
-    /// Shapes of the effects that a route has had after its response.
-    late_shapes: HashSet<(RouteKey, Shape)>,
     /// Shapes of the effects that occurred while no request could have had them.
     background_shapes: HashSet<Shape>,
 }
@@ -73,15 +76,17 @@ pub(crate) struct Attribution {
     windows: Windows,
     sides: [SideState; 2],
     closed_rows: VecDeque<ClosedRows>,
+    late_commits: Rc<RefCell<LateCommits>>,
 }
 
 impl Attribution {
-    pub fn new(call_window: Duration) -> Self {
+    pub fn new(call_window: Duration, late_commits: Rc<RefCell<LateCommits>>) -> Self {
         Self {
             call_window,
             windows: Windows::default(),
             sides: Default::default(),
             closed_rows: VecDeque::new(),
+            late_commits,
         }
     }
 
@@ -152,6 +157,7 @@ impl Attribution {
     /// Removes a window and returns its effects.
     pub fn close_window(&mut self, id: WindowId) -> AttributedEffects {
         let Some(mut window) = self.windows.remove(id) else { return AttributedEffects::default() };
+        let has_unordered_commits = self.has_unordered_commits(&window);
         for index in 0..2 {
             self.reclaim_late_effects(&mut window, index);
             let holders = &mut self.sides[index].holders;
@@ -161,11 +167,16 @@ impl Attribution {
                 }
             }
         }
+        self.mark_uncertain_commits(&mut window);
+        let late_times = window.find_late_commit_times().into_iter();
+        let late_times = late_times.chain(self.estimate_unawaited_times(&window)).flatten();
+        let late_commit_times = late_times.clone().min().zip(late_times.max());
         window.disputes.iter().for_each(|dispute| dispute.close_contender());
         let effects = window.sides.iter().flat_map(|side| &side.effects);
         AttributedEffects {
             last_committed_at: effects.map(|effect| effect.time).max(),
-            late_commit_times: window.find_late_commit_times(),
+            late_commit_times: late_commit_times.map(|(start, end)| start..end),
+            has_unordered_commits,
             rows: (window.sides)
                 .map(|side| side.effects.into_iter().flat_map(|effect| effect.changes).collect()),
             ambiguous_tables: window.ambiguous_tables,
@@ -214,15 +225,27 @@ impl Attribution {
         let tokens = tokens::extract_row_tokens(&effect.changes);
         let choice = self.choose_window(index, &effect, &tokens);
         let state = &mut self.sides[index];
-        let (id, learned_shapes) = match choice {
-            Choice::InFlight(id) => (id, Some(&mut state.known_shapes)),
-            Choice::Late(id) => (id, Some(&mut state.late_shapes)),
+        let (id, is_certain) = match choice {
+            Choice::InFlight(id) => {
+                let route = self.windows.get(id)?.spec.route;
+                insert_bounded(&mut state.known_shapes, (route, effect.shape));
+                (id, true)
+            }
+            Choice::Late(id) => {
+                let Window { spec, sides, .. } = self.windows.get(id)?;
+                // A further transaction of the shape may be that of a later request.
+                if !sides[index].list_late_effects().any(|late| late.shape == effect.shape) {
+                    let delay = effect.time.duration_since(sides[index].responded_at?);
+                    self.late_commits.borrow_mut().add_commit(spec.route, effect.shape, delay);
+                }
+                (id, true)
+            }
             Choice::Ambiguous(ids) => {
                 let dispute = Dispute::new(ids.len());
                 for &id in &ids {
                     self.windows.get_mut(id)?.mark_ambiguous(&effect.changes, dispute.clone());
                 }
-                (ids[0], None)
+                (ids[0], false)
             }
             Choice::Background => {
                 insert_bounded(&mut state.background_shapes, effect.shape);
@@ -230,8 +253,7 @@ impl Attribution {
             }
         };
         let window = self.windows.get_mut(id)?;
-        if let Some(shapes) = learned_shapes {
-            insert_bounded(shapes, (window.spec.route, effect.shape));
+        if is_certain {
             for token in tokens.iter().rev().filter(|token| token.is_key) {
                 window.sides[index].tokens.add_key(token);
                 (*window.spec.session).as_ref().add(index, token.hash);
@@ -244,11 +266,8 @@ impl Attribution {
     /// An effect after the response may overlap the session's next request on one side only. Moves
     /// it back to `window` on the side at `index`, if the other side had it late for `window`.
     fn reclaim_late_effects(&mut self, window: &mut Window, index: usize) {
-        let other_side = &window.sides[1 - index];
-        let late_shapes: Vec<_> = (other_side.effects.iter())
-            .filter(|effect| Some(effect.time) > other_side.responded_at)
-            .map(|effect| effect.shape)
-            .collect();
+        let late_shapes: Vec<_> =
+            window.sides[1 - index].list_late_effects().map(|effect| effect.shape).collect();
         for shape in late_shapes {
             let mut next_id = window.successor;
             while window.get_surplus(index, shape) < 0

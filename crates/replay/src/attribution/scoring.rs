@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 
 use super::Attribution;
+use super::late_commits::MAX_AWAITED_DELAY;
 use super::tokens::EffectToken;
 use super::window::{TimedEffect, Window, WindowId};
 
@@ -13,6 +14,8 @@ const MIN_MARGIN: u32 = 6;
 const KNOWN_SHAPE_SCORE: u32 = 12;
 /// The score for values that a contender needs to claim an effect of a background job's shape.
 const MIN_BACKGROUND_SCORE: u32 = 12;
+/// The weight that a value outside the key columns needs to identify an answered request.
+const MIN_HOLDER_WEIGHT: u32 = 8;
 
 pub(super) enum Choice {
     InFlight(WindowId),
@@ -45,8 +48,35 @@ impl Attribution {
             let score = value_score + u32::from(is_known) * KNOWN_SHAPE_SCORE;
             Some(Contender { id, window, value_score, score })
         };
+        let late_commits = self.late_commits.borrow();
+        let is_known_late = |holder: &Contender| {
+            late_commits.has_route_shape(holder.window.spec.route, effect.shape)
+        };
+        let find_holder = |is_key: bool| {
+            (tokens.iter().filter(|token| token.is_key == is_key && token.is_identifier))
+                .filter(|token| is_key || token.weight >= MIN_HOLDER_WEIGHT)
+                .filter_map(|token| score_window(*state.holders.get(&token.hash)?))
+                .filter(|holder| {
+                    let max_delay = match is_key || is_known_late(holder) {
+                        true => self.call_window,
+                        false => self.call_window.min(MAX_AWAITED_DELAY),
+                    };
+                    let responded_at = holder.window.sides[index].responded_at;
+                    responded_at.is_some_and(|time| effect.time <= time + max_delay)
+                })
+                .max_by_key(|holder| (holder.value_score, holder.id))
+        };
+        let key_holder = find_holder(true);
+        let has_key_holder = key_holder.is_some();
+        let holder = key_holder.or_else(|| find_holder(false));
+
         let mut in_flight: Vec<_> =
             state.in_flight.iter().copied().filter_map(score_window).collect();
+        // A route may know a late shape only because its requests overlapped such commits.
+        if let Some(holder) = holder.as_ref().filter(|_| late_commits.has_shape(effect.shape)) {
+            (in_flight.iter_mut().filter(|other| other.value_score < holder.value_score))
+                .for_each(|other| other.score = other.value_score);
+        }
         // Equal contenders get one effect each, in the order of their responses, on both sides.
         in_flight.sort_by_cached_key(|contender| {
             let side = &contender.window.sides[index];
@@ -54,18 +84,9 @@ impl Attribution {
             (Reverse(contender.score), side.count_effects(effect.shape), responded_at)
         });
 
-        let holder = (tokens.iter().filter(|token| token.is_key && token.is_identifier))
-            .filter_map(|token| score_window(*state.holders.get(&token.hash)?))
-            .filter(|holder| {
-                let responded_at = holder.window.sides[index].responded_at;
-                responded_at.is_some_and(|time| effect.time <= time + self.call_window)
-            })
-            .max_by_key(|holder| (holder.value_score, holder.id));
-        let late_choice = holder.and_then(|holder| {
-            let is_known_late =
-                state.late_shapes.contains(&(holder.window.spec.route, effect.shape));
-            weigh_holder(&holder, is_known_late, &in_flight)
-        });
+        let late_choice = holder
+            .and_then(|holder| weigh_holder(&holder, is_known_late(&holder), &in_flight))
+            .filter(|choice| has_key_holder || matches!(choice, Choice::Late(_)));
         if let Some(choice) = late_choice {
             return choice;
         }
@@ -85,7 +106,7 @@ impl Attribution {
 }
 
 /// Decides between the requests in flight, best first, and an answered request that has one of the
-/// effect's keys. Returns `None` if that request is no better than they are.
+/// effect's identifiers. Returns `None` if that request is no better than they are.
 fn weigh_holder(
     holder: &Contender,
     is_known_late: bool,

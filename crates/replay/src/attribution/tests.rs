@@ -17,7 +17,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self { attribution: Attribution::new(CALL_WINDOW), origin: Instant::now() }
+        Self { attribution: Attribution::new(CALL_WINDOW, Rc::default()), origin: Instant::now() }
     }
 
     fn to_instant(&self, milliseconds: u64) -> Instant {

@@ -1,7 +1,6 @@
 //! The time during which a request can have effects, and the effects that it has been given.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,6 +8,7 @@ use std::time::Instant;
 use shadowtee_capture::{RowChange, TableSchema};
 
 use super::Dispute;
+use super::late_commits::VISIBILITY_MARGIN;
 use super::tokens::{RequestTokens, Shape, WriteHistory, get_row_shape};
 
 /// Identifies a request within one [`Attribution`](super::Attribution).
@@ -47,7 +47,16 @@ pub(super) struct WindowSide {
 
 impl WindowSide {
     pub fn count_effects(&self, shape: Shape) -> usize {
-        self.effects.iter().filter(|effect| effect.shape == shape).count()
+        self.list_commit_times(shape).count()
+    }
+
+    pub fn list_commit_times(&self, shape: Shape) -> impl Iterator<Item = Instant> {
+        self.effects.iter().filter(move |effect| effect.shape == shape).map(|effect| effect.time)
+    }
+
+    /// Iterates over the effects after the response.
+    pub fn list_late_effects(&self) -> impl Iterator<Item = &TimedEffect> {
+        self.effects.iter().filter(|effect| Some(effect.time) > self.responded_at)
     }
 }
 
@@ -64,23 +73,24 @@ impl Window {
     /// Records that the transaction with `changes` may or may not be this request's.
     pub fn mark_ambiguous(&mut self, changes: &[RowChange], dispute: Rc<Dispute>) {
         self.disputes.push(dispute);
-        for RowChange { table, .. } in changes {
-            if !self.ambiguous_tables.iter().any(|known| Arc::ptr_eq(known, table)) {
-                self.ambiguous_tables.push(table.clone());
-            }
+        changes.iter().for_each(|change| self.add_ambiguous_table(&change.table));
+    }
+
+    pub fn add_ambiguous_table(&mut self, table: &Arc<TableSchema>) {
+        if !self.ambiguous_tables.iter().any(|known| Arc::ptr_eq(known, table)) {
+            self.ambiguous_tables.push(table.clone());
         }
     }
 
     /// If a side has an effect after its response, returns the range of all such effects and of
     /// each side's last one.
-    pub fn find_late_commit_times(&self) -> Option<Range<Instant>> {
-        let late_times = self.sides.iter().flat_map(|side| {
-            let times = side.effects.iter().map(|effect| effect.time);
-            times.filter(|&time| Some(time) > side.responded_at)
-        });
+    pub fn find_late_commit_times(&self) -> Option<[Instant; 2]> {
+        let late_times =
+            self.sides.iter().flat_map(WindowSide::list_late_effects).map(|effect| effect.time);
         let last_times = (self.sides.iter())
             .filter_map(|side| side.effects.iter().map(|effect| effect.time).max());
-        Some(late_times.min()?.min(last_times.clone().min()?)..last_times.max()?)
+        let start = late_times.min()?.min(last_times.clone().min()?);
+        Some([start, last_times.max()? + VISIBILITY_MARGIN])
     }
 
     /// Returns how many more effects of `shape` the side at `index` has than the other side.

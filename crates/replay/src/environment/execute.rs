@@ -142,6 +142,7 @@ impl Environment {
         {
             self.late_callers.borrow_mut().entry(session_id).or_default().push(caller);
         }
+        session.last_answer.set(Some((route, Instant::now())));
         if !is_safe_method(&production.capture.exchange.request.method) {
             session.last_write.set(Some((production.capture.header.timestamp, Instant::now())));
         }

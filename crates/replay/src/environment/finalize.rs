@@ -108,6 +108,10 @@ impl Environment {
         let attributed = self.attribution.borrow_mut().close_window(window);
         open_request.effects[Side::Candidate as usize].ambiguous_tables =
             attributed.ambiguous_tables;
+        open_request
+            .session
+            .has_unordered_commits
+            .update(|is_set| is_set || attributed.has_unordered_commits);
         open_request.last_effect_at = open_request.last_effect_at.max(attributed.last_committed_at);
         for (effects, rows) in open_request.effects.iter_mut().zip(attributed.rows) {
             effects.rows = Some(rows);

@@ -102,6 +102,12 @@ impl Environment {
         let (capture, route) = (&execution.production.capture, execution.get_route_key());
         let started_at = capture.header.timestamp - capture.latency;
         let is_paced = execution.is_paced || self.paced_routes.borrow().contains(&route);
+        let committed_at = execution.session.last_answer.get().and_then(|(route, answered_at)| {
+            Some(answered_at + self.context.late_commits.borrow().get_wait_time(route)?)
+        });
+        if let Some(committed_at) = committed_at {
+            Box::pin(sleep_until(committed_at.into())).await;
+        }
         let is_early = self.late_callers.borrow().contains_key(&execution.session_id) && {
             let is_paced = is_paced || self.mismatching_routes.borrow().contains(&route);
             Box::pin(self.wait_for_session_calls(execution.session_id, started_at, is_paced)).await

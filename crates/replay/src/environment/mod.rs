@@ -176,7 +176,10 @@ impl Environment {
                 context.run.spec.replay.call_window,
                 side_count,
             )),
-            attribution: RefCell::new(Attribution::new(context.run.spec.replay.call_window)),
+            attribution: RefCell::new(Attribution::new(
+                context.run.spec.replay.call_window,
+                context.late_commits.clone(),
+            )),
             context: context.clone(),
             instances: OnceCell::new(),
             live_tables: OnceCell::new(),

@@ -48,7 +48,8 @@ impl Environment {
         caveats.sandbox_stall = was_stalled || causes.stall || session.was_stalled.get();
         caveats.replay_race = has_overtaken_task
             || late_calls.find_overtaken_interval().is_some()
-            || causes.follows_raced_write;
+            || causes.follows_raced_write
+            || session.has_unordered_commits.get();
         caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
         causes
     }

@@ -13,6 +13,7 @@ use tokio::task::LocalSet;
 use tokio_util::sync::CancellationToken;
 
 use super::Partition;
+use crate::attribution::LateCommits;
 use crate::context::RunContext;
 use crate::error::format_error_chain;
 use crate::history::{MAX_LATENCY, fetch_histories};
@@ -39,6 +40,7 @@ impl Partition {
             run: self.context.run.clone(),
             name: format!("{}-{purpose}", self.context.name),
             log: self.log.clone(),
+            late_commits: self.context.late_commits.borrow().clone(),
             slots: self.assignment.slots,
             generations: (self.plan.borrow().generations.iter())
                 .filter(|generation| self.is_available(generation))
@@ -58,6 +60,7 @@ struct Batch {
     run: Run,
     name: String,
     log: RunLog,
+    late_commits: LateCommits,
     slots: SlotRange,
     generations: Vec<Generation>,
     captures: HashMap<CaptureId, Timestamp>,
@@ -86,6 +89,7 @@ impl Batch {
         let requests = self.fetch_requests().await?;
         let context = RunContext::create(self.host.clone(), self.run.clone(), &self.name, false)?;
         context.applies_live_tables.set(false);
+        context.late_commits.replace(self.late_commits.clone());
         let is_compared =
             |request: &RecordedRequest| self.captures.contains_key(&request.record.header.id);
         let replay =

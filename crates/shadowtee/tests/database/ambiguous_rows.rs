@@ -31,6 +31,19 @@ fn a_request_that_overtakes_a_late_write_is_replayed_with_its_think_time() {
 }
 
 #[test]
+fn a_late_write_that_commits_after_the_next_write_causes_no_mismatch() {
+    let fixture = RunFixture::start("replay.call_window = '5s'");
+    fixture.post("writer2041", &["/note"]);
+    std::thread::sleep(Duration::from_secs(1));
+    // The candidate commits the first note during /hold, and only /first reads the order. The
+    // second note is the only one that commits while no request is in flight.
+    fixture.post("writer2041", &["/mark", "/hold", "/first", "/note"]);
+    fixture.wait_for_verdicts("1", 5);
+    fixture.replay_again("lagging");
+    assert_eq!(fixture.wait_for_verdicts("2", 5), ["writer2041 match"; 5]);
+}
+
+#[test]
 fn a_counter_that_sessions_change_in_another_order_is_no_mismatch_and_a_wrong_one_is() {
     let fixture = RunFixture::start("replay.call_window = '2s'");
     fixture.post("alone", &["/buy"]);

@@ -32,6 +32,13 @@ QUERIES = {
     "/audit": rf"""SELECT FROM pg_sleep(:delay) \gset
                   INSERT INTO blobs SELECT {AUDIT_ID}, sum(price) FROM items""",
     "/audits": "SELECT count(*) FROM blobs",
+    # Runs after the response. No key of the row is in the request.
+    "/note": r"""SELECT FROM pg_sleep(:delay) \gset
+                 INSERT INTO visits (label) VALUES (:'label' || ' note')""",
+    "/mark": r"""SELECT FROM pg_sleep(0.15) \gset
+                 INSERT INTO visits (label) VALUES (:'label' || ' mark'); SELECT 0""",
+    # Returns 1 if the first row is that of /note.
+    "/first": "SELECT (label LIKE '% note')::int FROM visits ORDER BY id LIMIT 1",
     # Returns the stock that is left. With HOLD_SECONDS, the session `first` buys after the others.
     # The faulty variant is off by one for the session `alone`.
     "/buy": rf"""SELECT FROM pg_sleep(:delay * (:'label' = 'first')::int) \gset
@@ -83,9 +90,10 @@ class Handler(BaseHTTPRequestHandler):
         run_query = ACTIONS.get(self.path) or functools.partial(
             subprocess.check_output, PSQL_COMMAND + variables, input=QUERIES[self.path], text=True
         )
-        if self.path == "/audit":
+        is_late = self.path in ("/audit", "/note")
+        if is_late:
             threading.Thread(target=run_query).start()
-        value = AUDIT_ID if self.path == "/audit" else run_query()
+        value = AUDIT_ID if is_late else run_query()
         content = f'{{"total": {int(value)}}}'.encode()
         self.send_response(200)
         self.send_header("content-type", "application/json")
