@@ -45,8 +45,9 @@ pub(crate) struct Session {
     pub has_raced_with_change: Cell<bool>,
     /// Whether its sides may have committed late transactions in different orders.
     pub has_unordered_commits: Cell<bool>,
-    /// The route of its last request, and when both sides had answered it.
-    pub last_answer: Cell<Option<(RouteKey, Instant)>>,
+    /// The route of the last request whose late commits it has not awaited, and when that was
+    /// answered in production and in the replay.
+    pub last_answer: Cell<Option<(RouteKey, Timestamp, Instant)>>,
     /// How many more of its requests a race in an earlier write can explain.
     raced_request_count: Cell<u8>,
     /// When its last request with an unsafe method was answered, in production and in the replay.

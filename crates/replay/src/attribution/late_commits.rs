@@ -60,9 +60,13 @@ impl LateCommits {
         self.routes.get(&route).is_some_and(|late_route| late_route.shapes.contains_key(&shape))
     }
 
+    pub fn get_mean_delay(&self, route: RouteKey) -> Option<Duration> {
+        Some(self.routes.get(&route)?.mean_delay)
+    }
+
     /// Returns how long after a response of `route` its session waits for the late commits.
     pub fn get_wait_time(&self, route: RouteKey) -> Option<Duration> {
-        let delay = self.routes.get(&route)?.mean_delay;
+        let delay = self.get_mean_delay(route)?;
         (delay <= MAX_AWAITED_DELAY)
             .then(|| delay + delay.min(MAX_DELAY_MARGIN) + VISIBILITY_MARGIN * 2)
     }

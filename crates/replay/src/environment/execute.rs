@@ -142,7 +142,8 @@ impl Environment {
         {
             self.late_callers.borrow_mut().entry(session_id).or_default().push(caller);
         }
-        session.last_answer.set(Some((route, Instant::now())));
+        let answer = (route, production.capture.header.timestamp, Instant::now());
+        session.last_answer.update(|unawaited| unawaited.or(Some(answer)));
         if !is_safe_method(&production.capture.exchange.request.method) {
             session.last_write.set(Some((production.capture.header.timestamp, Instant::now())));
         }

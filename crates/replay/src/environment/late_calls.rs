@@ -13,6 +13,7 @@ use tokio::time::sleep_until;
 
 use super::{Environment, Execution, OpenRequest};
 use crate::attribution::RouteKey;
+use crate::session::Session;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A side may make a call this much later than production did.
@@ -102,11 +103,11 @@ impl Environment {
         let (capture, route) = (&execution.production.capture, execution.get_route_key());
         let started_at = capture.header.timestamp - capture.latency;
         let is_paced = execution.is_paced || self.paced_routes.borrow().contains(&route);
-        let committed_at = execution.session.last_answer.get().and_then(|(route, answered_at)| {
-            Some(answered_at + self.context.late_commits.borrow().get_wait_time(route)?)
-        });
-        if let Some(committed_at) = committed_at {
-            Box::pin(sleep_until(committed_at.into())).await;
+        let is_safe_method = is_safe_method(&capture.exchange.request.method);
+        if let Some(deadline) =
+            self.take_commit_deadline(&execution.session, started_at, is_safe_method)
+        {
+            Box::pin(sleep_until(deadline.into())).await;
         }
         let is_early = self.late_callers.borrow().contains_key(&execution.session_id) && {
             let is_paced = is_paced || self.mismatching_routes.borrow().contains(&route);
@@ -116,13 +117,27 @@ impl Environment {
             let think_time = started_at.duration_since(timestamp).min(MAX_PACED_THINK_TIME);
             Box::pin(sleep_until((answered_at + think_time).into())).await;
         }
-        LateCallState {
-            route,
-            is_safe_method: is_safe_method(&capture.exchange.request.method),
-            is_early,
-            last_call_at: None,
-            overtaken_at: None,
+        LateCallState { route, is_safe_method, is_early, last_call_at: None, overtaken_at: None }
+    }
+
+    /// Returns until when a request that production started at `started_at` waits for the late
+    /// commits of `session`.
+    fn take_commit_deadline(
+        &self,
+        session: &Session,
+        started_at: Timestamp,
+        is_safe_method: bool,
+    ) -> Option<Instant> {
+        let late_commits = self.context.late_commits.borrow();
+        let answer @ (route, timestamp, answered_at) = session.last_answer.take()?;
+        // This read probably preceded the commit in production too.
+        if is_safe_method
+            && started_at.duration_since(timestamp) < late_commits.get_mean_delay(route)?
+        {
+            session.last_answer.set(Some(answer));
+            return None;
         }
+        Some(answered_at + late_commits.get_wait_time(route)?)
     }
 
     /// Waits for the session's late calls before `started_at` and then for production's think time,
