@@ -32,14 +32,22 @@ struct LateRoute {
 #[derive(Clone, Default)]
 pub(crate) struct LateCommits {
     routes: HashMap<RouteKey, LateRoute>,
-    /// When each shape was first seen after a response of any route.
-    shapes: HashMap<Shape, Instant>,
+    /// When each shape was first seen after a response of any route, without a key of that request.
+    /// The other values are weak evidence, so such a transaction can go to the wrong request.
+    unkeyed_shapes: HashMap<Shape, Instant>,
 }
 
 impl LateCommits {
     /// Records a transaction of `shape` that committed `delay` after a response of `route`.
-    pub(super) fn add_commit(&mut self, route: RouteKey, shape: Shape, delay: Duration) {
-        if self.routes.len().max(self.shapes.len()) >= MAX_LEARNED_COUNT {
+    /// `has_key` says whether that request contained one of its keys.
+    pub(super) fn add_commit(
+        &mut self,
+        route: RouteKey,
+        shape: Shape,
+        delay: Duration,
+        has_key: bool,
+    ) {
+        if self.routes.len().max(self.unkeyed_shapes.len()) >= MAX_LEARNED_COUNT {
             return;
         }
         let late_route = (self.routes.entry(route))
@@ -49,11 +57,13 @@ impl LateCommits {
         if late_route.shapes.len() < MAX_ROUTE_SHAPE_COUNT {
             late_route.shapes.entry(shape).or_insert_with(Instant::now);
         }
-        self.shapes.entry(shape).or_insert_with(Instant::now);
+        if !has_key {
+            self.unkeyed_shapes.entry(shape).or_insert_with(Instant::now);
+        }
     }
 
-    pub(super) fn has_shape(&self, shape: Shape) -> bool {
-        self.shapes.contains_key(&shape)
+    pub(super) fn has_unkeyed_shape(&self, shape: Shape) -> bool {
+        self.unkeyed_shapes.contains_key(&shape)
     }
 
     pub(super) fn has_route_shape(&self, route: RouteKey, shape: Shape) -> bool {
@@ -122,12 +132,17 @@ impl Attribution {
     pub(super) fn mark_uncertain_commits(&self, window: &mut Window) {
         let late_commits = self.late_commits.borrow();
         let route_shapes = late_commits.routes.get(&window.spec.route).map(|route| &route.shapes);
-        let is_uncertain = |shape: Shape| match route_shapes.and_then(|shapes| shapes.get(&shape)) {
-            Some(&learned_at) => {
-                window.spec.sent_at < learned_at
-                    || window.sides[Side::Control as usize].count_effects(shape) > 1
+        let is_uncertain = |shape: Shape| {
+            let Some(&first_seen_at) = late_commits.unkeyed_shapes.get(&shape) else {
+                return false;
+            };
+            match route_shapes.and_then(|shapes| shapes.get(&shape)) {
+                Some(&learned_at) => {
+                    window.spec.sent_at < learned_at
+                        || window.sides[Side::Control as usize].count_effects(shape) > 1
+                }
+                None => window.spec.sent_at < first_seen_at,
             }
-            None => late_commits.shapes.get(&shape).is_some_and(|&time| window.spec.sent_at < time),
         };
         let effects = window.sides.iter().flat_map(|side| &side.effects);
         let tables: Vec<_> = (effects.filter(|effect| is_uncertain(effect.shape)))

@@ -231,12 +231,17 @@ impl Attribution {
                 insert_bounded(&mut state.known_shapes, (route, effect.shape));
                 (id, true)
             }
-            Choice::Late(id) => {
+            Choice::Late { id, has_key } => {
                 let Window { spec, sides, .. } = self.windows.get(id)?;
                 // A further transaction of the shape may be that of a later request.
                 if !sides[index].list_late_effects().any(|late| late.shape == effect.shape) {
                     let delay = effect.time.duration_since(sides[index].responded_at?);
-                    self.late_commits.borrow_mut().add_commit(spec.route, effect.shape, delay);
+                    self.late_commits.borrow_mut().add_commit(
+                        spec.route,
+                        effect.shape,
+                        delay,
+                        has_key,
+                    );
                 }
                 (id, true)
             }

@@ -20,7 +20,10 @@ const MIN_HOLDER_WEIGHT: u32 = 8;
 pub(super) enum Choice {
     InFlight(WindowId),
     /// The request had already been answered.
-    Late(WindowId),
+    Late {
+        id: WindowId,
+        has_key: bool,
+    },
     /// The best contender is first.
     Ambiguous(Vec<WindowId>),
     Background,
@@ -73,7 +76,9 @@ impl Attribution {
         let mut in_flight: Vec<_> =
             state.in_flight.iter().copied().filter_map(score_window).collect();
         // A route may know a late shape only because its requests overlapped such commits.
-        if let Some(holder) = holder.as_ref().filter(|_| late_commits.has_shape(effect.shape)) {
+        if let Some(holder) =
+            holder.as_ref().filter(|_| late_commits.has_unkeyed_shape(effect.shape))
+        {
             (in_flight.iter_mut().filter(|other| other.value_score < holder.value_score))
                 .for_each(|other| other.score = other.value_score);
         }
@@ -84,9 +89,9 @@ impl Attribution {
             (Reverse(contender.score), side.count_effects(effect.shape), responded_at)
         });
 
-        let late_choice = holder
-            .and_then(|holder| weigh_holder(&holder, is_known_late(&holder), &in_flight))
-            .filter(|choice| has_key_holder || matches!(choice, Choice::Late(_)));
+        let late_choice = holder.and_then(|holder| {
+            weigh_holder(&holder, is_known_late(&holder), has_key_holder, &in_flight)
+        });
         if let Some(choice) = late_choice {
             return choice;
         }
@@ -110,6 +115,7 @@ impl Attribution {
 fn weigh_holder(
     holder: &Contender,
     is_known_late: bool,
+    has_key: bool,
     in_flight: &[Contender],
 ) -> Option<Choice> {
     let best_score = in_flight.first().map_or(0, |best| best.score);
@@ -118,13 +124,14 @@ fn weigh_holder(
         .find(|contender| Rc::ptr_eq(&contender.window.spec.session, &holder.window.spec.session));
     match successor {
         Some(successor) if is_known_late && successor.window.spec.is_safe_method => {
-            (is_holder_better || successor.score == best_score).then_some(Choice::Late(holder.id))
+            (is_holder_better || successor.score == best_score)
+                .then_some(Choice::Late { id: holder.id, has_key })
         }
         // The key identifies the session, whose current request need not repeat it.
         Some(successor) if !is_known_late => {
-            is_holder_better.then_some(Choice::InFlight(successor.id))
+            (has_key && is_holder_better).then_some(Choice::InFlight(successor.id))
         }
-        _ => is_holder_better.then_some(Choice::Late(holder.id)),
+        _ => is_holder_better.then_some(Choice::Late { id: holder.id, has_key }),
     }
 }
 

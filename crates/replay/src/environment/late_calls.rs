@@ -29,7 +29,7 @@ const MAX_PACED_THINK_TIME: Duration = Duration::from_secs(1);
 pub(super) struct LateCallState {
     pub route: RouteKey,
     pub is_safe_method: bool,
-    /// Whether a task that made a late call got less time before this request than in production.
+    /// Whether a background task may have had another state before this request than in production.
     pub is_early: bool,
     /// When either side last made a call for this request.
     pub last_call_at: Option<Instant>,
@@ -104,6 +104,10 @@ impl Environment {
         let started_at = capture.header.timestamp - capture.latency;
         let is_paced = execution.is_paced || self.paced_routes.borrow().contains(&route);
         let is_safe_method = is_safe_method(&capture.exchange.request.method);
+        // Without a control, nothing shows whether production's read saw the commit.
+        let is_unverifiable = is_safe_method
+            && self.context.run.spec.control.is_none()
+            && self.is_near_late_commit(&execution.session, started_at);
         if let Some(deadline) =
             self.take_commit_deadline(&execution.session, started_at, is_safe_method)
         {
@@ -117,7 +121,21 @@ impl Environment {
             let think_time = started_at.duration_since(timestamp).min(MAX_PACED_THINK_TIME);
             Box::pin(sleep_until((answered_at + think_time).into())).await;
         }
-        LateCallState { route, is_safe_method, is_early, last_call_at: None, overtaken_at: None }
+        LateCallState {
+            route,
+            is_safe_method,
+            is_early: is_early || is_unverifiable,
+            last_call_at: None,
+            overtaken_at: None,
+        }
+    }
+
+    /// Whether production may have committed a late transaction of `session` after `started_at`.
+    fn is_near_late_commit(&self, session: &Session, started_at: Timestamp) -> bool {
+        session.last_answer.get().is_some_and(|(route, timestamp, _)| {
+            let wait_time = self.context.late_commits.borrow().get_wait_time(route);
+            Some(started_at.duration_since(timestamp)) < wait_time
+        })
     }
 
     /// Returns until when a request that production started at `started_at` waits for the late
