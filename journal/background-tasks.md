@@ -48,6 +48,38 @@ On seed 67, at full size, no verdict was then `replay_race`, and one serial repl
 `control_differs` in 23,373: the logouts of the three hot sessions, in `logins.token_hash`. The session has probably forgotten
 that mapping after 2,400 requests. The test that had flaked passed 12 of 12 times, four at a time on two shared cores.
 
+## Late commits without a call
+
+The promise check's service was changed to insert a history row 15 ms after its response
+(`experiments/promise-check/late-writes.patch`). There were three causes of false mismatches:
+
+- The row's only key is a serial, so it went to whichever request was in flight, or to none.
+- The session did not wait, because only a late call made it wait.
+- Two such rows could commit in the other order without a difference in either write. A read showed it much later.
+
+An identifier in any column now ties a row to an answered request. Each route's mean delay is learned at attribution and
+copied to serial replays, and the session waits for it. A session whose commits to the same tables still overlapped is
+`replay_race` for good, since the order of rows lasts. These three were measured only together.
+
+Each row is one run of about 4,119 requests against an unchanged candidate, with development builds on a loaded machine.
+The inconclusive counts vary with the load, and most are reads that raced a commit in production itself.
+
+| Version | False mismatches with a control | Inconclusive | False mismatches without one |
+|---|---|---|---|
+| Before | 60 | 256 | 362 |
+| Every request waits | 0 | 408 | 404 |
+| A read does not wait if production sent it within the mean delay | 0, 0 | 238, 181 | 236, 175 |
+| Without a control, a read within the wait time is excused | 0 | 224 | 0 |
+| Only rows without a key are uncertain before their route is learned (chosen) | 0 | 146 | 0 |
+
+Making every request wait was a wrong guess. The sides then saw a row that production's read had not seen, and the live
+run's mismatches of `GET /history` fell from 395 to 311. They were 426 with the chosen version. The last row came from two unit tests,
+in which a row with the request's key had become ambiguous. `pantry` (seed 67, 11,645 requests) has full recall and no false mismatch.
+
+Commits that are over 500 ms late neither delay nor mark a session, for the reason that rejected the fourth option above.
+Confirming mismatches by route and field, as for live tables, was rejected without building: one real regression in that
+field would confirm the false ones.
+
 ## Where the verdict is decided
 
 The worker used to replace a finished mismatch with `sandbox_failed` or `stale_state`, and discard its differences. Races were
