@@ -46,7 +46,8 @@ A profile of its `healthy` case had a quarter of the agent's samples in zstd bui
 supplies. The log trains its first dictionary after the closing lag, and the case ended after 6 s. So the 33 to 37 µs
 there, and the ratio of 0.58, were those of a cluster's first seconds. The case now waits for the dictionary, and its baseline gets
 the same warm-up. With no change to the agent it measured 22 and 26 µs (gateway and module, one round, idle machine).
-That is a correction of the measurement and no gain. A cheaper level without a dictionary would have moved the old figure
+Over seven rounds it was 24 and 26 µs, and the ratio 0.555, still above 0.5: Envoy's mirror added only 72 µs in that run,
+against 87 before. That is a correction of the measurement and no gain. A cheaper level without a dictionary would have moved the old figure
 too, and was not built, since it would help only those seconds.
 
 ## Prefetching the next copy
