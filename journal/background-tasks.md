@@ -85,3 +85,13 @@ field would confirm the false ones.
 The worker used to replace a finished mismatch with `sandbox_failed` or `stale_state`, and discard its differences. Races were
 reported as sandbox failures. All of these are now caveats that the comparator applies, so the differences stay in the
 verdict as unattributed.
+
+## A read that precedes both sides' commits
+
+A task's interval began at the first commit, so a read that ended before it got no caveat. Both sides then differed from
+production alike, which gave `control_differs` and no serial replay. The test of late writes failed that way once under load.
+The first guess at a deterministic case, with both sides 0.4 s late, passed without a fix, because a mean delay under 500 ms
+is covered from the response on. With 0.6 s it fails.
+
+Starting the interval at the response would also excuse real regressions during a slow task. So `overtaken_task` only
+changes the reason of a verdict that is already inconclusive, which sends it to the serial replay.

@@ -486,6 +486,7 @@ fn decide_verdict(
         (caveats.session_gap, InconclusiveReason::SessionGap),
         (caveats.uncertain_order, InconclusiveReason::UncertainOrder),
         (caveats.stale_state || caveats.live_table_race, InconclusiveReason::StaleState),
+        (caveats.overtaken_task, InconclusiveReason::ReplayRace),
     ];
     let reason = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));
     VerdictKind::Inconclusive(reason.unwrap_or(InconclusiveReason::ControlDiffers))

@@ -170,6 +170,9 @@ pub struct Caveats {
     pub sandbox_stall: bool,
     /// The sides may have run a request of the session and concurrent work in different orders.
     pub replay_race: bool,
+    /// Both sides may have run the request before a background task of the session. That explains
+    /// a difference of the control, but never one of the candidate alone.
+    pub overtaken_task: bool,
     /// The sides may have seen different versions of a live table.
     pub live_table_race: bool,
 }

@@ -121,6 +121,11 @@ impl Session {
             .is_some_and(|(start, end)| start < in_flight.end && in_flight.start < end)
     }
 
+    /// Whether a task of an earlier request ended after `time`.
+    pub fn has_task_after(&self, time: Instant) -> bool {
+        self.task_interval.get().is_some_and(|(_, end)| time < end)
+    }
+
     /// Records that a race has changed the result of a request with an unsafe method.
     pub fn record_raced_write(&self) {
         self.raced_request_count.set(MAX_RACED_REQUEST_COUNT);

@@ -50,6 +50,7 @@ impl Environment {
             || late_calls.find_overtaken_interval().is_some()
             || causes.follows_raced_write
             || session.has_unordered_commits.get();
+        caveats.overtaken_task = session.has_task_after(request.sent_at);
         caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
         causes
     }

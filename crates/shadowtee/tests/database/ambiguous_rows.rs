@@ -28,6 +28,13 @@ fn a_request_that_overtakes_a_late_write_is_replayed_with_its_think_time() {
     fixture.wait_for_verdicts("1", 4);
     fixture.replay_again("lagging");
     assert_eq!(fixture.wait_for_verdicts("2", 4), ["reader match"; 4]);
+    // Both sides are read before their writes, so they agree with each other and not with production.
+    let command = "run start --range-of 1 --candidate delayed --control delayed --wait";
+    fixture.cluster.read_output(&Vec::from_iter(command.split(' ')));
+    // On a slow machine, the write can outlast the serial replay's think time too.
+    let mut verdicts = fixture.wait_for_verdicts("3", 4);
+    verdicts.retain(|verdict| verdict != "reader match" && verdict != "reader replay_race");
+    assert_eq!(verdicts, [""; 0]);
 }
 
 #[test]

@@ -76,6 +76,7 @@ impl RunFixture {
             ("slow", &[("HOLD_SECONDS", "1.5")], ""),
             ("slow_faulty", &[("VARIANT", "faulty"), ("HOLD_SECONDS", "1.5")], ""),
             ("lagging", &[("HOLD_SECONDS", "0.4")], ""),
+            ("delayed", &[("HOLD_SECONDS", "0.6")], ""),
             ("early_refresh", &[("CACHE_USE_COUNT", "1")], ""),
             ("late_refresh", &[("CACHE_USE_COUNT", "3")], ""),
             ("locking", &[("VARIANT", "locking")], ""),
