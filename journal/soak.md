@@ -63,3 +63,6 @@ The third full run passed, at a load average of 20 to 75, with 99.980% correct. 
 
 A fourth, at e4dc068 and a similar load, passed with 99.977% correct. Its 192 misses were all `sandbox_failed`. The worker's
 ratio was 1.19. The largest log node had 33, 36, 38, 43, 42, 40 and 49 MiB, a ratio of 1.48, which leaves no margin.
+
+The fifth, at 66dfeed, had all 829,535 verdicts correct. The largest log node had 31, 39, 50, 36, 55, 51 and 42 MiB. That
+is a ratio of 1.33, but it would have been 1.75 on day 5. It falls as well as rises, so it is no leak; the cause is not known.
