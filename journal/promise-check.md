@@ -27,7 +27,7 @@ and the program's help and output. It never read the source, the other tests or 
 | A saved range can be replayed against a fix, with or without a control | The second and third run of each check |
 | Service resumes after each fault, and the gate refuses a bad candidate | `check_recovery`, `check_nodes_and_commands` |
 | `shard rebalance` under traffic, new generations, the follower, a full disk | Fault actions and options, under all of the checks above |
-| Kill switches, sampling by session, a client's `baggage`, undeclared routes, HTML escaping, the UI's sign-in, `teardown`, token formats, the key's file mode | Once, with ad hoc scripts, on `a28c45d` |
+| Kill switches, sampling by session, a client's `baggage`, undeclared routes, HTML escaping, the UI's sign-in, `teardown`, token formats, the key's file mode | Ad hoc scripts, on `a28c45d` and `a63b979` |
 
 Not checked: the Envoy module and the tower layer, TLS and HTTP/2, JWT signing, images, sandbox services and resource
 limits, live tables, retention, `max_lag` shedding, key rotation, `controller reconfigure`, `--trust-disk`, the deployment
@@ -56,16 +56,16 @@ files, and every throughput figure. The load was 70 to 250 requests/s, so nothin
 | 1 | After the snapshot node lost its disk, partitions retried a missing generation forever. 17,070 of 41,229 captures stayed pending, including sessions on newer generations. | Fixed: the run finishes. Sessions are dropped as `overlay_lost` (2,423 of 9,514), even while another worker holds the generation. |
 | 2 | An 11 s agent outage at 30 requests/s caused 23 s of shedding with an empty ring: 424 `session_shed` against 68 `late`. | Fixed: no `session_shed` in any later run. |
 | 3 | A lost gateway host adds about 16,384 to `copied`, whatever its traffic. One run had 108,305 for 43,268 requests, which is far below the gate's `min_compared_ratio`. | Unchanged, and documented as an upper bound. |
-| 4 | A gateway that starts and ends while its agent is down was in no counter and left no gap: 2,997 served, 2,398 copied, `ledger` exits with 0. Without a control, an unchanged service got 728 mismatches. | The false mismatches are gone. **The count is still short**, so `check_copied_count` fails on `gateway_without_agent.json`. The promise now excludes this case. |
-| 5 | A plain `apply` undid `apply --disable`. | See the final build. |
+| 4 | A gateway that starts and ends while its agent is down was in no counter and left no gap: 2,997 served, 2,398 copied, `ledger` exits with 0. Without a control, an unchanged service got 728 mismatches. | The false mismatches are gone. **The count is still short**, so `check_copied_count` fails on `gateway_without_agent.json`. The promise now excludes this case. `long_outages.json` has it too, but there `gateway_lost` hides the shortfall. |
+| 5 | A plain `apply` undid `apply --disable`. | Fixed. |
 | 6 | `apply --disable` returns up to a second before the tees stop. | Documented. |
-| 7 | A candidate that returned one constant token to 12 sessions, in place of random ones, got 12 matches. | See the final build. |
+| 7 | A candidate that returned one constant token to 12 sessions, in place of random ones, got 12 matches. | Partly fixed: 4 of the 12 are mismatches, since reuse counts from the fifth time in a partition. |
 | 8 | With an empty policy, hosts, `Origin`, a realm, namespace URIs and a cookie's `Path` and `Domain` were stored unmasked, against "every value is tokenized". | `Path` is masked. The rest is now listed in the documentation. |
-| 9 | A service that commits a row from a background thread, 15 ms after its response, got false mismatches without any fault: 70 of 4,116 with a control, 368 without, and no `replay_race`. 13 of the 70 were rows attributed to the wrong request. The variant is in `experiments/promise-check`. | See the final build. |
-| 10 | The recorder's agent was paused for 20 s, so calls were `late` while their requests were saved. Without a control, an unchanged service got 118 mismatches for extra calls. With one, they were `incomplete_recording`. | See the final build. |
+| 9 | A service that commits a row from a background thread, 15 ms after its response, got false mismatches without any fault: 70 of 4,116 with a control, 368 without, and no `replay_race`. 13 of the 70 were rows attributed to the wrong request. The variant is in `experiments/promise-check`. | **Reduced, not gone**: 2 false mismatches of 4,121 in the live run, and none in either replay. |
+| 10 | The recorder's agent was paused for 20 s, so calls were `late` while their requests were saved. Without a control, an unchanged service got 118 mismatches for extra calls. With one, they were `incomplete_recording`. | **Open**, and documented: 107 and 34 false mismatches in two runs, all without a control. |
 
 Documentation: `replay.md` and `log.md` disagreed on whether a dropped copy's session is known, and `operations.md`
-started at 100% sampling before its ramp. Both are corrected. `init` writes the key without a `.gitignore`. Otherwise the
+started at 100% sampling before its ramp. Both are corrected. `init` wrote the key without a `.gitignore`, and now writes one. Otherwise the
 documents were sufficient: the first 12-host configuration written from them worked at the first start.
 
 ## Mistakes in the harness
@@ -109,6 +109,21 @@ machines were 12 or 13 virtual machines of 2 to 4 cores. The harness grew meanwh
 | | Separate | Full disks on two log hosts, a worker and the snapshot node; a log host destroyed; power loss | 50,578 | 90.4% | None |
 | | Separate | 128, all but snapshot, seed 12 | 74,022 | 84.3% | Success: the 20 requests above |
 | | Separate | The same, with the old layout | 62,514 | 79.7% | Both P1 checks: overloaded production |
+| `a63b979` | Separate | Power losses, partitions and clock steps, as above | 55,236 | 81.2% | None |
+| | Separate | 147, all roles, seed 12 | 74,104 | 84.6% | Verdicts: 34, finding 10 |
+| | Separate | `long_outages.json` | 29,887 | 53.8% | Verdicts: 107, finding 10 |
+| | Separate | 64, log, worker, snapshot, seed 13; the follower; a lossy link, a slow disk | 43,562 | 88.3% | None |
+| | 6 cores | 67, all roles, seed 1: the defaults | 29,906 | 83.4% | Waiting: one request took 1.16 s |
+| | 6 cores | `gateway_without_agent.json` | 9,345 | 71.2% | Copied count: finding 4 |
+| | 6 cores | None; late writes | 4,121 | 94.2% | Verdicts: 2, finding 9. Three others do not apply. |
+
+The request of 1.16 s had a 600 KB response, and came 5 s after all three workers restarted on the cores that production and
+the client also used. Every gateway had requests of over 0.8 s in that second, while the probe without a proxy took at most 0.17 s.
+CPU contention is likely, but not proven, and the run was not repeated. In the four runs on separate machines, the slowest
+request took 244 ms.
 
 Added p99 on `a28c45d`, at 1,333 requests/s on 8 cores of the busy machine, in 12 rounds of 6 s with the shadow healthy, paused and
 dead: from -0.94 to +0.58 ms. Two gateways that did not mirror differed by -0.51 to +0.30 ms.
+On `a63b979`, on 6 cores at a load average above 20, the measurement was too noisy to confirm or refute the bound. The three
+healthy rounds had a p99 of 13 to 40 ms without mirroring, and gave +8.31, +2.77 and -2.33 ms, against a noise of -5.38, +0.24
+and +2.96 ms. The other nine rounds gave -0.73 to +0.37 ms.
