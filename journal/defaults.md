@@ -38,3 +38,9 @@ Swap that is enabled after a process has started is not noticed.
 | A missing locale, extension or large object | Both sides lack it, which is inconclusive. |
 | A service's `environment` is stored with the run | It is the user's own configuration file, and the sandbox needs no real secret. |
 | `--trust-disk` | It is off, and is the only way out after two replicas are gone for good. |
+
+## The kill switch
+
+A plain `apply` sent the file's `[capture]`, so an unrelated edit undid `apply --disable`. `apply` and `up` now keep the switch on
+until `--enable`. The sample ratio still returns to the file's, since the file is where users expect to find it. The command reads
+the active settings and then writes, so a `--disable` between those two calls is lost. The rule belongs in the controller's state machine.

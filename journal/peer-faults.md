@@ -35,3 +35,10 @@ AREX, Keploy, Hoverfly, Diffy, Greenmask and others. Going through them found on
 | The key is ignored | `every_kind_of_token_depends_on_the_key`, `captures_under_another_key_or_an_old_policy_are_refused_and_their_nodes_named` |
 | Masked emails collide | `ten_million_emails_stay_distinct`, `columns_get_the_same_tokens_as_traffic` |
 | Masking is slow | `repeated_detector_prefixes_take_linear_time`; the masking benchmark |
+
+## Oversized drops by route
+
+The tee has no policy, so it cannot name a route. It now frees the body's chunks and publishes only the request line and the
+authority, and the agent counts the drop as it does a masking failure. Publishing the whole copy would have held 8 MiB of the
+ring for each one. The first version assumed that the head is written before the body. The Envoy module writes it later, so an
+oversized upload panicked there and was counted as `tee_panic`; that case now has a test.
