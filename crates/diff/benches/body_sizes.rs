@@ -3,6 +3,8 @@
 //! An argument selects the cases whose names contain it. Each cell is the best time of a request
 //! with a control, per byte of production's body.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod support;
 
 use std::time::Duration;

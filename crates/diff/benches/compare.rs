@@ -1,5 +1,7 @@
 //! The time to compare one request with a 1 KB response: `cargo bench -p shadowtee-diff --bench compare`.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod support;
 
 use std::time::Duration;

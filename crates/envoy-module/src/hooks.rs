@@ -18,7 +18,8 @@ struct ConfigHandle(Arc<FilterConfig>);
 
 #[unsafe(no_mangle)]
 extern "C" fn envoy_dynamic_module_on_program_init() -> *const c_char {
-    let _ = tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).try_init();
+    shadowtee_logging::enable_background_writes();
+    shadowtee_logging::initialize_log(shadowtee_logging::LogFormat::Text);
     ABI_VERSION.as_ptr()
 }
 
@@ -33,7 +34,11 @@ extern "C" fn envoy_dynamic_module_on_http_filter_config_new(
     let (filter_name, json) = unsafe { (filter_name.to_slice(), json.to_slice()) };
     let create = || FilterConfig::new(&envoy, &String::from_utf8_lossy(filter_name), json);
     let config = catch_unwind(AssertUnwindSafe(create)).ok()?;
-    let config = config.inspect_err(|error| tracing::error!("invalid shadowtee filter: {error}"));
+    let config = config.inspect_err(|error| {
+        tracing::error!("invalid shadowtee filter: {error}");
+        // Envoy exits if this is its bootstrap configuration.
+        shadowtee_logging::flush_streams();
+    });
     Some(Box::new(ConfigHandle(Arc::new(config.ok()?))))
 }
 

@@ -11,6 +11,7 @@ use std::process::Command;
 
 use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 use shadowtee_capture::{CallContext, DropReason, Failure, Outcome, RawOrigin};
+use shadowtee_testing::output::UnwritableOutput;
 use shadowtee_testing::processes::ChildGuard;
 use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
 use support::wire::{Upstream, Wire};
@@ -68,6 +69,16 @@ impl Envoy {
     }
 
     fn start_with(agent_socket: &Path, config: &str, environment: &[(&str, &Path)]) -> Self {
+        Self::start_command(agent_socket, config, |command| {
+            command.envs(environment.iter().copied())
+        })
+    }
+
+    fn start_command(
+        agent_socket: &Path,
+        config: &str,
+        configure: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Self {
         let [users, calls, admin] = [(); 3].map(|()| allocate_address());
         let (service, provider) = (Upstream::bind(), Upstream::bind());
         let mut config = config.replace(
@@ -85,7 +96,7 @@ impl Envoy {
             config = config.replace(&format!("127.0.0.1, port_value: {port}}}"), &replacement);
         }
         let mut command = build_command(&config);
-        let process = ChildGuard(command.envs(environment.iter().copied()).spawn().unwrap());
+        let process = ChildGuard(configure(&mut command).spawn().unwrap());
         wait_until("Envoy", || TcpStream::connect(users).and(TcpStream::connect(calls)).ok());
         Self { users, calls, admin, service, provider, _process: process }
     }
@@ -396,4 +407,23 @@ fn an_agent_of_another_version_costs_only_copies_until_it_is_replaced() {
     assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
     let counters = reader.read_counters().inbound;
     assert_eq!((counters.copied, counters.dropped.get(DropReason::NoLease)), (2, 1));
+}
+
+#[test]
+fn the_module_connects_and_copies_while_its_log_is_unwritable() {
+    for output in UnwritableOutput::create_each_kind() {
+        let mut agent = TestAgent::start();
+        let envoy = Envoy::start_command(&agent.socket, EXAMPLE_CONFIG, |command| {
+            command.args(["--log-path", "/dev/null"]).stderr(output.to_stdio())
+        });
+        drop(agent.accept(&build_config()));
+        let mut reader = agent.accept(&build_config());
+        let mut user = Wire::connect(envoy.users);
+        user.send(REQUEST);
+        let mut service = envoy.service.accept();
+        service.read_until("ping");
+        service.send(RESPONSE);
+        assert_contains(&user.read_until("pong"), "HTTP/1.1 201");
+        assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
+    }
 }

@@ -146,14 +146,14 @@ impl Disk for SystemDisk {
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(|| {
             if std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)).is_err() {
-                std::process::abort();
+                shadowtee_logging::abort_process();
             }
         });
     }
 
     fn abort_node(&self, reason: &str) {
         tracing::error!(directory = %self.path.display(), reason, "aborting");
-        std::process::abort();
+        shadowtee_logging::abort_process();
     }
 }
 

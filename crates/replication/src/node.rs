@@ -1,12 +1,13 @@
 //! The Raft groups of one process.
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, join_all, ready};
+use futures::future::{BoxFuture, Either, FutureExt, join_all, ready};
 use parking_lot::{Mutex, RwLock};
 use shadowtee_rpc::{Message, Method, Router, Schedule, Status, Transport};
 use tokio::task::JoinSet;
@@ -169,11 +170,14 @@ impl Node {
             fetch_peer_id: Default::default(),
         });
         let span = tracing::info_span!("replica", group = name);
-        node.writers.lock().spawn(writer.instrument(span.clone()));
+        let supervise = |task: BoxFuture<'static, ()>| {
+            abort_on_panic(task, node.disk.clone(), name.clone()).instrument(span.clone())
+        };
+        node.writers.lock().spawn(supervise(writer.boxed()));
         let mut tasks = node.tasks.lock();
-        tasks.spawn(replica.clone().run(is_current).instrument(span.clone()));
-        tasks.spawn(replica.clone().maintain_storage().instrument(span.clone()));
-        tasks.spawn(replica.clone().repair_segments().instrument(span));
+        tasks.spawn(supervise(replica.clone().run(is_current).boxed()));
+        tasks.spawn(supervise(replica.clone().maintain_storage().boxed()));
+        tasks.spawn(supervise(replica.clone().repair_segments().boxed()));
         node.replicas.write().insert(name, replica.clone());
         Ok(Group { replica, state, _node: self.clone() })
     }
@@ -204,6 +208,13 @@ impl NodeState {
     fn find_replica(&self, group: &str) -> Result<Arc<Replica>, Status> {
         let replica = self.replicas.read().get(group).cloned();
         replica.ok_or_else(|| Status::Unavailable(format!("{} does not run {group}", self.name)))
+    }
+}
+
+/// A replica cannot recover from the loss of a task, and its node would keep answering without it.
+async fn abort_on_panic(task: BoxFuture<'static, ()>, disk: Arc<dyn Disk>, group: String) {
+    if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+        disk.abort_node(&format!("a task of the replica of {group} panicked"));
     }
 }
 

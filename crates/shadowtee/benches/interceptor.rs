@@ -3,6 +3,8 @@
 //! Run `cargo bench -p shadowtee --bench interceptor [-- CASE_FILTER]`. The client is curl, whose time
 //! is excluded. The last line of output is JSON.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::*;

@@ -2,10 +2,11 @@
 
 mod commands;
 
-use std::io::IsTerminal;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::process::ExitCode;
 
 use clap::Parser;
+use shadowtee_logging::print_diagnostic;
 
 /// The exit status of a command that could not do its job. Status 1 is a negative result, such as
 /// a difference or a failed check.
@@ -30,18 +31,22 @@ enum LogFormat {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    let filter = tracing_subscriber::EnvFilter::try_from_env("SHADOWTEE_LOG")
-        .unwrap_or_else(|_| "warn,shadowtee=info,fuser::reply=off".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match cli.log_format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
+    if cli.command.is_long_running() {
+        shadowtee_logging::enable_background_writes();
     }
+    shadowtee_logging::initialize_log(match cli.log_format {
+        LogFormat::Text => shadowtee_logging::LogFormat::Text,
+        LogFormat::Json => shadowtee_logging::LogFormat::Json,
+    });
     raise_descriptor_limit();
-    cli.command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(ERROR_STATUS)
-    })
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        cli.command.run().unwrap_or_else(|error| {
+            print_diagnostic!("error: {error:#}");
+            ExitCode::from(ERROR_STATUS)
+        })
+    }));
+    shadowtee_logging::flush_streams();
+    result.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// The usual soft limit of 1,024 is too low: a log node and a controller hold connections from every

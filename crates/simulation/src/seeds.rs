@@ -1,5 +1,7 @@
 //! Runs a test once per seed, each in a fresh process, because libraries keep global counters.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "test support")]
+
 use std::ops::Range;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicU64, Ordering};

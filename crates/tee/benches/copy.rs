@@ -1,5 +1,7 @@
 //! Times the tee on the request thread for a 2.5 KB exchange, while a reader drains the ring.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -1,6 +1,8 @@
 //! Measures how many ten-request sessions stay complete at 3x overload, with whole-session shedding
 //! and with drops at a full ring. The rings and controllers are real; the clock is simulated.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -6,6 +6,7 @@
 //! ```
 
 use std::error::Error;
+use std::io::Write;
 
 use axum::Router;
 use axum::body::Body;
@@ -45,6 +46,6 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let router = Router::new().route("/orders", post(create_order)).layer(TeeLayer::inbound(tee));
     let listener = tokio::net::TcpListener::bind(listen_address).await?;
-    println!("listening on {}", listener.local_addr()?);
+    writeln!(std::io::stdout(), "listening on {}", listener.local_addr()?)?;
     Ok(axum::serve(listener, router).await?)
 }

@@ -1,5 +1,6 @@
 //! Support code for the tests that run real processes.
 
+pub mod output;
 pub mod processes;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};

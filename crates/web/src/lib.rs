@@ -11,8 +11,10 @@ mod layout;
 mod metrics;
 mod pages;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Router, middleware};
@@ -23,6 +25,8 @@ use tokio::net::TcpListener;
 
 use crate::auth::Tokens;
 pub use crate::auth::write_tokens;
+
+const METRICS_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// An HTTP interface could not start or has failed.
 #[derive(Debug, thiserror::Error)]
@@ -70,16 +74,20 @@ pub async fn serve(
             config.cluster.credentials_directory.as_ref().ok_or(WebError::NoCredentials)?;
         Ok(build_ui_router(Arc::new(Tokens::load(directory)?)).with_state(Arc::clone(&backend)))
     });
-    let serve_metrics =
-        listen(
-            node.metrics_listen,
-            || Ok(metrics::build_router().with_state(Arc::clone(&backend))),
-        );
     tokio::select! {
         Err(error) = serve_ui => error,
-        Err(error) = serve_metrics => error,
-        else => std::future::pending().await,
+        never = serve_metrics(node.metrics_listen, &backend) => match never {},
     }
+}
+
+/// A failure of monitoring must not stop the controller, so this retries.
+async fn serve_metrics(address: Option<SocketAddr>, backend: &Arc<Backend>) -> Infallible {
+    let build_router = || Ok(metrics::build_router().with_state(Arc::clone(backend)));
+    while let Err(error) = listen(address, build_router).await {
+        tracing::error!(%error, "metrics_listen is unavailable; retrying");
+        tokio::time::sleep(METRICS_RETRY_INTERVAL).await;
+    }
+    std::future::pending().await
 }
 
 async fn listen(

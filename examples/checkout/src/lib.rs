@@ -2,6 +2,8 @@
 //!
 //! It is an ordinary service: it depends on no shadowtee crate.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "an example")]
+
 mod client;
 mod database;
 mod dataset;

@@ -2,6 +2,8 @@
 //!
 //! Run it with `cargo bench -p shadowtee-masking [-- NAME]`. The last line of output is a JSON object.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod corpus;
 mod formats;
 

@@ -2,6 +2,8 @@
 //!
 //! General-purpose generators send on a 1 ms timer, which hides a difference of 0.1 ms.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod load;
 mod workload;
 

@@ -4,6 +4,8 @@
 //! `local` runs three node processes on this machine. `credentials`, `node` and `load` do the same
 //! on separate machines, where nodes may also be killed or lose power during the load.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod load;
 mod node;
 

@@ -16,6 +16,8 @@ use shadowtee_testing::wait_until_ok;
 
 use crate::harness::{Cluster, get_member, wait_until};
 
+const CHILD_VARIABLE: &str = "SHADOWTEE_TEST_PANIC";
+
 fn flip_byte(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 0x40;
@@ -301,7 +303,6 @@ async fn corrupt_entry_that_the_peers_have_purged_is_given_up() {
 
 #[tokio::test]
 async fn panic_in_a_raft_task_aborts_the_process() {
-    const CHILD_VARIABLE: &str = "SHADOWTEE_TEST_PANIC";
     if std::env::var_os(CHILD_VARIABLE).is_some() {
         let mut cluster = Cluster::start(1, 1).await;
         cluster.write_commands(10).await;
@@ -311,9 +312,29 @@ async fn panic_in_a_raft_task_aborts_the_process() {
         })
         .await;
     }
+    assert_child_aborts("panic_in_a_raft_task_aborts_the_process");
+}
+
+#[tokio::test]
+async fn panic_in_a_task_of_the_replica_aborts_the_process() {
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        // The supervisor logs each change of the leadership.
+        tracing_subscriber::fmt()
+            .with_env_filter("shadowtee_replication::supervisor=info")
+            .with_writer(|| -> std::io::Sink { panic!("injected") })
+            .init();
+        let mut cluster = Cluster::new(1, 1);
+        cluster.start_node(0).await;
+        return tokio::time::sleep(shadowtee_testing::TIMEOUT).await;
+    }
+    assert_child_aborts("panic_in_a_task_of_the_replica_aborts_the_process");
+}
+
+/// Runs the test `test_name` in a process that has `CHILD_VARIABLE`.
+fn assert_child_aborts(test_name: &str) {
     let directory = tempfile::tempdir().unwrap();
     let output = std::process::Command::new(std::env::current_exe().unwrap())
-        .args(["--exact", "panic_in_a_raft_task_aborts_the_process"])
+        .args(["--exact", test_name])
         .env(CHILD_VARIABLE, "1")
         .env("TMPDIR", directory.path())
         .current_dir(directory.path())

@@ -92,7 +92,9 @@ impl Supervisor {
 }
 
 fn report_memory_kill(limit: &impl std::fmt::Display) {
-    eprintln!("shadowtee: killed for exceeding limits.memory_bytes ({limit})");
+    shadowtee_logging::print_diagnostic!(
+        "shadowtee: killed for exceeding limits.memory_bytes ({limit})"
+    );
 }
 
 fn list_processes() -> impl Iterator<Item = PathBuf> {

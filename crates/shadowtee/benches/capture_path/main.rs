@@ -8,6 +8,8 @@
 //!
 //! The last line of output is a JSON object. A run fails if the ledger does not balance.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod agent;
 #[allow(dead_code)]
 #[path = "../../tests/log/cluster.rs"]

@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p shadowtee --bench database -- overlay --scale 1400`
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 mod overlay;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/database/production.rs"]

@@ -4,6 +4,8 @@
 //!
 //!     cargo bench -p shadowtee --bench replay -- [--memory | --reports N...] [--session-count N]
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
+
 #[allow(dead_code)]
 #[path = "../../tests/replay/cluster.rs"]
 mod cluster;

@@ -3,9 +3,11 @@
 
 use std::process::ExitCode;
 
+use shadowtee_logging::print_diagnostic;
+
 fn main() -> ExitCode {
     example_checkout::run_command_line().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        print_diagnostic!("error: {error:#}");
         ExitCode::from(2)
     })
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use serde_json::json;
 use shadowtee_cluster::{ActivePolicy, ControllerClient, ControllerError, Settings};
 use shadowtee_config::Config;
+use shadowtee_logging::print_status;
 use shadowtee_masking::{Key, Masker, Policy};
 
 use super::options::{Admin, ConfigOption};
@@ -63,11 +64,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_json(&json!({ "version": version, "fingerprint": fingerprint, "capture": capture }))?;
     } else {
         let percentage = if capture.enabled { capture.sample_ratio * 100.0 } else { 0.0 };
-        println!(
+        print_status!(
             "Settings version {version} is active: fingerprint {fingerprint}, copying {percentage:.2}% of sessions."
         );
         if !capture.enabled {
-            println!("The kill switch stays on until `shadowtee apply --enable`.");
+            print_status!("The kill switch stays on until `shadowtee apply --enable`.");
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -13,6 +13,7 @@ use shadowtee_capture::{
     Capture, CaptureId, CaptureKind, Failure, Headers, Scheme, SessionId, Slot, Timestamp,
 };
 use shadowtee_log::{LogClient, TimeRange};
+use shadowtee_logging::print_diagnostic;
 use shadowtee_rpc::{Role, Transport};
 
 use super::json_lines::{LineBuffer, LineWriter, split_batches};
@@ -84,7 +85,10 @@ async fn export_captures(arguments: ExportArguments) -> anyhow::Result<ExitCode>
                     match decoder.decode(record) {
                         Ok(capture) => lines.push_line(&CaptureLine::new(&capture))?,
                         Err(error) => {
-                            eprintln!("cannot decode capture {}: {error}", record.header.id);
+                            print_diagnostic!(
+                                "cannot decode capture {}: {error}",
+                                record.header.id
+                            );
                             has_failed.store(true, Ordering::Relaxed);
                         }
                     }
@@ -96,7 +100,7 @@ async fn export_captures(arguments: ExportArguments) -> anyhow::Result<ExitCode>
     }
     writer.finish().await?;
     if let Some(purged_through) = reader.purged_through() {
-        eprintln!("retention has purged captures through {purged_through}");
+        print_diagnostic!("retention has purged captures through {purged_through}");
     }
     Ok(if has_failed.load(Ordering::Relaxed) { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -62,6 +62,12 @@ enum Action {
     },
 }
 
+impl Arguments {
+    pub fn starts_node(&self) -> bool {
+        self.name.is_some()
+    }
+}
+
 #[tokio::main(worker_threads = 2)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use shadowtee_config::Config;
+use shadowtee_logging::print_status;
 use shadowtee_masking::Key;
 
 const CONFIG_FILE_NAME: &str = "shadowtee.toml";
@@ -54,10 +55,10 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
     }
     ensure!(!created_paths.is_empty(), "{} is already initialized", directory.display());
     for path in created_paths {
-        println!("Wrote {}", std::path::absolute(path)?.display());
+        print_status!("Wrote {}", std::path::absolute(path)?.display());
     }
-    println!("Keep the key and the credentials out of version control.");
-    println!(
+    print_status!("Keep the key and the credentials out of version control.");
+    print_status!(
         "Next: edit {CONFIG_FILE_NAME} and policy.toml, then use `shadowtee doctor` and `shadowtee up`."
     );
     Ok(ExitCode::SUCCESS)

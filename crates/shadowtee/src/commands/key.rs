@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use shadowtee_logging::print_diagnostic;
 use shadowtee_masking::Key;
 
 /// Manages the masking key.
@@ -25,6 +26,9 @@ enum Command {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Command::Generate { file } = arguments.command;
     Key::generate().save(&file)?;
-    eprintln!("Wrote {}. Only agents, workers and the snapshot tool need it.", file.display());
+    print_diagnostic!(
+        "Wrote {}. Only agents, workers and the snapshot tool need it.",
+        file.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use shadowtee_capture::DropCounts;
 use shadowtee_log::{ClusterLedger, Ledger, RunLedger};
+use shadowtee_logging::print_diagnostic;
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -34,7 +35,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if ledger.cluster.is_balanced() && ledger.runs.values().all(RunLedger::is_balanced) {
         return Ok(ExitCode::SUCCESS);
     }
-    eprintln!("The totals do not reconcile.");
+    print_diagnostic!("The totals do not reconcile.");
     Ok(ExitCode::FAILURE)
 }
 

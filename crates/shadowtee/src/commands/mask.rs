@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use shadowtee_capture::{Exchange, Headers, Outcome, Request, Response};
+use shadowtee_logging::print_diagnostic;
 use shadowtee_masking::{Direction, Key, MAX_BODY_BYTES, Masker, Policy};
 
 /// Masks a body from stdin to stdout, as an agent would.
@@ -69,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Err(error) => {
-            eprintln!("the capture would be dropped as {error}");
+            print_diagnostic!("the capture would be dropped as {error}");
             Ok(ExitCode::FAILURE)
         }
     }

@@ -87,3 +87,16 @@ define_commands! {
     Up => up,
     Worker => worker,
 }
+
+impl Command {
+    /// Whether the command runs unattended, so that it must never wait for a reader of its output.
+    pub fn is_long_running(&self) -> bool {
+        match self {
+            Self::Agent(_) | Self::Gateway(_) | Self::Log(_) | Self::Recorder(_) => true,
+            Self::Up(_) | Self::Worker(_) => true,
+            Self::Controller(arguments) => arguments.starts_node(),
+            Self::Snapshot(arguments) => arguments.builds_snapshots(),
+            _ => false,
+        }
+    }
+}

@@ -7,6 +7,7 @@ use anyhow::{bail, ensure};
 use serde_json::json;
 use shadowtee_capture::{RunId, SessionId};
 use shadowtee_cluster::ControllerClient;
+use shadowtee_logging::print_diagnostic;
 use shadowtee_replay::{RequestResult, SessionReplay, SessionSelector, replay_session};
 use shadowtee_report::render_comparison;
 use shadowtee_rpc::{Role, Transport};
@@ -76,7 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     for side in ["candidate", "control"] {
         let path = directory.path().join(format!("logs/session-{side}.log"));
         for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
-            eprintln!("{side}: {line}");
+            print_diagnostic!("{side}: {line}");
         }
     }
     for result in &results {

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use shadowtee_cluster::ReplicaListing;
 use shadowtee_config::Config;
+use shadowtee_logging::print_diagnostic;
 use shadowtee_replication::{Member, admin};
 use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
 use tokio::time::{Instant, sleep};
@@ -95,7 +96,7 @@ impl ReplicaAdmin {
                 error => error.to_string(),
             };
             if message != last_message {
-                eprintln!("{group}: {message}");
+                print_diagnostic!("{group}: {message}");
                 last_message = message;
             }
             sleep(POLL_INTERVAL).await;
@@ -109,7 +110,10 @@ impl ReplicaAdmin {
             print_json(&listing)?;
         } else {
             print_replicas(&listing)?;
-            listing.unreachable.iter().for_each(|(name, error)| eprintln!("{name}: {error}"));
+            listing
+                .unreachable
+                .iter()
+                .for_each(|(name, error)| print_diagnostic!("{name}: {error}"));
         }
         Ok(if listing.unreachable.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

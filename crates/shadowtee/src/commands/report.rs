@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shadowtee_capture::{RunId, SlotRange};
 use shadowtee_log::{LogClient, TimeRange, VerdictPageToken};
+use shadowtee_logging::print_diagnostic;
 use shadowtee_report::{Report, VerdictLine};
 use shadowtee_verdict::Verdict;
 
@@ -107,7 +108,7 @@ async fn write_report(
     match format {
         _ if !arguments.check => {}
         Format::Text => write!(output, "\n{}", shadowtee_report::render_gate(report))?,
-        _ => eprint!("{}", shadowtee_report::render_gate(report)),
+        _ => print_diagnostic!("{}", shadowtee_report::render_gate(report).trim_end()),
     }
     Ok(output.flush()?)
 }

@@ -11,6 +11,7 @@ use shadowtee_cluster::{
     ControllerClient, ControllerError, NamedService, Pace, Run, RunChange, RunRequest, RunSpec,
 };
 use shadowtee_config::Config;
+use shadowtee_logging::print_diagnostic;
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -114,7 +115,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .change_run(id, if cancel { RunChange::Cancel } else { RunChange::Stop })
                 .await?;
             if !wait && !cancel {
-                eprintln!(
+                print_diagnostic!(
                     "Run {id} continues until its range is replayed. `--cancel` ends it at once."
                 );
             }
@@ -226,7 +227,7 @@ async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Resul
                 progress.set_message(status.problems.first().cloned().unwrap_or_default());
             }
             Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
-            Err(error) => progress.suspend(|| eprintln!("still waiting: {error}")),
+            Err(error) => progress.suspend(|| print_diagnostic!("still waiting: {error}")),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

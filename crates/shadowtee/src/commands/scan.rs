@@ -9,6 +9,7 @@ use serde_json::json;
 use shadowtee_audit::Scanner;
 use shadowtee_capture::Timestamp;
 use shadowtee_log::TimeRange;
+use shadowtee_logging::print_diagnostic;
 use shadowtee_masking::{Key, Masker, Policy};
 
 use super::options::{Admin, ConfigOption};
@@ -60,7 +61,9 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let key = arguments.key_file.as_deref().map(Key::load).transpose()?;
     if key.is_none() {
-        eprintln!("Without --key-file, card numbers are found only if --values lists them.");
+        print_diagnostic!(
+            "Without --key-file, card numbers are found only if --values lists them."
+        );
     }
     let mut scanner = Scanner::new(
         arguments.values.as_deref(),

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
+use shadowtee_logging::print_status;
 
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
@@ -109,7 +110,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let items: Vec<_> = items.iter().map(|(content, path, size)| json!({ "content": content, "path": path, "bytes": size.0 })).collect();
         print_json(&json!({ "removed": arguments.yes, "items": items }))?;
     } else if items.is_empty() {
-        println!("There is nothing to remove.");
+        print_status!("There is nothing to remove.");
     } else {
         let title = if arguments.yes { "Removed" } else { "With --yes, this removes" };
         print_table(

@@ -7,6 +7,7 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 use shadowtee_config::Config;
+use shadowtee_testing::output::UnwritableOutput;
 use shadowtee_testing::processes::{ChildGuard, ProcessHandle, list_process_tree};
 use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
 
@@ -124,4 +125,29 @@ fn up_fails_with_the_output_of_a_node_that_cannot_start() {
     let error = run_expecting(2, &mut build_command(directory.path(), &["up"]));
     assert_contains(&error, "log log-2 ended");
     assert_contains(&error, "Address already in use");
+}
+
+#[test]
+fn a_cluster_runs_without_its_output_log_files_and_metrics_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    initialize(directory);
+    let config = Config::load(&directory.join("shadowtee.toml")).unwrap();
+    let metrics_address = config.controllers["controller-1"].metrics_listen.unwrap();
+    let occupant = TcpListener::bind(metrics_address).unwrap();
+    let output_directory = directory.join("data/output");
+    fs::create_dir_all(&output_directory).unwrap();
+    for (role, name) in config.list_nodes() {
+        let target = if name == "log-1" { "missing/file" } else { "/dev/full" };
+        std::os::unix::fs::symlink(target, output_directory.join(format!("{role}.{name}.log")))
+            .unwrap();
+    }
+    let [closed_pipe, _, full_pipe] = UnwritableOutput::create_each_kind();
+    let mut command = build_command(directory, &["up", "--json"]);
+    command.stdout(closed_pipe.to_stdio()).stderr(full_pipe.to_stdio());
+    let supervisor = ChildGuard(command.spawn().unwrap());
+    wait_for_status(directory, "the cluster is healthy", is_healthy);
+    drop(occupant);
+    wait_until("the metrics listener", || std::net::TcpStream::connect(metrics_address).ok());
+    stop_cluster(supervisor);
 }

@@ -1,5 +1,7 @@
 //! Setting up, running and removing a cluster from the command line.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
+
 mod cluster;
 mod configuration;
 mod controllers;

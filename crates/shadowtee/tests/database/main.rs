@@ -1,5 +1,7 @@
 //! Snapshots, overlays and shadow databases, with real PostgreSQL servers.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
+
 mod ambiguous_rows;
 mod changes;
 #[allow(dead_code, reason = "the replay tests use the rest")]

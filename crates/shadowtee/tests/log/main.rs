@@ -1,5 +1,7 @@
 //! The capture path with real processes: tees, agents, three log nodes and a controller.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
+
 mod agreement;
 mod clocks;
 mod cluster;

@@ -1,5 +1,7 @@
 //! The commands `key`, `mask`, `policy` and `scan`, and masking on a whole cluster.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
+
 #[allow(dead_code)]
 #[path = "../replay/cluster.rs"]
 mod cluster;

@@ -7,6 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
+use shadowtee_testing::output::UnwritableOutput;
 use shadowtee_testing::processes::ChildGuard;
 use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
 use support::wire::{Upstream, Wire};
@@ -73,5 +74,28 @@ fn both_roles_read_their_section_and_copy_to_their_agent() {
         std::fs::write(&path, config.replace("http://", "ftp://")).unwrap();
         let output = run_expecting(2, &mut build_command(&arguments));
         assert_contains(&output, &format!("shadowtee.toml: key `{role}.edge.upstream`"));
+    }
+}
+
+#[test]
+fn a_gateway_serves_copies_and_stops_while_its_log_is_unwritable() {
+    for output in UnwritableOutput::create_each_kind() {
+        let (mut agent, upstream, address) =
+            (TestAgent::start(), Upstream::bind(), allocate_address());
+        let mut command = build_command(&["gateway", "--listen", &address.to_string()]);
+        command.args(["--upstream", &upstream.url(), "--agent-socket"]).arg(&agent.socket);
+        let mut gateway = ChildGuard(command.stderr(output.to_stdio()).spawn().unwrap());
+        // The tee logs each connection to the agent.
+        drop(agent.accept(&build_config()));
+        let mut reader = agent.accept(&build_config());
+        // An event loop logs each failure of the upstream.
+        let mut client = wait_until("the listener", || TcpStream::connect(address).ok().map(Wire));
+        client.send(REQUEST);
+        upstream.accept().read_until("ping");
+        client.expect("HTTP/1.1 502");
+        complete_exchange(address, &upstream);
+        (0..2).for_each(|_| drop(wait_for_capture(&mut reader)));
+        kill_process(Pid::from_child(&gateway.0), Signal::TERM).unwrap();
+        assert!(wait_until("the exit", || gateway.0.try_wait().unwrap()).success());
     }
 }

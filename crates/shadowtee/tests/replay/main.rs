@@ -1,5 +1,7 @@
 //! Workers as real processes, replaying what a real gateway captured.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
+
 mod calls;
 mod cluster;
 mod failover;

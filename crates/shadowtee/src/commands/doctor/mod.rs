@@ -3,6 +3,7 @@
 mod cluster;
 mod host;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use serde::Serialize;
@@ -68,10 +69,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 Outcome::Failed => "FAILED",
                 Outcome::Skipped => "skipped",
             };
-            println!(
+            writeln!(
+                std::io::stdout(),
                 "{label:<8} {name:<14} {}",
                 detail.trim_end().replace('\n', &format!("\n{:24}", ""))
-            );
+            )?;
         }
     }
     let has_failure = checks.iter().any(|check| check.outcome == Outcome::Failed);

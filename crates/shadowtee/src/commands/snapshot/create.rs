@@ -10,6 +10,7 @@ use serde_json::json;
 use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
+use shadowtee_logging::print_status;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::SandboxSpec;
 use shadowtee_snapshot::{Progress, SnapshotBuilder};
@@ -41,7 +42,7 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
             "seconds": seconds,
         }));
     }
-    println!(
+    print_status!(
         "Generation {} at {}: {} rows in {} tables, {} on disk, {seconds:.1} s.",
         generation.id,
         generation.timestamp,

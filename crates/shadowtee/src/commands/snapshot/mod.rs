@@ -11,6 +11,7 @@ use serde_json::json;
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
+use shadowtee_logging::{print_diagnostic, print_status};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -57,8 +58,14 @@ enum Command {
     },
 }
 
+impl Arguments {
+    pub fn builds_snapshots(&self) -> bool {
+        matches!(self.command, Command::Create | Command::Serve)
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    if matches!(arguments.command, Command::Create | Command::Serve) {
+    if arguments.builds_snapshots() {
         shadowtee_agent::protect_memory(arguments.config.load()?.capture.allow_swap)?;
     }
     run_command(arguments)
@@ -87,7 +94,7 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if arguments.json {
                 print_json(&json!({ "removed": id }))?;
             } else {
-                println!("Removed generation {id}.");
+                print_status!("Removed generation {id}.");
             }
         }
     }
@@ -133,7 +140,7 @@ async fn list_generations(admin: &Admin, json: bool) -> anyhow::Result<()> {
         return print_json(&generations);
     }
     if generations.is_empty() {
-        eprintln!("There is no generation. Create one with `shadowtee snapshot create`.");
+        print_diagnostic!("There is no generation. Create one with `shadowtee snapshot create`.");
     }
     let rows = generations.iter().map(|generation| {
         [

@@ -11,12 +11,12 @@ use serde_json::json;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::{ControllerError, Settings};
 use shadowtee_config::SnapshotMethod;
+use shadowtee_logging::{print_diagnostic, print_status};
 use tokio::time::{Instant, sleep};
 
 use self::nodes::{Nodes, build_own_command};
 use super::apply::{keep_kill_switch, load_settings};
 use super::options::{Admin, ConfigOption};
-use super::output::print_json;
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
 
@@ -66,13 +66,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             nodes.spawn_snapshot_node(&admin.config)?;
         }
         if arguments.json {
-            print_json(&json!({ "run": run, "nodes": nodes.describe() }))?;
+            print_status!("{}", json!({ "run": run, "nodes": nodes.describe() }));
         }
         match run {
-            Some(run) => eprintln!(
+            Some(run) => print_diagnostic!(
                 "Ready. Run {run} is live: see `shadowtee report`. Ctrl-C stops every node."
             ),
-            None => eprintln!("Ready, capturing without a run. Ctrl-C stops every node."),
+            None => print_diagnostic!("Ready, capturing without a run. Ctrl-C stops every node."),
         }
         nodes.restart_forever().await
     };
@@ -87,7 +87,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns the live run, if there is one.
 async fn prepare_cluster(admin: &Admin, settings: Settings) -> anyhow::Result<Option<RunId>> {
     let Admin { config, controller, .. } = admin;
-    eprintln!(
+    print_diagnostic!(
         "Starting {} nodes; their output is in {}/output",
         config.list_nodes().count(),
         config.cluster.data_directory.display()
@@ -108,7 +108,7 @@ async fn start_snapshots(
     config_path: &Path,
 ) -> anyhow::Result<()> {
     let Some(database) = &admin.config.database else { return Ok(()) };
-    eprintln!("Creating a masked snapshot");
+    print_diagnostic!("Creating a masked snapshot");
     let has_generation =
         async || anyhow::Ok(!admin.controller.list_generations().await?.is_empty());
     // Loading the follower reads every table, and gives a first generation with live tables.

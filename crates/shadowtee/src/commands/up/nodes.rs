@@ -10,6 +10,7 @@ use anyhow::{Context, bail};
 use rustix::process::{Pid, Signal};
 use serde_json::{Value, json};
 use shadowtee_config::Config;
+use shadowtee_logging::print_diagnostic;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -35,8 +36,8 @@ pub struct Nodes {
 impl Nodes {
     pub fn spawn(config: &Config, config_path: &Path) -> anyhow::Result<Self> {
         let log_directory = config.cluster.data_directory.join("output");
-        std::fs::create_dir_all(&log_directory)
-            .with_context(|| format!("cannot create {}", log_directory.display()))?;
+        // `spawn_node` reports a log file that cannot be opened.
+        let _ = std::fs::create_dir_all(&log_directory);
         let mut nodes = Vec::new();
         for (role, name) in config.list_nodes() {
             let log_path = log_directory.join(format!("{role}.{name}.log"));
@@ -77,7 +78,7 @@ impl Nodes {
                     bail!(
                         "{role} {name} ended with {status}. From {}:\n{}",
                         log_path.display(),
-                        read_tail(log_path)?
+                        read_tail(log_path).unwrap_or_else(|error| error.to_string())
                     );
                 }
             }
@@ -91,7 +92,7 @@ impl Nodes {
             for Node { role, name, log_path, child } in &mut self.nodes {
                 if let Some(status) = child.try_wait()? {
                     *child = spawn_node(role, name, &self.config_path, log_path)?;
-                    eprintln!(
+                    print_diagnostic!(
                         "Restarted {role} {name}, which ended with {status}: see {}",
                         log_path.display()
                     );
@@ -109,7 +110,7 @@ impl Nodes {
             }
             for node in nodes {
                 if timeout(SHUTDOWN_TIMEOUT, node.child.wait()).await.is_err() {
-                    eprintln!("Killing {} {}, which did not stop", node.role, node.name);
+                    print_diagnostic!("Killing {} {}, which did not stop", node.role, node.name);
                     let _ = node.child.kill().await;
                 }
             }
@@ -123,11 +124,15 @@ fn spawn_node(
     config_path: &Path,
     log_path: &Path,
 ) -> anyhow::Result<Child> {
-    let output = File::options().create(true).append(true).open(log_path);
-    let output = output.with_context(|| format!("cannot open {}", log_path.display()))?;
     let arguments = if role == SNAPSHOT_ROLE { &[role, name][..] } else { &[role, "--name", name] };
     let mut command = build_own_command(arguments, config_path)?;
-    command.stdout(output.try_clone()?).stderr(output);
+    match File::options().create(true).append(true).open(log_path) {
+        Ok(output) => command.stdout(output.try_clone()?).stderr(output),
+        Err(error) => {
+            tracing::warn!(%error, path = %log_path.display(), "{role} {name} has no log file");
+            command.stdout(Stdio::null()).stderr(Stdio::null())
+        }
+    };
     command.spawn().with_context(|| format!("cannot start {role} {name}"))
 }
 
