@@ -304,6 +304,10 @@ impl Comparator {
             control: pending.control.filter(|_| is_measured).map(|side| side.measurement),
             noise: list.noise,
             unconfirmed_fields: list.unconfirmed_fields,
+            stage: shadowtee_verdict::Stage::Concurrent,
+            unreproduced_sides: Vec::new(),
+            relies_on_rule: (list.used_rules.iter())
+                .any(|name| name.starts_with("ignore ") || name.starts_with("use_control ")),
             used_rules: list.used_rules,
             schema_changes: list.schema_changes,
             evidence,

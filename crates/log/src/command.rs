@@ -9,8 +9,9 @@ use shadowtee_capture::Timestamp;
 use crate::protocol::{AppendHeader, EncodedCommit, Management};
 use crate::{ActiveDictionary, PartitionId, RetiredProducers, TimeRange};
 
-/// The first byte of an entry. Version 1 is a postcard-encoded [`Command`], then a batch.
-const ENTRY_VERSION: u8 = 1;
+/// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
+/// From version 2, a commit's summary has a version of its own.
+const ENTRY_VERSION: u8 = 2;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with
 /// different clocks or configurations still agree.
@@ -82,13 +83,16 @@ pub(crate) fn encode_versioned(
     postcard::to_io(value, bytes).expect("writing to a Vec cannot fail")
 }
 
-/// Reverses [`encode_versioned`]. Also returns the bytes after the value.
+/// Reverses [`encode_versioned`] for any version up to `max_version`, all of which `T` must be
+/// able to decode. Also returns the bytes after the value.
 pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(
-    version: u8,
+    max_version: u8,
     bytes: &'a [u8],
 ) -> Result<(T, &'a [u8]), DecodeError> {
     match bytes.split_first() {
-        Some((&found, rest)) if found == version => Ok(postcard::take_from_bytes(rest)?),
+        Some((version, rest)) if (1..=max_version).contains(version) => {
+            Ok(postcard::take_from_bytes(rest)?)
+        }
         _ => Err(DecodeError::UnsupportedVersion(bytes.first().copied())),
     }
 }

@@ -31,11 +31,9 @@ pub(crate) fn list_untested(
     } else if spec.database.is_none() {
         untested.push("The run has no database, so rows were not compared.".into());
     }
-    for (side, tables) in &input.summary.unattributed_rows {
-        untested.extend(tables.iter().map(|(table, count)| {
-            format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
-        }));
-    }
+    untested.extend(input.summary.uncompared_effects.iter().map(|(side, _, table, count)| {
+        format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
+    }));
     let lost_call_count = input.cluster_ledger.calls.dropped.total();
     if lost_call_count > 0 {
         untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));

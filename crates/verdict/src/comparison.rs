@@ -18,6 +18,18 @@ define_reasons! {
     }
 }
 
+define_reasons! {
+    /// The execution of a request that decided its verdict.
+    Stage {
+        /// The request was replayed concurrently with other sessions.
+        Concurrent = "concurrent",
+        /// The request was executed alone, on production's rows of that moment.
+        PointInTime = "point_in_time",
+        /// The request was executed alone, after the earlier requests of its session.
+        Session = "session",
+    }
+}
+
 /// A verdict, which is stored, and the observations that only the summary keeps.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
@@ -39,6 +51,12 @@ pub struct Comparison {
     pub schema_changes: Vec<String>,
     /// All three sides, if the request may become the example of a difference group.
     pub evidence: Option<Arc<Evidence>>,
+    /// The execution that decided the verdict.
+    pub stage: Stage,
+    /// The sides that differed from production under concurrency, and did not when executed alone.
+    pub unreproduced_sides: Vec<Side>,
+    /// Whether a match rests on an `ignore` or `use_control` rule. Other verdicts disregard it.
+    pub relies_on_rule: bool,
 }
 
 impl From<Verdict> for Comparison {
@@ -53,6 +71,9 @@ impl From<Verdict> for Comparison {
             used_rules: Vec::new(),
             schema_changes: Vec::new(),
             evidence: None,
+            stage: Stage::Concurrent,
+            unreproduced_sides: Vec::new(),
+            relies_on_rule: false,
         }
     }
 }

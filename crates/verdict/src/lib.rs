@@ -3,20 +3,27 @@
 //! Every type round-trips through postcard and JSON. This crate does no I/O and reads no clock, so
 //! a replicated state machine can merge summaries.
 
+mod bounded_map;
 mod comparison;
 mod difference;
+mod format;
 mod group;
 mod histogram;
+mod route;
 mod summary;
 mod timeline;
+mod uncompared;
 mod verdict;
 
-pub use comparison::{CallView, Comparison, Evidence, Measurement, MessageView, Side, SideView};
+pub use bounded_map::OVERFLOW_KEY;
+pub use comparison::{
+    CallView, Comparison, Evidence, Measurement, MessageView, Side, SideView, Stage,
+};
 pub use difference::{Channel, Difference, DifferenceKind, Disposition, Location, Suspect};
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
 pub use histogram::LatencyHistogram;
-pub use summary::{
-    FieldCounts, OVERFLOW_KEY, Occurrences, RefusalSummary, RouteSummary, RunSummary, SideSummary,
-};
+pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};
+pub use summary::{MAX_ROUTE_COUNT, Occurrences, RefusalSummary, RunSummary};
 pub use timeline::Timeline;
+pub use uncompared::{UncomparedEffects, UncomparedKind};
 pub use verdict::{InconclusiveReason, Verdict, VerdictCounts, VerdictKind};

@@ -5,26 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
+use crate::bounded_map::{MAX_KEY_COUNT, get_entry, limit_key, merge_counts};
 use crate::{
-    Channel, Comparison, DifferenceGroups, Disposition, InconclusiveReason, LatencyHistogram,
-    Measurement, Side, Timeline, VerdictCounts, VerdictKind,
+    Comparison, DifferenceGroups, InconclusiveReason, OVERFLOW_KEY, RouteSummary, Side, Timeline,
+    UncomparedEffects, UncomparedKind, VerdictCounts,
 };
 
-/// The key under which a map counts all keys past its limit.
-pub const OVERFLOW_KEY: &str = "(other)";
-const MAX_KEY_COUNT: usize = 1024;
-const MAX_FIELD_COUNT: usize = 64;
+/// A summary counts the verdicts of this many routes separately.
+pub const MAX_ROUTE_COUNT: usize = 32_768;
+/// Later routes have [`RouteSummary::omits_details`].
+const MAX_DETAILED_ROUTE_COUNT: usize = 1024;
 const MAX_REFUSAL_ROUTE_COUNT: usize = 16;
 const MAX_IMAGE_COUNT: usize = 16;
-
-/// Counts of requests by channel and field.
-pub type FieldCounts = BTreeMap<Channel, BTreeMap<String, u64>>;
 
 /// Everything that a report shows about a run's verdicts.
 ///
 /// [`add`](Self::add) and [`merge`](Self::merge) are deterministic. Until a limit on keys is
 /// reached, the result does not depend on their order either. Counts are always exact.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RunSummary {
     /// All verdicts.
     pub verdicts: VerdictCounts,
@@ -39,44 +38,14 @@ pub struct RunSummary {
     /// Connections to production's database addresses, all of which led to the overlay, by side
     /// and `ROLE@DATABASE`.
     pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
-    /// Row changes that belong to no request, by side and table.
-    pub unattributed_rows: BTreeMap<Side, BTreeMap<String, u64>>,
+    /// What the sides did that no verdict covers.
+    pub uncompared_effects: UncomparedEffects,
     /// The number of requests to which each rule applied, by its name.
     pub rule_usage: BTreeMap<String, u64>,
-    /// Columns that only one side has.
+    /// Columns that only one side has, and what a migration added.
     pub schema_changes: BTreeSet<String>,
     /// The digests of the images that the workers started for each side.
     pub image_digests: BTreeMap<Side, BTreeSet<String>>,
-}
-
-/// The verdicts of one route.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RouteSummary {
-    /// The route's verdicts.
-    pub verdicts: VerdictCounts,
-    /// The number of matches that have an accepted difference.
-    pub accepted_count: u64,
-    /// Inconclusive verdicts by reason.
-    pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
-    /// Production's responses.
-    pub production: SideSummary,
-    /// The control's responses.
-    pub control: SideSummary,
-    /// The candidate's responses.
-    pub candidate: SideSummary,
-    /// The fields that differed only in a generated value.
-    pub noise: FieldCounts,
-    /// The fields in which the candidate equalled only the control, and which counted as equal.
-    pub unconfirmed_fields: FieldCounts,
-}
-
-/// The responses of one side on one route.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SideSummary {
-    /// The latency of every response and failure.
-    pub latency: LatencyHistogram,
-    /// The number of failures, and of responses with a status of 500 or above.
-    pub error_count: u64,
 }
 
 /// The refused attempts to reach one destination.
@@ -114,48 +83,14 @@ impl Occurrences {
     }
 }
 
-/// Returns `key`, or [`OVERFLOW_KEY`] if `key` is new and `map` has `max_key_count` keys.
-fn limit_key<'a, V>(map: &BTreeMap<String, V>, key: &'a str, max_key_count: usize) -> &'a str {
-    if map.len() < max_key_count || map.contains_key(key) { key } else { OVERFLOW_KEY }
-}
-
-/// Like `entry().or_default()` after [`limit_key`], but allocates only for a new key.
-fn get_entry<'a, V: Default>(
-    map: &'a mut BTreeMap<String, V>,
-    key: &str,
-    max_key_count: usize,
-) -> &'a mut V {
-    let key = limit_key(map, key, max_key_count);
-    if !map.contains_key(key) {
-        map.insert(key.into(), V::default());
-    }
-    map.get_mut(key).expect("the key was inserted above")
-}
-
-fn merge_counts(map: &mut BTreeMap<String, u64>, other: &BTreeMap<String, u64>, limit: usize) {
-    other.iter().for_each(|(key, count)| *get_entry(map, key, limit) += count);
-}
-
-fn count_fields(counts: &mut FieldCounts, fields: &[(Channel, String)]) {
-    for (channel, field) in fields {
-        *get_entry(counts.entry(*channel).or_default(), field, MAX_FIELD_COUNT) += 1;
-    }
-}
-
-fn merge_field_counts(counts: &mut FieldCounts, other: &FieldCounts) {
-    for (&channel, fields) in other {
-        merge_counts(counts.entry(channel).or_default(), fields, MAX_FIELD_COUNT);
-    }
-}
-
 impl RunSummary {
     /// Counts one compared request.
     pub fn add(&mut self, comparison: &Comparison) {
         let verdict = &comparison.verdict;
         self.verdicts.add(verdict.kind);
         self.timeline.add(verdict.timestamp, verdict.kind);
-        let route = limit_key(&self.routes, &verdict.route, MAX_KEY_COUNT);
-        get_entry(&mut self.routes, route, MAX_KEY_COUNT).add(comparison);
+        let route = limit_key(&self.routes, &verdict.route, MAX_ROUTE_COUNT);
+        self.get_route_entry(route).add(comparison);
         self.groups.add(route, comparison);
         for rule in &comparison.used_rules {
             *get_entry(&mut self.rule_usage, rule, MAX_KEY_COUNT) += 1;
@@ -192,10 +127,15 @@ impl RunSummary {
             connection_count;
     }
 
-    /// Counts changes to `table` that belong to no request.
-    pub fn add_unattributed_rows(&mut self, side: Side, table: &str, row_count: u64) {
-        *get_entry(self.unattributed_rows.entry(side).or_default(), table, MAX_KEY_COUNT) +=
-            row_count;
+    /// Counts an effect that no verdict covers. [`UncomparedKind`] says what `name` and `count` are.
+    pub fn add_uncompared_effect(
+        &mut self,
+        side: Side,
+        kind: UncomparedKind,
+        name: &str,
+        count: u64,
+    ) {
+        self.uncompared_effects.add(side, kind, name, count);
     }
 
     /// Notes that `side` ran the image with `digest`.
@@ -211,7 +151,7 @@ impl RunSummary {
         self.verdicts.merge(&other.verdicts);
         self.timeline.merge(&other.timeline);
         for (route, summary) in &other.routes {
-            get_entry(&mut self.routes, route, MAX_KEY_COUNT).merge(summary);
+            self.get_route_entry(route).merge(summary);
         }
         for mut group in other.groups.iter().cloned() {
             if !self.routes.contains_key(&group.key.location.route) {
@@ -234,8 +174,8 @@ impl RunSummary {
         for (&side, logins) in &other.database_connections {
             merge_counts(self.database_connections.entry(side).or_default(), logins, MAX_KEY_COUNT);
         }
-        for (&side, tables) in &other.unattributed_rows {
-            merge_counts(self.unattributed_rows.entry(side).or_default(), tables, MAX_KEY_COUNT);
+        for (side, kind, name, count) in other.uncompared_effects.iter() {
+            self.add_uncompared_effect(side, kind, name, count);
         }
         merge_counts(&mut self.rule_usage, &other.rule_usage, MAX_KEY_COUNT);
         self.add_schema_changes(&other.schema_changes);
@@ -253,61 +193,20 @@ impl RunSummary {
         counts
     }
 
-    fn add_schema_changes<'a>(&mut self, changes: impl IntoIterator<Item = &'a String>) {
+    fn get_route_entry(&mut self, route: &str) -> &mut RouteSummary {
+        let omits_details =
+            self.routes.len() >= MAX_DETAILED_ROUTE_COUNT && !self.routes.contains_key(route);
+        let summary = get_entry(&mut self.routes, route, MAX_ROUTE_COUNT);
+        summary.omits_details |= omits_details;
+        summary
+    }
+
+    /// Notes changes to the schema that reports list, and that do not fail the release gate.
+    pub fn add_schema_changes<'a>(&mut self, changes: impl IntoIterator<Item = &'a String>) {
         for change in changes {
             if self.schema_changes.len() < MAX_KEY_COUNT && !self.schema_changes.contains(change) {
                 self.schema_changes.insert(change.clone());
             }
         }
-    }
-}
-
-impl RouteSummary {
-    fn add(&mut self, comparison: &Comparison) {
-        let verdict = &comparison.verdict;
-        self.verdicts.add(verdict.kind);
-        match verdict.kind {
-            VerdictKind::Inconclusive(reason) => {
-                *self.inconclusive_reasons.entry(reason).or_default() += 1;
-            }
-            VerdictKind::Match => {
-                let mut dispositions = verdict.differences.iter().map(|found| &found.disposition);
-                self.accepted_count +=
-                    u64::from(dispositions.any(|found| matches!(found, Disposition::Accepted(_))));
-            }
-            VerdictKind::Mismatch => {}
-        }
-        self.production.add(comparison.production);
-        self.control.add(comparison.control);
-        self.candidate.add(comparison.candidate);
-        count_fields(&mut self.noise, &comparison.noise);
-        count_fields(&mut self.unconfirmed_fields, &comparison.unconfirmed_fields);
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.verdicts.merge(&other.verdicts);
-        self.accepted_count += other.accepted_count;
-        for (&reason, count) in &other.inconclusive_reasons {
-            *self.inconclusive_reasons.entry(reason).or_default() += count;
-        }
-        self.production.merge(&other.production);
-        self.control.merge(&other.control);
-        self.candidate.merge(&other.candidate);
-        merge_field_counts(&mut self.noise, &other.noise);
-        merge_field_counts(&mut self.unconfirmed_fields, &other.unconfirmed_fields);
-    }
-}
-
-impl SideSummary {
-    fn add(&mut self, measurement: Option<Measurement>) {
-        if let Some(measurement) = measurement {
-            self.latency.add(measurement.latency);
-            self.error_count += u64::from(measurement.is_error);
-        }
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.latency.merge(&other.latency);
-        self.error_count += other.error_count;
     }
 }

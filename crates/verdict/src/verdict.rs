@@ -74,6 +74,18 @@ define_reasons! {
         UncertainOrder = "uncertain_order",
         /// The sides may have run the request and a background task or a concurrent write in different orders.
         ReplayRace = "replay_race",
+        /// Masking changed a value on which the service computes, so no side can equal production.
+        Masking = "masking",
+        /// No database state makes the control reproduce production's result.
+        State = "state",
+        /// The result depends on a time that the sandbox could not reproduce.
+        Clock = "clock",
+        /// Executing the request again was over budget. The request stays in the log.
+        Budget = "budget",
+        /// A difference appeared once, and did not appear when the request was executed again.
+        NotReproduced = "not_reproduced",
+        /// Executions of the control differ from each other in a way that cannot be checked.
+        Nondeterministic = "nondeterministic",
     }
 }
 

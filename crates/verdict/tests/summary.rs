@@ -82,11 +82,88 @@ fn a_rare_difference_survives_unbounded_fields_on_another_route() {
 #[test]
 fn routes_past_the_limit_are_counted_together() {
     let mut summary = RunSummary::default();
-    for index in 0..2000 {
+    for index in 0..MAX_ROUTE_COUNT as u64 + 976 {
         summary.add(&build_comparison(index, &format!("GET /{index}"), Some("status")));
     }
-    assert_eq!(summary.routes.len(), 1025);
+    assert_eq!(summary.routes.len(), MAX_ROUTE_COUNT + 1);
     assert_eq!(summary.routes[OVERFLOW_KEY].verdicts.mismatches, 976);
+    assert!(postcard::to_stdvec(&summary).unwrap().len() < 4 << 20);
+}
+
+#[test]
+fn shards_that_see_many_routes_in_different_orders_count_each_exactly() {
+    let mut merged = RunSummary::default();
+    for route_indexes in [Vec::from_iter(0..3000), Vec::from_iter((0..3000).rev())] {
+        let mut summary = RunSummary::default();
+        for index in route_indexes {
+            summary.add(&build_comparison(index, &format!("GET /{index}"), None));
+        }
+        merged.merge(&summary);
+    }
+    assert_eq!(merged.routes.len(), 3000);
+    assert!(merged.routes.values().all(|route| route.verdicts.matches == 2));
+    assert_eq!(merged.routes.values().filter(|route| !route.omits_details).count(), 1024);
+}
+
+#[test]
+fn a_route_counts_stages_rules_unreproduced_sides_and_inconclusive_fields() {
+    let build = |field| build_comparison(1, "GET /a", field);
+    let mut masked = build(Some("body.eta"));
+    masked.verdict.kind = VerdictKind::Inconclusive(InconclusiveReason::Masking);
+    let comparisons = [
+        Comparison { relies_on_rule: true, ..build(None) },
+        Comparison { relies_on_rule: true, stage: Stage::Session, ..build(Some("status")) },
+        Comparison { unreproduced_sides: vec![Side::Candidate], ..build(None) },
+        Comparison { unreproduced_sides: Side::ALL.into(), ..build(None) },
+        Comparison { stage: Stage::PointInTime, ..masked },
+    ];
+    let (mut part, mut summary) = (RunSummary::default(), RunSummary::default());
+    comparisons.iter().for_each(|comparison| part.add(comparison));
+    summary.merge(&part);
+    assert_eq!(summary, part);
+    let route = &summary.routes["GET /a"];
+    assert_eq!(route.rule_dependent_count, 1);
+    assert_eq!(Vec::from_iter(route.stages.values().copied()), [3, 1, 1]);
+    assert_eq!(route.unreproduced, UnreproducedCounts { candidate: 1, control: 0, both: 1 });
+    let fields = &route.inconclusive_fields[&InconclusiveReason::Masking];
+    assert_eq!(fields[&Channel::Response], [("body.eta".into(), 1)].into());
+}
+
+#[test]
+fn a_migration_counts_once_and_other_uncompared_effects_are_summed() {
+    let (mut part, mut summary) = (RunSummary::default(), RunSummary::default());
+    part.add_uncompared_effect(Side::Candidate, UncomparedKind::MigrationData, "prices", 40);
+    part.add_uncompared_effect(Side::Control, UncomparedKind::UnownedRows, "outbox", 3);
+    part.add_uncompared_effect(Side::Control, UncomparedKind::ServiceTraffic, "cache.test:1", 0);
+    summary.merge(&part);
+    summary.merge(&part);
+    let expected = [
+        (Side::Candidate, UncomparedKind::MigrationData, "prices", 40),
+        (Side::Control, UncomparedKind::UnownedRows, "outbox", 6),
+    ];
+    assert_eq!(Vec::from_iter(summary.uncompared_effects.iter()), expected);
+}
+
+/// Release 0.1.0 wrote the fixture: `summarize(0..100)`, with one value in each other field.
+#[test]
+fn a_version_1_summary_is_migrated_whole() {
+    let bytes = [include_bytes!("summary-1.postcard").as_slice(), &[7]].concat();
+    let (summary, next_field): (RunSummary, u8) = postcard::from_bytes(&bytes).unwrap();
+    let mut expected = summarize(0..100);
+    expected.routes.values_mut().for_each(|route| route.stages.clear());
+    expected.add_database_connections(Side::Control, "app@shop", 4);
+    expected.add_uncompared_effect(Side::Candidate, UncomparedKind::UnownedRows, "outbox", 5);
+    expected.schema_changes.insert("added column orders.tip".into());
+    expected.add_image_digest(Side::Candidate, "sha256:01");
+    assert_eq!((summary, next_field), (expected, 7));
+}
+
+#[test]
+fn an_unknown_version_is_refused() {
+    let mut bytes = postcard::to_stdvec(&summarize(0..1)).unwrap();
+    let version_index = postcard::to_stdvec(&u64::MAX).unwrap().len();
+    bytes[version_index] += 1;
+    assert!(postcard::from_bytes::<RunSummary>(&bytes).is_err());
 }
 
 #[test]

@@ -23,7 +23,8 @@ use crate::{
     ShardGaps, ShardHealth, ShardStatus, TimeRange,
 };
 
-const SNAPSHOT_VERSION: u8 = 1;
+/// From version 2, a run's summary has a version of its own.
+const SNAPSHOT_VERSION: u8 = 2;
 
 /// The result of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

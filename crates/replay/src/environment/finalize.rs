@@ -9,7 +9,8 @@ use shadowtee_capture::DropReason;
 use shadowtee_database::ChangeBatch;
 use shadowtee_diff::CallAnswer;
 use shadowtee_verdict::{
-    Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, VerdictKind,
+    Channel, Comparison, Disposition, InconclusiveReason, Side, Suspect, UncomparedKind,
+    VerdictKind,
 };
 
 use super::{AnsweredRequest, ComparedRequest, Environment, Instance, OpenRequest, Settlement};
@@ -82,7 +83,8 @@ impl Environment {
             );
             for row in unattributed {
                 let mut summary = self.context.summary.borrow_mut();
-                summary.add_unattributed_rows(instance.side, &row.table.name, 1);
+                let kind = UncomparedKind::UnownedRows;
+                summary.add_uncompared_effect(instance.side, kind, &row.table.name, 1);
             }
             if caught_up_at.is_some() {
                 return Ok(());
