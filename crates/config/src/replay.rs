@@ -41,6 +41,8 @@ pub struct ReplayConfig {
     /// A live run that falls further behind than this sheds whole sessions.
     #[serde(with = "humantime_serde")]
     pub max_lag: Duration,
+    /// Whether services and their databases see the time of the capture instead of the real time.
+    pub virtual_clock: bool,
     /// `[replay.jwt]`
     pub jwt: JwtConfig,
 }
@@ -92,6 +94,7 @@ impl Default for ReplayConfig {
             call_window: Duration::from_secs(5),
             request_timeout: Duration::from_secs(30),
             max_lag: Duration::from_mins(10),
+            virtual_clock: true,
             jwt: JwtConfig::default(),
         }
     }

@@ -2,10 +2,9 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, date_time_ymd,
 };
 use serde::{Deserialize, Serialize};
-use time::{Duration, OffsetDateTime};
 
 /// A root that is generated for one sandbox. Its key exists only in memory.
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,12 +67,11 @@ fn build_root_parameters() -> CertificateParams {
     parameters
 }
 
-/// The validity starts in the past, so a service whose clock is set back to capture time accepts it.
+/// The validity covers every time that a sandbox's virtual clock can show.
 fn build_parameters(common_name: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, common_name);
-    let now = OffsetDateTime::now_utc();
-    parameters.not_before = now - Duration::days(30);
-    parameters.not_after = now + Duration::days(365);
+    parameters.not_before = date_time_ymd(1970, 1, 1);
+    parameters.not_after = date_time_ymd(2262, 1, 1);
     parameters
 }

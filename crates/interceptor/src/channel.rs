@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::marker::PhantomData;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
@@ -30,7 +31,7 @@ pub(crate) fn open_channel<T>(writer: UnixStream) -> io::Result<(Arc<Sender>, Re
     Ok((
         sender,
         Receiver {
-            socket,
+            inbox: Arc::new(Inbox { socket, has_buffered_frames: AtomicBool::new(false) }),
             buffer: Vec::new(),
             frame_start: 0,
             _writer_task: AbortOnDropHandle::new(task),
@@ -70,6 +71,11 @@ impl Sender {
         queue.frame_count
     }
 
+    /// Whether every queued frame is in the socket.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.queue.lock().frame_count == *self.written_count.borrow()
+    }
+
     /// Waits until the frame with `sequence_number` is in the socket, or the channel is closed.
     pub(crate) async fn wait_until_written(&self, sequence_number: u64) {
         let _ = self.written_count.clone().wait_for(|&count| count >= sequence_number).await;
@@ -104,8 +110,23 @@ async fn write_bytes(mut socket: &UnixStream, bytes: &[u8]) -> io::Result<()> {
     writer.write_all(&bytes[written_count..]).await
 }
 
-pub(crate) struct Receiver<T> {
+/// The part of a [`Receiver`] that other tasks may inspect.
+pub(crate) struct Inbox {
     socket: pipe::Receiver,
+    /// Set from a read until `receive` is called with no complete frame left.
+    has_buffered_frames: AtomicBool,
+}
+
+impl Inbox {
+    /// Whether the receiver's owner has taken every frame and has asked for the next.
+    pub(crate) fn is_empty(&self) -> bool {
+        rustix::io::ioctl_fionread(&self.socket) == Ok(0)
+            && !self.has_buffered_frames.load(Ordering::SeqCst)
+    }
+}
+
+pub(crate) struct Receiver<T> {
+    pub(crate) inbox: Arc<Inbox>,
     buffer: Vec<u8>,
     /// The index in `buffer` of the next frame.
     frame_start: usize,
@@ -137,9 +158,12 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// Appends to `buffer`. A short read has emptied the socket, so no second one has to find that out.
     async fn read_bytes(&mut self) -> io::Result<()> {
-        self.socket.readable().await?;
-        let result = self.socket.try_io(|| {
-            match rustix::io::read(&self.socket, spare_capacity(&mut self.buffer))? {
+        let Inbox { socket, has_buffered_frames } = &*self.inbox;
+        has_buffered_frames.store(false, Ordering::SeqCst);
+        socket.readable().await?;
+        has_buffered_frames.store(true, Ordering::SeqCst);
+        let result = socket.try_io(|| {
+            match rustix::io::read(socket, spare_capacity(&mut self.buffer))? {
                 0 => Err(io::ErrorKind::UnexpectedEof.into()),
                 _ if self.buffer.len() == self.buffer.capacity() => Ok(()),
                 // Reporting `WouldBlock` clears the readiness.

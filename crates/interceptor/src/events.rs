@@ -3,13 +3,14 @@
 use std::io;
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request};
 
-use crate::channel::{Receiver, Sender, open_channel};
+use crate::channel::{Inbox, Receiver, Sender, open_channel};
 use crate::protocol::{Reply, ServerMessage, WireContext, WireDelay, read_monotonic_clock};
 use crate::{Refusal, RefusalReason, UndeclaredNames};
 
@@ -58,7 +59,7 @@ pub struct PendingCall {
 /// Answers one call. Dropping it refuses the call with [`RefusalReason::NoRecording`].
 pub struct Responder {
     call_id: u64,
-    sender: Option<Arc<Sender>>,
+    replies: Option<Arc<Replies>>,
 }
 
 impl Responder {
@@ -80,8 +81,9 @@ impl Responder {
     }
 
     fn send_reply(&mut self, reply: Reply<&Outcome>) {
-        if let Some(sender) = self.sender.take() {
-            sender.send(&(self.call_id, reply));
+        if let Some(replies) = self.replies.take() {
+            replies.sender.send(&(self.call_id, reply));
+            replies.unanswered_count.fetch_sub(1, Ordering::SeqCst);
         }
     }
 }
@@ -95,6 +97,31 @@ impl Drop for Responder {
 impl std::fmt::Debug for Responder {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_tuple("Responder").field(&self.call_id).finish()
+    }
+}
+
+struct Replies {
+    sender: Arc<Sender>,
+    unanswered_count: AtomicUsize,
+}
+
+/// The events and answers that are on their way between the server and the worker.
+#[derive(Clone)]
+pub struct EventBacklog {
+    inbox: Weak<Inbox>,
+    replies: Arc<Replies>,
+}
+
+impl EventBacklog {
+    /// Whether every event has been handled and every answer has been sent, or the
+    /// [`InterceptorEvents`] has been dropped.
+    pub fn is_empty(&self) -> bool {
+        // The checks follow a call's path, so a call that advances meanwhile is still seen.
+        self.inbox.upgrade().is_none_or(|inbox| {
+            inbox.is_empty()
+                && self.replies.unanswered_count.load(Ordering::SeqCst) == 0
+                && self.replies.sender.is_flushed()
+        })
     }
 }
 
@@ -150,7 +177,7 @@ impl DelayLog {
 /// Calls stall while nothing polls it. Once it is dropped, the server refuses every call that no
 /// stub answers.
 pub struct InterceptorEvents {
-    sender: Arc<Sender>,
+    replies: Arc<Replies>,
     receiver: Receiver<ServerMessage>,
     undeclared_names: Arc<Mutex<UndeclaredNames>>,
     delay_log: Arc<Mutex<DelayLog>>,
@@ -165,12 +192,18 @@ impl InterceptorEvents {
     ) -> io::Result<Self> {
         let (sender, receiver) = open_channel(stream)?;
         let delay_log = DelayLog { delays: Vec::new(), complete_through: Instant::now() };
-        Ok(Self { sender, receiver, undeclared_names, delay_log: Arc::new(Mutex::new(delay_log)) })
+        let replies = Arc::new(Replies { sender, unanswered_count: AtomicUsize::new(0) });
+        Ok(Self { replies, receiver, undeclared_names, delay_log: Arc::new(Mutex::new(delay_log)) })
     }
 
     /// Returns the log that [`receive`](Self::receive) keeps current.
     pub fn get_delay_log(&self) -> Arc<Mutex<DelayLog>> {
         self.delay_log.clone()
+    }
+
+    /// Returns a view of the unhandled events and unanswered calls.
+    pub fn get_backlog(&self) -> EventBacklog {
+        EventBacklog { inbox: Arc::downgrade(&self.receiver.inbox), replies: self.replies.clone() }
     }
 
     /// Returns the next event, or `None` if the server has ended. Cancel safe.
@@ -180,7 +213,8 @@ impl InterceptorEvents {
         loop {
             return Some(match self.receiver.receive().await? {
                 ServerMessage::Call { call_id, request, context } => {
-                    let responder = Responder { call_id, sender: Some(self.sender.clone()) };
+                    self.replies.unanswered_count.fetch_add(1, Ordering::SeqCst);
+                    let responder = Responder { call_id, replies: Some(self.replies.clone()) };
                     let context = to_context(context);
                     InterceptorEvent::Call(PendingCall { request, context, responder })
                 }

@@ -12,6 +12,7 @@ use crate::cgroup::Cgroup;
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::filesystem::Filesystem;
 use crate::helpers::Helper;
+use crate::idle::ProcessTree;
 use crate::image::Image;
 use crate::namespace::Namespace;
 use crate::spawner::{run_blocking, spawn_helper};
@@ -31,6 +32,7 @@ pub(crate) struct LaunchRequest {
     pub(crate) working_directory: PathBuf,
     pub(crate) filesystem: Filesystem,
     pub(crate) limits: Option<ResourceLimits>,
+    pub(crate) has_virtual_clock: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +64,7 @@ impl Launch {
                 working_directory: "/".into(),
                 filesystem: Filesystem::for_helper(&namespace.spec.hidden_paths, &mounts)?,
                 limits: None,
+                has_virtual_clock: helper == Helper::Probe && namespace.clock.is_some(),
             };
             Ok(Self { namespace, request: Arc::new(request), image: None })
         })
@@ -95,6 +98,7 @@ impl Launch {
             working_directory: working_directory.unwrap_or_else(|| "/".into()),
             filesystem,
             limits: spec.limits,
+            has_virtual_clock: namespace.clock.is_some(),
         };
         Ok(Self { namespace, request: Arc::new(request), image: image.map(Arc::new) })
     }
@@ -117,13 +121,22 @@ impl Launch {
         let cgroup = self.request.limits.map_or(Ok(None), Cgroup::create)?;
         let cgroup_files = cgroup.as_ref().map(Cgroup::open_files).transpose();
         let files = cgroup_files.describe("open a cgroup")?.into_iter().flatten().chain(stdin);
-        let descriptors = self.namespace.descriptors.iter().cloned().chain(files.map(Arc::new));
-        let ((), mut descriptors) =
+        let clock = self.namespace.clock.as_ref().filter(|_| self.request.has_virtual_clock);
+        let descriptors = (self.namespace.descriptors.iter())
+            .chain(clock.map(|clock| &clock.descriptor))
+            .cloned()
+            .chain(files.map(Arc::new));
+        let ((), descriptors) =
             control.call((self.request.clone(), cgroup.is_some()), descriptors.collect()).await?;
+        let mut descriptors = descriptors.into_iter();
+        let proc_directory = descriptors.next().ok_or("the launcher sent no /proc");
+        let tree =
+            ProcessTree::new(proc_directory.describe("watch a process tree")?, clock.is_some());
         Ok(Process {
             launcher,
             stdin: None,
-            fuse_device: descriptors.pop(),
+            fuse_device: descriptors.next(),
+            _tree: self.namespace.idle_monitor.add_tree(tree),
             _image: self.image.clone(),
             _cgroup: cgroup,
         })

@@ -10,10 +10,12 @@
 //! This crate knows neither the masking key nor production's network.
 
 mod cgroup;
+mod clock;
 mod control;
 mod error;
 mod filesystem;
 pub mod helpers;
+mod idle;
 mod image;
 mod launch;
 mod logs;

@@ -1,9 +1,11 @@
 //! The worker's handle on a network namespace and on the holder process inside it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use shadowtee_interceptor::{CertificateAuthority, UndeclaredNames};
@@ -11,8 +13,10 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Child;
 
 use crate::SandboxSpec;
+use crate::clock::VirtualClock;
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::helpers::{Helper, HolderRequest};
+use crate::idle::IdleMonitor;
 use crate::network_plan::NetworkPlan;
 use crate::refusals::{KernelRefusal, RefusalCounters};
 use crate::spawner::{ControlSocket, spawn_helper};
@@ -24,10 +28,14 @@ pub(crate) struct Namespace {
     /// The user namespace, then the network namespace.
     pub(crate) descriptors: Vec<Arc<OwnedFd>>,
     pub(crate) undeclared_names: Arc<Mutex<UndeclaredNames>>,
+    pub(crate) clock: Option<VirtualClock>,
+    pub(crate) idle_monitor: IdleMonitor,
     holder: ControlSocket,
     /// Unconnected sockets that the holder created, for IPv4 and for IPv6.
     spare_sockets: [Mutex<Vec<OwnedFd>>; 2],
     reported_counters: tokio::sync::Mutex<RefusalCounters>,
+    /// The totals that have been reported, by port.
+    reported_traffic: tokio::sync::Mutex<BTreeMap<u16, u64>>,
 }
 
 impl Namespace {
@@ -36,8 +44,12 @@ impl Namespace {
         let plan = NetworkPlan::new(&spec)?;
         spec.helper_program = make_absolute(&spec.helper_program)?;
         let authority = CertificateAuthority::generate().describe("generate the sandbox's CA")?;
+        let clock = spec.clock_start.map(VirtualClock::create).transpose()?;
+        let counted_ports: Vec<_> =
+            spec.egress.services.values().map(|service| service.port).collect();
         let (holder_process, holder) = spawn_helper(&spec.helper_program, Helper::Holder).await?;
-        let ((), mut descriptors) = holder.call(plan.routes.clone(), Vec::new()).await?;
+        let ((), mut descriptors) =
+            holder.call((plan.routes.clone(), counted_ports), Vec::new()).await?;
         let listeners = descriptors.split_off(2);
         let namespace = Self {
             spec,
@@ -45,11 +57,18 @@ impl Namespace {
             authority,
             descriptors: descriptors.into_iter().map(Arc::new).collect(),
             undeclared_names: Arc::default(),
+            clock,
+            idle_monitor: IdleMonitor::default(),
             holder,
             spare_sockets: Default::default(),
             reported_counters: Default::default(),
+            reported_traffic: Default::default(),
         };
         Ok((namespace, holder_process, listeners))
+    }
+
+    pub(crate) fn read_clock(&self) -> SystemTime {
+        self.clock.as_ref().map_or_else(SystemTime::now, VirtualClock::read_time)
     }
 
     pub(crate) async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
@@ -76,6 +95,24 @@ impl Namespace {
         let refusals = counters.subtract(&reported_counters, get_endpoint);
         *reported_counters = counters;
         Ok(refusals)
+    }
+
+    pub(crate) async fn take_service_traffic(&self) -> Result<Vec<(String, u64)>> {
+        if self.spec.egress.services.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut reported_totals = self.reported_traffic.lock().await;
+        let (totals, _): (BTreeMap<u16, u64>, _) =
+            self.holder.call(HolderRequest::ReadTraffic, Vec::new()).await?;
+        let mut traffic = Vec::new();
+        for (name, service) in &self.spec.egress.services {
+            let total = totals.get(&service.port).copied().unwrap_or(0);
+            let reported_total = reported_totals.entry(service.port).or_default();
+            if total > *reported_total {
+                traffic.push((name.clone(), total - std::mem::replace(reported_total, total)));
+            }
+        }
+        Ok(traffic)
     }
 }
 

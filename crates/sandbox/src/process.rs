@@ -13,6 +13,7 @@ use tokio::process::{Child, ChildStderr, ChildStdout};
 use crate::SandboxError;
 use crate::cgroup::Cgroup;
 use crate::helpers::{FORWARDED_SIGNALS, KILL_REQUEST_SIGNAL};
+use crate::idle::SharedTree;
 use crate::image::Image;
 
 const MAX_HELPER_OUTPUT_BYTES: u64 = 8192;
@@ -26,6 +27,7 @@ pub struct Process {
     pub(crate) launcher: Child,
     pub(crate) stdin: Option<pipe::Sender>,
     pub(crate) fuse_device: Option<OwnedFd>,
+    pub(crate) _tree: SharedTree,
     pub(crate) _image: Option<Arc<Image>>,
     pub(crate) _cgroup: Option<Cgroup>,
 }

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shadowtee_interceptor::server::Settings;
-use shadowtee_interceptor::{Delay, DelayLog, InterceptorEvents, ServerCertificate};
+use shadowtee_interceptor::{Delay, DelayLog, EventBacklog, InterceptorEvents, ServerCertificate};
 use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::sync::watch;
@@ -35,6 +35,7 @@ pub struct Sandbox {
     pub(crate) namespace: Arc<Namespace>,
     failure: watch::Receiver<Option<String>>,
     delay_log: Arc<Mutex<DelayLog>>,
+    event_backlog: EventBacklog,
     _monitor: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -71,6 +72,7 @@ impl Sandbox {
             namespace,
             failure,
             delay_log: events.get_delay_log(),
+            event_backlog: events.get_backlog(),
             _monitor: Arc::new(AbortOnDropHandle::new(monitor)),
         };
         Ok((sandbox, events))
@@ -107,6 +109,38 @@ impl Sandbox {
     /// Returns what the kernel has refused since the last call. It costs a few milliseconds.
     pub async fn take_kernel_refusals(&self) -> Result<Vec<KernelRefusal>> {
         self.namespace.take_kernel_refusals().await
+    }
+
+    /// Returns the name of each `egress.service` to which sandboxed processes have sent data since the
+    /// last call, with the payload bytes. It costs a few milliseconds if there is such a service.
+    pub async fn take_service_traffic(&self) -> Result<Vec<(String, u64)>> {
+        self.namespace.take_service_traffic().await
+    }
+
+    /// Sets the wall clock of every process except the interceptor. It reads `time` now, runs at real
+    /// speed and stops at `ceiling`. It may step backward. Both are clamped to the years 1970 to 2255.
+    /// Has no effect without [`SandboxSpec::clock_start`].
+    pub fn set_clock(&self, time: SystemTime, ceiling: Option<SystemTime>) {
+        if let Some(clock) = &self.namespace.clock {
+            clock.set_time(time, ceiling);
+        }
+    }
+
+    /// Returns the time that sandboxed processes see.
+    pub fn read_clock(&self) -> SystemTime {
+        self.namespace.read_clock()
+    }
+
+    /// Waits until every thread of every process in the sandbox is asleep, the interceptor's included,
+    /// and each [`InterceptorEvents`] event has been received and answered. Returns false after
+    /// `timeout`; a zero timeout checks once. A thread that waits for a timer is asleep.
+    ///
+    /// The events must be polled meanwhile, or have been dropped. Cancel safe.
+    pub async fn wait_until_idle(&self, timeout: Duration) -> bool {
+        self.namespace
+            .idle_monitor
+            .wait_until_idle(timeout, || !self.event_backlog.is_empty())
+            .await
     }
 
     /// Returns the times at which a client had to wait for the interceptor or for its events to be

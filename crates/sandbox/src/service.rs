@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use http_body_util::Empty;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use shadowtee_config::ServiceConfig;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -32,7 +33,8 @@ const ERROR_LINE_COUNT: usize = 20;
 pub struct ServiceStatus {
     /// Whether the current process has passed its readiness probe and is still running.
     pub is_ready: bool,
-    /// How often the process has ended since it first became ready, with any status.
+    /// How often the process has ended since it first became ready, with any status. A
+    /// [`restart`](Service::restart) does not count.
     pub crash_count: u64,
     /// The status of the last crash.
     pub last_exit: Option<ExitStatus>,
@@ -42,11 +44,18 @@ pub struct ServiceStatus {
 pub struct Service {
     namespace: Arc<Namespace>,
     address: SocketAddr,
-    status: watch::Receiver<ServiceStatus>,
+    state: Arc<SharedState>,
     logs: LogBuffer,
     image_digest: Option<String>,
     stop_token: CancellationToken,
     supervisor_task: AbortOnDropHandle<()>,
+}
+
+/// What a [`Service`] shares with its supervisor.
+struct SharedState {
+    status: watch::Sender<ServiceStatus>,
+    /// Cancelled to kill the current instance. `is_ready` is only set under its lock.
+    restart_token: Mutex<CancellationToken>,
 }
 
 impl Service {
@@ -73,15 +82,17 @@ impl Service {
         let (address, logs) = (supervisor.address, supervisor.logs.clone());
         let mut instance = supervisor.spawn_instance(&supervisor.launch).await?;
         supervisor.wait_until_ready(&mut instance).await?;
-        let (status_sender, status) =
-            watch::channel(ServiceStatus { is_ready: true, ..Default::default() });
+        let state = Arc::new(SharedState {
+            status: watch::Sender::new(ServiceStatus { is_ready: true, ..Default::default() }),
+            restart_token: Mutex::default(),
+        });
         let (image_digest, stop_token) =
             (supervisor.launch.get_image_digest(), CancellationToken::new());
-        let task = tokio::spawn(supervisor.supervise(instance, status_sender, stop_token.clone()));
+        let task = tokio::spawn(supervisor.supervise(instance, state.clone(), stop_token.clone()));
         Ok(Self {
             namespace,
             address,
-            status,
+            state,
             logs,
             image_digest,
             stop_token,
@@ -97,12 +108,12 @@ impl Service {
     /// Returns the current state. A connection breaks a few milliseconds before the crash that broke
     /// it appears here.
     pub fn get_status(&self) -> ServiceStatus {
-        *self.status.borrow()
+        *self.state.status.borrow()
     }
 
     /// Returns a receiver of state changes.
     pub fn subscribe(&self) -> watch::Receiver<ServiceStatus> {
-        self.status.clone()
+        self.state.status.subscribe()
     }
 
     /// Waits until the service is ready, which is never if every restart fails.
@@ -118,6 +129,14 @@ impl Service {
     /// Returns the output since the last call, at most 256 KiB.
     pub fn take_log_lines(&self) -> LogLines {
         self.logs.take_lines()
+    }
+
+    /// Kills the service's processes and starts the command again, without the migration. The service is
+    /// not ready from this call until a process that started after it is.
+    pub fn restart(&self) {
+        let restart_token = self.state.restart_token.lock();
+        restart_token.cancel();
+        self.state.status.send_modify(|status| status.is_ready = false);
     }
 
     /// Kills the service and waits until its processes have ended.
@@ -251,42 +270,49 @@ impl Supervisor {
     async fn supervise(
         self,
         mut instance: Instance,
-        status: watch::Sender<ServiceStatus>,
+        state: Arc<SharedState>,
         stop_token: CancellationToken,
     ) {
-        stop_token.run_until_cancelled(self.restart_after_crashes(&mut instance, &status)).await;
+        stop_token.run_until_cancelled(self.restart_after_crashes(&mut instance, &state)).await;
         instance.finish().await;
     }
 
-    async fn restart_after_crashes(
-        &self,
-        instance: &mut Instance,
-        status: &watch::Sender<ServiceStatus>,
-    ) {
+    async fn restart_after_crashes(&self, instance: &mut Instance, state: &SharedState) {
         let mut restart_delay = MIN_RESTART_DELAY;
+        let mut restart_token = state.restart_token.lock().clone();
         loop {
-            let last_exit = instance.process.wait().await.ok();
-            status.send_modify(|status| {
-                *status = ServiceStatus {
-                    is_ready: false,
-                    crash_count: status.crash_count + 1,
-                    last_exit,
-                };
-            });
+            let exit = restart_token.run_until_cancelled(instance.process.wait()).await;
+            let mut has_failed = exit.is_some();
+            if let Some(exit) = exit {
+                state.status.send_modify(|status| {
+                    let crash_count = status.crash_count + 1;
+                    *status = ServiceStatus { is_ready: false, crash_count, last_exit: exit.ok() };
+                });
+            }
             instance.finish().await;
             *instance = loop {
-                sleep(restart_delay).await;
-                restart_delay = (restart_delay * 2).min(MAX_RESTART_DELAY);
+                if has_failed {
+                    sleep(restart_delay).await;
+                    restart_delay = (restart_delay * 2).min(MAX_RESTART_DELAY);
+                }
+                restart_token = CancellationToken::new();
+                *state.restart_token.lock() = restart_token.clone();
                 match self.spawn_instance(&self.launch).await {
                     Ok(instance) => break instance,
                     Err(error) => tracing::warn!(%error, "cannot restart a sandboxed service"),
                 }
+                has_failed = true;
             };
-            if self.wait_until_ready(instance).await.is_ok() {
-                restart_delay = MIN_RESTART_DELAY;
-                status.send_modify(|status| status.is_ready = true);
-            } else {
-                instance.finish().await;
+            match restart_token.run_until_cancelled(self.wait_until_ready(instance)).await {
+                Some(Ok(())) => {
+                    restart_delay = MIN_RESTART_DELAY;
+                    let restart_token = state.restart_token.lock();
+                    state
+                        .status
+                        .send_modify(|status| status.is_ready = !restart_token.is_cancelled());
+                }
+                Some(Err(_)) => instance.finish().await,
+                None => {}
             }
         }
     }

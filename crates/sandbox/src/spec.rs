@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_config::{Config, EgressConfig, ResourceLimits, ServiceConfig};
@@ -24,6 +25,9 @@ pub struct SandboxSpec {
     pub hidden_paths: Vec<PathBuf>,
     /// Where images are unpacked and kept. Default: a temporary directory for each process.
     pub image_directory: Option<PathBuf>,
+    /// The time at which the sandbox's virtual wall clock starts. Without it, processes see the real
+    /// clock and are not traced.
+    pub clock_start: Option<SystemTime>,
 }
 
 impl Default for SandboxSpec {
@@ -35,6 +39,7 @@ impl Default for SandboxSpec {
             service: None,
             hidden_paths: Vec::new(),
             image_directory: None,
+            clock_start: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Seek};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -11,6 +11,7 @@ use std::process::Command;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
+use seccompiler::BpfProgram;
 
 use super::staging::Bindings;
 use super::{Helper, find_program, seccomp};
@@ -42,6 +43,16 @@ pub(super) struct Bubblewrap {
     helper_binary: Option<File>,
 }
 
+/// What a tree on the virtual clock needs.
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+pub(super) struct TracingFiles {
+    /// bubblewrap's reaper keeps it open, and each new program maps it through `/proc/1/fd`.
+    pub(super) clock_page: OwnedFd,
+    /// bubblewrap does nothing until this pipe's other end is closed.
+    pub(super) start_pipe: OwnedFd,
+    pub(super) filter: BpfProgram,
+}
+
 impl Bubblewrap {
     /// Call it before giving up root and before creating the PID namespace.
     pub(super) fn new(request: &LaunchRequest) -> Result<Self> {
@@ -62,6 +73,7 @@ impl Bubblewrap {
         self,
         request: &LaunchRequest,
         bindings: &Bindings,
+        tracing_files: Option<TracingFiles>,
     ) -> Result<(Command, Vec<File>)> {
         let mut options = Options::default();
         let inner_id = INNER_ID.to_string();
@@ -83,7 +95,16 @@ impl Bubblewrap {
             options.add(["--setenv", name, value]);
         }
         let mut files = Vec::new();
-        for filter in seccomp::build_filters(request).describe("compile the seccomp filters")? {
+        let mut filters =
+            seccomp::build_filters(request).describe("compile the seccomp filters")?;
+        let mut command = Command::new(self.program);
+        if let Some(TracingFiles { clock_page, start_pipe, filter }) = tracing_files {
+            command.arg("--args").arg(start_pipe.as_raw_fd().to_string());
+            options.add(["--sync-fd", &clock_page.as_raw_fd().to_string()]);
+            files.extend([clock_page, start_pipe].map(File::from));
+            filters.push(filter);
+        }
+        for filter in filters.iter().map(seccomp::encode_filter) {
             let file = create_memory_file(&filter[..]).describe("store a seccomp filter")?;
             options.add(["--add-seccomp-fd", &file.as_raw_fd().to_string()]);
             files.push(file);
@@ -97,7 +118,6 @@ impl Bubblewrap {
         // Options go through a file, so that `ps` shows no environment.
         let options_file =
             create_memory_file(&options.encoded[..]).describe("store bwrap's options")?;
-        let mut command = Command::new(self.program);
         command.env_clear().arg("--args").arg(options_file.as_raw_fd().to_string());
         files.push(options_file);
         match &request.program {
@@ -153,7 +173,7 @@ fn check_version(program: &std::path::Path) -> Result<()> {
 
 /// A descriptor still works after the binary is replaced on disk, and needs no access to its
 /// directory. A binary that only its owner may execute is copied.
-fn open_own_binary() -> io::Result<File> {
+pub(super) fn open_own_binary() -> io::Result<File> {
     let binary = File::open("/proc/self/exe")?;
     let metadata = binary.metadata()?;
     if metadata.uid() == get_sandbox_user().uid || metadata.mode() & 0o005 == 0o005 {

@@ -18,19 +18,21 @@ const USER_NAMESPACE_FIX: &str = "The sandbox needs unprivileged user namespaces
     to 1; on Ubuntu 24.04 or later, give the shadowtee binary an AppArmor profile with `userns,`; in \
     a container, use a seccomp profile that allows unshare and mount";
 
-/// A request after the first one, which is [`Routes`].
+/// A request after the first one, which is [`Routes`] and the ports whose traffic is counted.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum HolderRequest {
     /// Replies with unconnected, non-blocking TCP sockets.
     CreateSockets { is_ipv6: bool },
     /// Replies with `RefusalCounters`.
     ReadCounters,
+    /// Replies with the payload bytes that sandboxed processes have sent to each counted port.
+    ReadTraffic,
 }
 
 pub(super) fn run_holder(worker: &WorkerSocket) -> Result<ExitCode> {
-    let (routes, _) = worker.receive_request()?;
-    let descriptors =
-        create_namespaces(worker, &routes).map_err(|error| worker.send_error(error))?;
+    let ((routes, counted_ports), _) = worker.receive_request::<(Routes, Vec<u16>)>()?;
+    let descriptors = create_namespaces(worker, &routes, &counted_ports)
+        .map_err(|error| worker.send_error(error))?;
     worker.send_reply((), &descriptors)?;
     // If the interceptor dies, its listeners must close.
     drop(descriptors);
@@ -41,6 +43,9 @@ pub(super) fn run_holder(worker: &WorkerSocket) -> Result<ExitCode> {
             HolderRequest::ReadCounters => {
                 ruleset::read_counters().and_then(|counters| worker.send_reply(counters, &[]))
             }
+            HolderRequest::ReadTraffic => {
+                ruleset::read_traffic().and_then(|traffic| worker.send_reply(traffic, &[]))
+            }
         };
         if let Err(error) = result {
             worker.send_error(error);
@@ -50,7 +55,11 @@ pub(super) fn run_holder(worker: &WorkerSocket) -> Result<ExitCode> {
 }
 
 /// Returns the user namespace, the network namespace and the interceptor's sockets.
-fn create_namespaces(worker: &WorkerSocket, routes: &Routes) -> Result<Vec<OwnedFd>> {
+fn create_namespaces(
+    worker: &WorkerSocket,
+    routes: &Routes,
+    counted_ports: &[u16],
+) -> Result<Vec<OwnedFd>> {
     let user = get_sandbox_user();
     privileges::drop_root()?;
     privileges::reclaim_proc_files()?;
@@ -61,7 +70,7 @@ fn create_namespaces(worker: &WorkerSocket, routes: &Routes) -> Result<Vec<Owned
         .describe_with_fix("create a user and a network namespace", USER_NAMESPACE_FIX)?;
     privileges::bind_to_worker(worker)?;
     let has_ipv6 = network::configure_loopback(routes)?;
-    ruleset::install_ruleset(routes, has_ipv6)?;
+    ruleset::install_ruleset(routes, counted_ports, has_ipv6)?;
     let mut descriptors = Vec::new();
     for path in ["/proc/self/ns/user", "/proc/self/ns/net"] {
         descriptors.push(File::open(path).describe(format_args!("open {path}"))?.into());

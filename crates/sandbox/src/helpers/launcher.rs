@@ -1,7 +1,10 @@
 //! Enters a sandbox's network namespace, prepares a root directory, and starts bubblewrap in it.
 
-use std::os::fd::{AsFd, OwnedFd};
-use std::process::{ExitCode, Stdio};
+use std::fs::File;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode, Stdio};
 
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{PidfdFlags, Resource, Rlimit, getpid, getrlimit, pidfd_open, setrlimit};
@@ -11,10 +14,11 @@ use rustix::thread::{
 };
 use shadowtee_config::ResourceLimits;
 
-use super::bubblewrap::Bubblewrap;
+use super::bubblewrap::{Bubblewrap, open_own_binary};
 use super::host_trees::HostTrees;
 use super::supervisor::Supervisor;
-use super::{WorkerSocket, build_runtime, privileges, staging, syscalls};
+use super::{Helper, WorkerSocket, build_runtime, privileges, staging, syscalls};
+use crate::control::{HelperReply, receive_message, send_message};
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::launch::LaunchRequest;
 
@@ -27,30 +31,48 @@ const MAPPING_ALLOWANCE_BYTES: u64 = 1 << 30;
 pub(super) fn run_launcher(worker: &WorkerSocket) -> Result<ExitCode> {
     let ((request, has_cgroup), descriptors) = worker.receive_request::<(LaunchRequest, bool)>()?;
     build_runtime()?.block_on(async {
-        let (supervisor, fuse_device) = start_process(worker, &request, has_cgroup, descriptors)
-            .map_err(|error| worker.send_error(error))?;
-        worker.send_reply((), fuse_device.as_slice())?;
-        // If the worker closes its copy, the mount must fail instead of hanging.
-        drop(fuse_device);
+        let (supervisor, reply_descriptors) =
+            start_process(worker, &request, has_cgroup, descriptors)
+                .map_err(|error| worker.send_error(error))?;
+        worker.send_reply((), &reply_descriptors)?;
+        // If the worker closes its FUSE device, the mount must fail instead of hanging.
+        drop(reply_descriptors);
         supervisor.run().await
     })
 }
 
+/// The first process of the outer PID namespace.
+enum Init {
+    Bubblewrap(Bubblewrap),
+    /// It starts bubblewrap itself.
+    Tracer {
+        binary: File,
+        clock_page: OwnedFd,
+    },
+}
+
+/// Also returns the outer PID namespace's `/proc`, followed by the FUSE device if there is one.
 fn start_process(
     worker: &WorkerSocket,
     request: &LaunchRequest,
     has_cgroup: bool,
     descriptors: Vec<OwnedFd>,
-) -> Result<(Supervisor, Option<OwnedFd>)> {
+) -> Result<(Supervisor, Vec<OwnedFd>)> {
     let mut descriptors = descriptors.into_iter();
     let (Some(user_namespace), Some(network_namespace)) = (descriptors.next(), descriptors.next())
     else {
         return Err(SandboxError::Setup("the launcher received no namespaces".into()));
     };
+    let init = match request.has_virtual_clock.then(|| descriptors.next()).flatten() {
+        Some(clock_page) => Init::Tracer {
+            binary: open_own_binary().describe("open the shadowtee binary")?,
+            clock_page,
+        },
+        None => Init::Bubblewrap(Bubblewrap::new(request)?),
+    };
     let (cgroup_processes, memory_events) =
         if has_cgroup { (descriptors.next(), descriptors.next()) } else { (None, None) };
     let stdin = descriptors.next();
-    let bubblewrap = Bubblewrap::new(request)?;
     if request.limits.is_some() {
         // When the host runs out of memory, the kernel kills this tree first.
         std::fs::write("/proc/self/oom_score_adj", "1000").describe("raise oom_score_adj")?;
@@ -89,8 +111,43 @@ fn start_process(
     let bindings = staging::stage_filesystem(&request.filesystem, trees, scratch_bytes)?;
     apply_limits(request.limits).describe("apply the resource limits")?;
 
-    let (mut command, _inherited_files) = bubblewrap.build_command(request, &bindings)?;
-    if let Some(limits) = request.limits {
+    let spawn_init = |command| {
+        spawn_init(command, request.limits, cgroup_processes, memory_events.map(Into::into))
+    };
+    let supervisor = match init {
+        Init::Bubblewrap(bubblewrap) => {
+            let (mut command, _inherited_files) =
+                bubblewrap.build_command(request, &bindings, None)?;
+            command.stdin(stdin.map_or_else(Stdio::null, Stdio::from));
+            spawn_init(command)?
+        }
+        Init::Tracer { binary, clock_page } => {
+            let (control, tracer_control) =
+                UnixStream::pair().describe("create the tracer's socket")?;
+            let mut command = Command::new(format!("/proc/self/fd/{}", binary.as_raw_fd()));
+            command.arg0("shadowtee").args(Helper::Tracer.arguments());
+            command.stdin(OwnedFd::from(tracer_control));
+            let supervisor = spawn_init(command)?;
+            let descriptors: Vec<_> =
+                [&clock_page].into_iter().chain(&stdin).map(AsFd::as_fd).collect();
+            let (reply, _) = send_message(&control, &(request, bindings), &descriptors)
+                .and_then(|()| receive_message::<HelperReply<()>>(&control))
+                .describe("start the tracer")?;
+            reply.map_err(SandboxError::Setup)?;
+            supervisor
+        }
+    };
+    let proc_directory = File::open("/proc").describe("open the process tree's /proc")?;
+    Ok((supervisor, [proc_directory.into()].into_iter().chain(fuse_device).collect()))
+}
+
+fn spawn_init(
+    mut command: Command,
+    limits: Option<ResourceLimits>,
+    cgroup_processes: Option<OwnedFd>,
+    memory_events: Option<File>,
+) -> Result<Supervisor> {
+    if let Some(limits) = limits {
         // The supervisor keeps its priority and its CPUs, so that the command cannot starve it.
         let cpus =
             limits.cpu_count.map(select_cpus).transpose().describe("read the CPU affinity")?;
@@ -99,10 +156,10 @@ fn start_process(
     if let Some(cgroup_processes) = cgroup_processes {
         syscalls::start_in_cgroup(&mut command, cgroup_processes);
     }
-    // bubblewrap is PID 1 of an outer namespace, so its death kills the tree at any stage of set-up.
+    // The command is PID 1 of an outer namespace, so its death kills the tree at any stage of set-up.
     let own_pidfd = pidfd_open(getpid(), PidfdFlags::empty()).describe("open a pidfd")?;
-    syscalls::start_as_init(command.stdin(stdin.map_or_else(Stdio::null, Stdio::from)), own_pidfd);
-    Ok((Supervisor::spawn(command, request.limits, memory_events.map(Into::into))?, fuse_device))
+    syscalls::start_as_init(&mut command, own_pidfd);
+    Supervisor::spawn(command, limits, memory_events)
 }
 
 fn apply_limits(limits: Option<ResourceLimits>) -> rustix::io::Result<()> {

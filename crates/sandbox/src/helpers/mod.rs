@@ -15,6 +15,8 @@ mod staging;
 mod supervisor;
 #[allow(unsafe_code)]
 mod syscalls;
+#[cfg(target_arch = "x86_64")]
+mod tracer;
 
 use std::fmt;
 use std::os::fd::{AsFd, OwnedFd};
@@ -46,10 +48,13 @@ pub enum Helper {
     Interceptor,
     /// The self-check's attempts. It runs as a sandboxed process.
     Probe,
+    /// Puts one process tree on the virtual clock.
+    Tracer,
 }
 
 impl Helper {
-    const ALL: [Self; 4] = [Self::Holder, Self::Launcher, Self::Interceptor, Self::Probe];
+    const ALL: [Self; 5] =
+        [Self::Holder, Self::Launcher, Self::Interceptor, Self::Probe, Self::Tracer];
 
     fn name(self) -> &'static str {
         match self {
@@ -57,6 +62,7 @@ impl Helper {
             Self::Launcher => "launcher",
             Self::Interceptor => "interceptor",
             Self::Probe => "probe",
+            Self::Tracer => "tracer",
         }
     }
 
@@ -78,6 +84,10 @@ impl Helper {
             Self::Launcher => launcher::run_launcher(&worker),
             Self::Interceptor => interceptor::run_interceptor(&worker),
             Self::Probe => probe::run_probe(&worker, inherited_descriptors),
+            #[cfg(target_arch = "x86_64")]
+            Self::Tracer => tracer::run_tracer(&worker),
+            #[cfg(not(target_arch = "x86_64"))]
+            Self::Tracer => Err(SandboxError::Setup("the tracer needs x86-64".into())),
         }
     }
 }

@@ -5,7 +5,9 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 
-use rtnetlink::packet_route::route::{RouteMessage, RouteProtocol, RouteScope, RouteType};
+use rtnetlink::packet_route::route::{
+    RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
+};
 use rtnetlink::{AddressMessageBuilder, Handle, LinkUnspec, RouteMessageBuilder};
 use shadowtee_interceptor::DECLARED_NETWORK;
 use socket2::{Domain, Socket, Type};
@@ -51,26 +53,33 @@ async fn add_local_routes(handle: &Handle, has_ipv6: bool) -> Result<(), rtnetli
     let address = AddressMessageBuilder::<Ipv4Addr>::new().address(DECLARED_NETWORK, 32);
     handle.address().add(address.ifindex(LOOPBACK_INDEX).build()).execute().await?;
     // The fixed source lets servers that trust only loopback clients, such as Redis, accept them.
-    let mut routes = vec![build_local_route(
-        RouteMessageBuilder::<Ipv4Addr>::new().pref_source(Ipv4Addr::LOCALHOST),
-    )];
+    let builder = || RouteMessageBuilder::<Ipv4Addr>::new().pref_source(Ipv4Addr::LOCALHOST);
+    let mut routes = vec![
+        build_local_route(builder()),
+        // These replace the kernel's own routes, which delay acknowledgements.
+        build_local_route(builder().destination_prefix(Ipv4Addr::new(127, 0, 0, 0), 8)),
+        build_local_route(builder().destination_prefix(Ipv4Addr::LOCALHOST, 32)),
+    ];
     if has_ipv6 {
         routes.push(build_local_route(RouteMessageBuilder::<Ipv6Addr>::new()));
     }
     for route in routes {
-        handle.route().add(route).execute().await?;
+        handle.route().replace(route).execute().await?;
     }
     Ok(())
 }
 
+/// With delayed acknowledgements, Nagle's algorithm would hold data for 40 ms while every thread sleeps.
 fn build_local_route<T>(builder: RouteMessageBuilder<T>) -> RouteMessage {
-    builder
+    let mut route = builder
         .output_interface(LOOPBACK_INDEX)
         .table_id(LOCAL_ROUTING_TABLE)
         .kind(RouteType::Local)
         .scope(RouteScope::Host)
         .protocol(RouteProtocol::Static)
-        .build()
+        .build();
+    route.attributes.push(RouteAttribute::Metrics(vec![RouteMetric::QuickAck(1)]));
+    route
 }
 
 /// Returns the DNS socket, the DNS listener and the transparent listeners.

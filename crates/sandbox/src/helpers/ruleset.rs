@@ -1,6 +1,7 @@
 //! The nftables rules that steer and count. They are not what confines: there is no interface to
 //! leave by.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::io;
 use std::net::SocketAddr;
@@ -27,10 +28,21 @@ const LOG_GROUP: u16 = 1;
 const LOGGED_PACKETS_PER_SECOND: u32 = 1000;
 /// Enough for the IP header and the ports.
 const LOGGED_PACKET_BYTES: u32 = 64;
+/// The name, selector and key of each set, and the bytes of its packets' headers other than TCP's.
+const TRAFFIC_SETS: [(&str, &str, &str, u64); 4] = [
+    ("tcp4", "ip daddr 127.0.0.0/8 tcp", "tcp dport . tcp doff", 20),
+    ("tcp6", "ip6 daddr ::1 tcp", "tcp dport . tcp doff", 40),
+    ("udp4", "ip daddr 127.0.0.0/8 udp", "udp dport", 28),
+    ("udp6", "ip6 daddr ::1 udp", "udp dport", 48),
+];
 const MODULE_FIX: &str = "Load the kernel modules nf_tables, nft_socket, nft_tproxy, nft_reject_inet, \
     nft_limit, nft_log, nft_objref, nfnetlink_log, nft_chain_nat and nft_nat";
 
-pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
+pub(super) fn install_ruleset(
+    routes: &Routes,
+    counted_ports: &[u16],
+    has_ipv6: bool,
+) -> Result<()> {
     let pass_capability_to_children = || {
         let mut sets = capabilities(None)?;
         sets.inheritable = CapabilitySet::NET_ADMIN;
@@ -38,7 +50,8 @@ pub(super) fn install_ruleset(routes: &Routes, has_ipv6: bool) -> Result<()> {
         configure_capability_in_ambient_set(CapabilitySet::NET_ADMIN, true)
     };
     pass_capability_to_children().describe("pass CAP_NET_ADMIN to nft")?;
-    let output = run_nft(&["--file", "-"], &build_ruleset(routes, has_ipv6))?;
+    let ruleset = build_ruleset(routes, has_ipv6) + &build_traffic_table(counted_ports);
+    let output = run_nft(&["--file", "-"], &ruleset)?;
     output.map(drop).describe_with_fix("install the sandbox's nftables rules", MODULE_FIX)
 }
 
@@ -144,11 +157,68 @@ fn build_ruleset(routes: &Routes, has_ipv6: bool) -> String {
     )
 }
 
+/// Counts whole packets, by port and header length, so that the payload can be computed. The
+/// destination has already been translated from the service's other addresses.
+fn build_traffic_table(ports: &[u16]) -> String {
+    if ports.is_empty() {
+        return String::new();
+    }
+    let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
+    let (mut sets, mut rules) = (String::new(), String::new());
+    for (name, selector, key, _) in TRAFFIC_SETS {
+        let _ =
+            writeln!(sets, "set {name} {{ typeof {key}; flags dynamic; size 65535; counter; }}");
+        let _ = writeln!(rules, "{selector} dport {{ {ports} }} update @{name} {{ {key} }}");
+    }
+    format!(
+        "table inet traffic {{
+            {sets}
+            chain input {{
+                type filter hook input priority 0;
+                meta mark {WORKER_MARK} accept
+                {rules}
+            }}
+        }}\n"
+    )
+}
+
+fn list_table(name: &str) -> Result<Value> {
+    let output = run_nft(&["--json", "list", "table", "inet", name], "")?;
+    (output.and_then(|output| Ok(serde_json::from_slice(&output)?)))
+        .describe(format_args!("read the counters of the table {name}"))
+}
+
+/// Returns the payload bytes by destination port.
+pub(super) fn read_traffic() -> Result<BTreeMap<u16, u64>> {
+    let (listing, mut totals) = (list_table("traffic")?, BTreeMap::new());
+    for set in listing["nftables"].as_array().into_iter().flatten().map(|object| &object["set"]) {
+        let Some((.., header_bytes)) = TRAFFIC_SETS.iter().find(|other| set["name"] == other.0)
+        else {
+            continue;
+        };
+        for element in set["elem"].as_array().into_iter().flatten() {
+            let (port, payload_bytes) = parse_traffic_element(&element["elem"], *header_bytes)
+                .ok_or_else(|| format!("unexpected element {element}"))
+                .describe("read the traffic counters")?;
+            *totals.entry(port).or_default() += payload_bytes;
+        }
+    }
+    Ok(totals)
+}
+
+fn parse_traffic_element(element: &Value, fixed_header_bytes: u64) -> Option<(u16, u64)> {
+    let (port, tcp_header_bytes) = match element["val"]["concat"].as_array().map(Vec::as_slice) {
+        Some([port, word_count]) => (port, 4 * word_count.as_u64()?),
+        _ => (&element["val"], 0),
+    };
+    let counter = &element["counter"];
+    let header_bytes = counter["packets"].as_u64()? * (fixed_header_bytes + tcp_header_bytes);
+    let payload_bytes = counter["bytes"].as_u64()?.saturating_sub(header_bytes);
+    Some((port.as_u64()?.try_into().ok()?, payload_bytes))
+}
+
 pub(super) fn read_counters() -> Result<RefusalCounters> {
-    let output = run_nft(&["--json", "list", "table", "inet", "egress"], "")?;
-    let listing: Value = output
-        .and_then(|output| Ok(serde_json::from_slice(&output)?))
-        .describe("read the refusal counters")?;
+    let listing = list_table("egress")?;
     let mut counters = RefusalCounters::default();
     for object in listing["nftables"].as_array().into_iter().flatten() {
         counters.unrecorded_count += object["counter"]["packets"].as_u64().unwrap_or(0);

@@ -32,24 +32,28 @@ pub(super) const SOCKET_ERROR: i32 = libc::EACCES;
 type Rules = BTreeMap<i64, Vec<SeccompRule>>;
 
 /// Returns compiled filters. A call from another architecture's ABI kills the process.
-pub(super) fn build_filters(request: &LaunchRequest) -> Result<Vec<Vec<u8>>, BackendError> {
+pub(super) fn build_filters(request: &LaunchRequest) -> Result<Vec<BpfProgram>, BackendError> {
     let mut filters = vec![
-        compile_filter(build_socket_rules()?, SOCKET_ERROR)?,
-        compile_filter(deny_syscalls(&UNAVAILABLE_SYSCALLS), libc::ENOSYS)?,
+        compile_denial(build_socket_rules()?, SOCKET_ERROR)?,
+        compile_denial(deny_syscalls(&UNAVAILABLE_SYSCALLS), libc::ENOSYS)?,
     ];
     if cfg!(target_arch = "x86_64") {
         filters.push(build_x32_filter());
     }
     if request.limits.is_some_and(|limits| limits.cpu_count.is_some()) {
-        filters.push(compile_filter(deny_syscalls(&[libc::SYS_sched_setaffinity]), libc::EPERM)?);
+        filters.push(compile_denial(deny_syscalls(&[libc::SYS_sched_setaffinity]), libc::EPERM)?);
     }
     if matches!(request.program, Program::Helper(Helper::Interceptor)) {
-        filters.push(compile_filter(
+        filters.push(compile_denial(
             deny_syscalls(&[libc::SYS_socket, libc::SYS_connect]),
             libc::EPERM,
         )?);
     }
-    Ok(filters.iter().map(|filter| filter.iter().flat_map(encode_instruction).collect()).collect())
+    Ok(filters)
+}
+
+pub(super) fn encode_filter(filter: &BpfProgram) -> Vec<u8> {
+    filter.iter().flat_map(encode_instruction).collect()
 }
 
 fn deny_syscalls(syscalls: &[i64]) -> Rules {
@@ -79,15 +83,16 @@ fn build_socket_rules() -> Result<Rules, BackendError> {
     Ok(Rules::from([(libc::SYS_socket, socket_rules), (libc::SYS_socketpair, socketpair_rules)]))
 }
 
-fn compile_filter(rules: Rules, errno: i32) -> Result<BpfProgram, BackendError> {
+fn compile_denial(rules: Rules, errno: i32) -> Result<BpfProgram, BackendError> {
+    compile_filter(rules, SeccompAction::Errno(errno as u32))
+}
+
+pub(super) fn compile_filter(
+    rules: Rules,
+    action: SeccompAction,
+) -> Result<BpfProgram, BackendError> {
     let architecture = std::env::consts::ARCH.try_into()?;
-    SeccompFilter::new(
-        rules,
-        SeccompAction::Allow,
-        SeccompAction::Errno(errno as u32),
-        architecture,
-    )?
-    .try_into()
+    SeccompFilter::new(rules, SeccompAction::Allow, action, architecture)?.try_into()
 }
 
 /// x32 calls pass the x86-64 architecture check but have their own numbers, so they would match no

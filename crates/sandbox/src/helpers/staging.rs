@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, FileType, Mode, fstat, mknodat};
 use rustix::mount::{MountFlags, MoveMountFlags, mount, move_mount};
+use serde::{Deserialize, Serialize};
 
 use super::host_trees::HostTrees;
 use crate::DataSource;
@@ -20,12 +21,14 @@ const STAGING_DIRECTORY: &str = "/tmp";
 const BYTES_PER_INODE: u64 = 4096;
 
 /// A staged path and its place in the sandbox.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Binding {
     pub(super) source: PathBuf,
     pub(super) target: PathBuf,
     pub(super) is_writable: bool,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Bindings {
     /// An empty directory, or an image's overlay.
     pub(super) root: PathBuf,

@@ -57,6 +57,15 @@ pub(super) fn probe_io_uring() -> io::Result<()> {
     check_status(unsafe { libc::syscall(libc::SYS_io_uring_setup, 0, std::ptr::null::<u8>()) })
 }
 
+/// Resumes a stopped tracee with `PTRACE_CONT`, `PTRACE_SYSCALL` or `PTRACE_LISTEN`. nix has neither
+/// the last of these nor real-time signals.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn resume_tracee(request: u32, tid: i32, signal: i32) -> io::Result<()> {
+    assert!([libc::PTRACE_CONT, libc::PTRACE_SYSCALL, libc::PTRACE_LISTEN].contains(&request));
+    // SAFETY: these requests access no memory of this process.
+    check_status(unsafe { libc::ptrace(request, tid, 0_usize, signal as usize) })
+}
+
 /// Makes `command` start in a new user namespace.
 pub(super) fn start_in_user_namespace(command: &mut Command) {
     // SAFETY: the closure makes one system call and does not allocate.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use shadowtee_config::Config;
@@ -60,6 +61,9 @@ struct ExecArguments {
     /// Use an OCI image layout or archive as the root.
     #[arg(long, value_name = "PATH")]
     image: Option<PathBuf>,
+    /// Start the sandbox's wall clock at this UTC time, such as 2026-03-01T18:30:00Z.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    clock: Option<SystemTime>,
     /// The program and its arguments. A program given as a path on the host is mounted.
     #[arg(last = true, value_name = "COMMAND", required_unless_present_any = ["image", "service"])]
     command: Vec<String>,
@@ -100,6 +104,7 @@ fn build_specs(arguments: ExecArguments) -> anyhow::Result<(SandboxSpec, Process
             sandbox_spec.service = Some(service.clone());
         }
     }
+    sandbox_spec.clock_start = arguments.clock;
     process_spec.pipes_stdin = true;
     process_spec.mounts.extend(arguments.mounts);
     process_spec.environment.extend(arguments.environment);

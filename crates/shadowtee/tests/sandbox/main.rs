@@ -5,8 +5,10 @@
 
 mod canaries;
 mod cgroups;
+mod clock;
 mod containment;
 mod exec;
+mod idle;
 mod image;
 mod interception;
 mod limits;

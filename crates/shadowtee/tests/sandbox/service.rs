@@ -1,5 +1,7 @@
 //! Supervised services, sandbox services and data directories.
 
+use std::collections::BTreeSet;
+
 use shadowtee_config::ServiceConfig;
 use shadowtee_sandbox::*;
 use shadowtee_testing::processes::{ProcessHandle, list_process_tree};
@@ -22,11 +24,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 http.server.HTTPServer(("", 80), Handler).serve_forever()
 "#;
-const REDIS: &str = "
-[service.cache]
-command = ['redis-server', '--save', '']
-port = 6379
-addresses = ['cache.test:7000', '192.0.2.7:6379']";
 
 fn build_config(command: &[&str]) -> ServiceConfig {
     ServiceConfig {
@@ -82,6 +79,59 @@ async fn migrates_once_waits_for_readiness_and_restarts_after_a_crash() {
     let result = sandbox.connect(([127, 0, 0, 1], 80).into()).await;
     assert!(matches!(result, Err(SandboxError::Connect { .. })));
     assert_eq!(sandbox.take_kernel_refusals().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_restart_replaces_the_process_and_is_no_crash() {
+    let source = "import os, socket
+listener, instance_id = socket.create_server(('', 80)), os.urandom(8).hex().encode()
+while True:
+    with listener.accept()[0] as connection:
+        if connection.recv(99): connection.send(instance_id)";
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let config = build_config(&[PYTHON, "-c", source]);
+    let service = Service::start(&sandbox, &config, Vec::new()).await.unwrap();
+    let mut instance_ids = BTreeSet::from([request_path(&service, "/").await]);
+    // The second call arrives at a different stage of the first restart each time.
+    for delay in [0, 5, 20, 60, 200].map(std::time::Duration::from_millis) {
+        service.restart();
+        assert!(!service.get_status().is_ready);
+        tokio::time::sleep(delay).await;
+        service.restart();
+        timeout(TIMEOUT, service.wait_until_ready()).await.unwrap();
+        let instance_id = request_path(&service, "/").await;
+        assert!(instance_id.len() == 16 && instance_ids.insert(instance_id));
+    }
+    assert_eq!(
+        service.get_status(),
+        ServiceStatus { is_ready: true, crash_count: 0, last_exit: None }
+    );
+}
+
+#[tokio::test]
+async fn counts_the_payload_that_processes_send_to_a_sandbox_service() {
+    let egress = format!("origins = ['http://pay.test:6379']{REDIS}");
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec(&egress)).await.unwrap();
+    let run_python = async |source: &str| {
+        let source = format!("import socket\nconnect = socket.create_connection\n{source}");
+        let command = vec![PYTHON.into(), "-c".into(), source];
+        let spec = ProcessSpec { command, ..ProcessSpec::default() };
+        get_successful_stdout(&run_process(&sandbox, spec).await);
+        sandbox.take_service_traffic().await.unwrap()
+    };
+    let mut own_connection = sandbox.connect(([127, 0, 0, 1], 6379).into()).await.unwrap();
+    own_connection.write_all(b"PING\r\n").await.unwrap();
+    let source = "connect(('cache.test', 7000)); connect(('pay.test', 6379)).send(b'GET /')";
+    assert_eq!(run_python(source).await, []);
+    for address in ["'cache.test', 7000", "'192.0.2.7', 6379", "'127.0.0.1', 6379", "'::1', 6379"] {
+        let source =
+            format!("client = connect(({address})); client.send(b'PING\\r\\n'); client.recv(9)");
+        assert_eq!(run_python(&source).await, [("cache".into(), 6)], "{address}");
+    }
+    let source = "socket.socket(type=socket.SOCK_DGRAM).sendto(b'x', ('127.0.0.1', 6379))";
+    let listener = "listener = socket.socket(type=socket.SOCK_DGRAM); listener.bind(('', 6379))";
+    assert_eq!(run_python(&format!("{listener}\n{source}")).await, [("cache".into(), 1)]);
+    assert_eq!(sandbox.take_service_traffic().await.unwrap(), []);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::time::SystemTime;
 
 use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
 pub use shadowtee_testing::{TIMEOUT, assert_contains, wait_until};
@@ -14,6 +15,13 @@ use tokio::io::AsyncReadExt;
 pub const BINARY: &str = env!("CARGO_BIN_EXE_shadowtee");
 pub const PYTHON: &str = "/usr/bin/python3";
 pub const ORDINARY_ID: u32 = 4242;
+pub const PAST_TIME: &str = "2001-02-03T04:05:06Z";
+pub const FUTURE_TIME: &str = "2101-02-03T04:05:06Z";
+pub const REDIS: &str = "
+[service.cache]
+command = ['redis-server', '--save', '']
+port = 6379
+addresses = ['cache.test:7000', '192.0.2.7:6379']";
 
 /// Who runs `shadowtee`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +105,10 @@ pub fn get_successful_stdout(output: &Output) -> String {
 
 pub fn get_stderr(output: &Output) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+pub fn parse_time(text: &str) -> SystemTime {
+    humantime::parse_rfc3339(text).unwrap()
 }
 
 pub fn build_sandbox_spec(egress_toml: &str) -> SandboxSpec {

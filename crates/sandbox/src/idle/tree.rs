@@ -1,0 +1,180 @@
+//! Reads the scheduler state of one process tree from the `/proc` of its outer PID namespace.
+
+use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, openat, seek, statat};
+use rustix::io::{Errno, Result, pread};
+
+use super::Budget;
+
+/// The files of further threads are opened for each read, so a service cannot use up the worker's
+/// descriptors.
+const MAX_CACHED_THREAD_COUNT: usize = 128;
+/// The directory offset in `/proc` at which the processes follow the kernel's own entries.
+const FIRST_PROCESS_OFFSET: u64 = 256;
+/// `.` and `..`, which a `task` directory's link count includes.
+const BASE_LINK_COUNT: usize = 2;
+/// Holds `schedstat`, and `stat` up to the state.
+const PREFIX_BYTES: usize = 64;
+
+/// A process ID and a thread ID.
+type ThreadId = (u32, u32);
+
+pub(crate) struct ProcessTree {
+    proc_directory: OwnedFd,
+    /// The processes up to this ID are bubblewrap's and the tracer. They only act on behalf of a
+    /// thread that is stopped or has ended.
+    last_helper_pid: u32,
+    threads: BTreeMap<ThreadId, Thread>,
+    last_busy_thread: Option<ThreadId>,
+}
+
+struct Thread {
+    stat: ProcFile,
+    schedstat: ProcFile,
+    /// The text of `schedstat`: run time, wait time and the number of time slices.
+    counters: [u8; PREFIX_BYTES],
+}
+
+struct ProcFile {
+    path: String,
+    descriptor: Option<OwnedFd>,
+}
+
+impl ProcessTree {
+    pub(crate) fn new(proc_directory: OwnedFd, is_traced: bool) -> Self {
+        let last_helper_pid = 2 + u32::from(is_traced);
+        Self { proc_directory, last_helper_pid, threads: BTreeMap::new(), last_busy_thread: None }
+    }
+
+    /// Saves a full pass while one thread does a long piece of work.
+    pub(super) fn is_last_busy_thread_awake(&mut self) -> bool {
+        let thread = self.last_busy_thread.and_then(|id| self.threads.get(&id));
+        let is_awake =
+            thread.is_some_and(|thread| thread.is_asleep(&self.proc_directory) == Ok(false));
+        self.last_busy_thread.take_if(|_| !is_awake);
+        is_awake
+    }
+
+    /// Starts a series of snapshots. Returns false if threads are being created or are ending.
+    pub(super) async fn record_counters(&mut self, budget: &mut Budget) -> bool {
+        // The list is checked after the counters are read: a thread that creates another one later
+        // changes its own counters. The second attempt has an updated list.
+        for _ in 0..2 {
+            let mut ended_threads = Vec::new();
+            for (&id, thread) in &mut self.threads {
+                budget.count_thread().await;
+                match thread.schedstat.read_prefix(&self.proc_directory) {
+                    Ok(counters) => thread.counters = counters,
+                    Err(_) => ended_threads.push(id),
+                }
+            }
+            for id in ended_threads {
+                self.threads.remove(&id);
+            }
+            if self.add_new_threads() == Ok(false) {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub(super) async fn are_threads_asleep(&mut self, budget: &mut Budget) -> bool {
+        for (&id, thread) in &self.threads {
+            budget.count_thread().await;
+            if thread.is_asleep(&self.proc_directory) != Ok(true) {
+                self.last_busy_thread = Some(id);
+                return false;
+            }
+        }
+        true
+    }
+
+    pub(super) async fn are_counters_unchanged(&self, budget: &mut Budget) -> bool {
+        for thread in self.threads.values() {
+            budget.count_thread().await;
+            if thread.schedstat.read_prefix(&self.proc_directory) != Ok(thread.counters) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether there were any.
+    fn add_new_threads(&mut self) -> Result<bool> {
+        seek(&self.proc_directory, SeekFrom::Start(FIRST_PROCESS_OFFSET))?;
+        let mut pids = list_ids(&self.proc_directory)?;
+        // Until the command runs, the helpers' own work is what keeps the tree busy.
+        if pids.iter().any(|&pid| pid > self.last_helper_pid) {
+            pids.retain(|&pid| pid > self.last_helper_pid);
+            self.threads.retain(|&(pid, _), _| pid > self.last_helper_pid);
+        }
+        let mut has_new_threads = false;
+        for pid in pids {
+            let path = format!("{pid}/task");
+            let link_count = statat(&self.proc_directory, &path, AtFlags::empty())?.st_nlink;
+            let known_count = self.threads.range((pid, 0)..=(pid, u32::MAX)).count();
+            if link_count as usize == BASE_LINK_COUNT + known_count {
+                continue;
+            }
+            has_new_threads = true;
+            for tid in list_ids(&open_file(&self.proc_directory, &path)?)? {
+                if !self.threads.contains_key(&(pid, tid)) {
+                    let thread = self.open_thread(&format!("{path}/{tid}"))?;
+                    self.threads.insert((pid, tid), thread);
+                }
+            }
+        }
+        Ok(has_new_threads)
+    }
+
+    fn open_thread(&self, directory: &str) -> Result<Thread> {
+        let is_cached = self.threads.len() < MAX_CACHED_THREAD_COUNT;
+        let open_proc_file = |name| {
+            let path = format!("{directory}/{name}");
+            let descriptor =
+                is_cached.then(|| open_file(&self.proc_directory, &path)).transpose()?;
+            Ok(ProcFile { path, descriptor })
+        };
+        let (stat, schedstat): (Result<_>, Result<_>) =
+            (open_proc_file("stat"), open_proc_file("schedstat"));
+        Ok(Thread { stat: stat?, schedstat: schedstat?, counters: [0; PREFIX_BYTES] })
+    }
+}
+
+impl Thread {
+    /// A thread that runs, waits for a CPU, for a disk or for the tracer, or is stopped, is not.
+    fn is_asleep(&self, proc_directory: &OwnedFd) -> Result<bool> {
+        let text = self.stat.read_prefix(proc_directory)?;
+        // The state follows the name, which may contain parentheses. Later fields contain none.
+        let name_end = text.iter().rposition(|&byte| byte == b')').ok_or(Errno::INVAL)?;
+        Ok(matches!(text.get(name_end + 2), Some(b'S' | b'Z')))
+    }
+}
+
+impl ProcFile {
+    fn read_prefix(&self, proc_directory: &OwnedFd) -> Result<[u8; PREFIX_BYTES]> {
+        let mut text = [0; PREFIX_BYTES];
+        match &self.descriptor {
+            Some(descriptor) => pread(descriptor, &mut text, 0),
+            None => pread(open_file(proc_directory, &self.path)?, &mut text, 0),
+        }?;
+        Ok(text)
+    }
+}
+
+fn open_file(directory: &OwnedFd, path: &str) -> Result<OwnedFd> {
+    openat(directory, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// Returns the numeric names in `directory`, from its current offset.
+fn list_ids(directory: &OwnedFd) -> Result<Vec<u32>> {
+    let mut buffer = [MaybeUninit::uninit(); 4096];
+    let (mut entries, mut ids) = (RawDir::new(directory, &mut buffer), Vec::new());
+    while let Some(entry) = entries.next() {
+        ids.extend(entry?.file_name().to_str().ok().and_then(|name| name.parse::<u32>().ok()));
+    }
+    Ok(ids)
+}

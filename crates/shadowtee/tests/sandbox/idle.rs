@@ -1,0 +1,85 @@
+//! Idle detection. `tests/languages` repeats it with the background work of each runtime.
+
+use std::time::Duration;
+
+use shadowtee_interceptor::{InterceptorEvent, RefusalReason};
+use shadowtee_sandbox::{Process, ProcessSpec, Sandbox, SandboxSpec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::support::*;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+const CLOCK_STARTS: [Option<&str>; 2] = [None, Some(PAST_TIME)];
+
+/// Starts a Python program and waits for its first byte of output.
+async fn start_python(sandbox: &Sandbox, source: &str) -> Process {
+    let command = [PYTHON, "-u", "-c", source].map(String::from).into();
+    let spec = ProcessSpec { command, pipes_stdin: true, ..ProcessSpec::default() };
+    let mut process = sandbox.spawn_process(spec).await.unwrap();
+    process.take_stdout().unwrap().read_u8().await.unwrap();
+    process
+}
+
+#[tokio::test]
+async fn one_running_thread_among_hundreds_keeps_the_sandbox_busy() {
+    // The name looks like the end of a sleeping thread's `stat` line.
+    let source = r#"
+import os, select, sys, threading
+def spin():
+    open("/proc/thread-self/comm", "w").write("x) S (")
+    while not select.select([sys.stdin], [], [], 0)[0]: pass
+for _ in range(300):
+    threading.Thread(target=threading.Event().wait).start()
+threading.Thread(target=spin).start()
+os.write(1, b"x")
+"#;
+    for clock_start in CLOCK_STARTS.map(|time| time.map(parse_time)) {
+        let spec = SandboxSpec { clock_start, ..build_sandbox_spec(REDIS) };
+        let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+        assert!(sandbox.wait_until_idle(TIMEOUT).await);
+        let mut process = start_python(&sandbox, source).await;
+        assert!(!sandbox.wait_until_idle(SHORT_TIMEOUT).await);
+        process.take_stdin().unwrap().write_all(b"x").await.unwrap();
+        assert!(sandbox.wait_until_idle(TIMEOUT).await);
+    }
+}
+
+#[tokio::test]
+async fn a_chain_of_short_lived_processes_and_threads_keeps_the_sandbox_busy() {
+    let source = r#"
+import os, threading
+os.write(1, b"x")
+if os.fork(): threading.Event().wait()
+while True:
+    thread = threading.Thread(target=int)
+    thread.start()
+    thread.join()
+    if os.fork(): os._exit(0)
+"#;
+    for clock_start in CLOCK_STARTS.map(|time| time.map(parse_time)) {
+        let spec = SandboxSpec { clock_start, ..build_sandbox_spec("") };
+        let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+        let mut process = start_python(&sandbox, source).await;
+        assert!(!sandbox.wait_until_idle(Duration::from_secs(1)).await);
+        process.kill().await.unwrap();
+        assert!(sandbox.wait_until_idle(TIMEOUT).await);
+    }
+}
+
+#[tokio::test]
+async fn a_call_keeps_the_sandbox_busy_until_it_is_answered() {
+    let spec = build_sandbox_spec("origins = ['http://pay.test']");
+    let (sandbox, mut events) = Sandbox::create(spec).await.unwrap();
+    let script = "curl -s http://pay.test/; sleep 600";
+    let _process = sandbox.spawn_process(build_shell_spec(script)).await.unwrap();
+    assert!(!sandbox.wait_until_idle(SHORT_TIMEOUT).await);
+    let call = loop {
+        if let InterceptorEvent::Call(call) = events.receive().await.unwrap() {
+            break call;
+        }
+    };
+    tokio::spawn(async move { while events.receive().await.is_some() {} });
+    assert!(!sandbox.wait_until_idle(SHORT_TIMEOUT).await);
+    call.responder.refuse(RefusalReason::NoRecording);
+    assert!(sandbox.wait_until_idle(TIMEOUT).await);
+}
