@@ -15,6 +15,7 @@ mod key;
 mod masker;
 mod names;
 mod policy;
+pub mod signature;
 mod token;
 mod walker;
 

@@ -281,7 +281,14 @@ impl<'a> Walker<'a> {
         self.write_authority(&request.authority, &mut authority)?;
         self.write_target(route, &request.target, &mut target)?;
         let root = self.policy.create_cursor(route);
-        let message = Message { root, direction, request, masked_target: &target, body: None };
+        let message = Message {
+            root,
+            direction,
+            request,
+            masked_target: &target,
+            body: None,
+            original_bodies: [&[]; 2],
+        };
         let (headers, body) =
             self.mask_message(message, "request", &request.headers, &request.body, false)?;
         let outcome = match &exchange.outcome {
@@ -348,11 +355,13 @@ impl<'a> Walker<'a> {
             };
         }
         let cursor = self.enter_root(message.root, root_name);
-        let body = content.and_then(|content| self.mask_body(cursor, &content, &content_type));
-        let body = body.map_err(|mut error| {
+        let add_context = |mut error: Box<MaskError>| {
             error.detail = format!("{root_name} body: {}", error.detail);
             error
-        })?;
-        Ok((self.mask_headers(Message { body: Some(&body), ..message }, headers)?, body.bytes))
+        };
+        let content = content.map_err(add_context)?;
+        let masked = self.mask_body(cursor, &content, &content_type).map_err(add_context)?;
+        let message = Message { body: Some(&masked), original_bodies: [body, &content], ..message };
+        Ok((self.mask_headers(message, headers)?, masked.bytes))
     }
 }

@@ -69,6 +69,7 @@ impl RunContext {
                 expected: run.policy.fingerprint,
             });
         }
+        let signer = Some(TokenSigner::create(&run.spec.replay.jwt, masker.policy())?);
         let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()));
         Ok(Rc::new(Self {
             name: name.into(),
@@ -80,7 +81,7 @@ impl RunContext {
             } else {
                 comparator
             },
-            signer: TokenSigner::create(&run.spec.replay.jwt)?,
+            signer,
             context_free_recordings: RefCell::default(),
             uncorrelated_recordings: RefCell::default(),
             has_correlated_calls: Cell::new(false),

@@ -9,6 +9,7 @@ use super::body::MaskedBody;
 use super::percent::{Dialect, write_encoded};
 use crate::error::Result;
 use crate::policy::Cursor;
+use crate::signature::digest::mask_digests;
 use crate::walker::{Walker, get_constant};
 use crate::{Direction, REDACTED_TEXT};
 
@@ -25,6 +26,8 @@ pub struct Message<'a, 'm> {
     pub masked_target: &'m str,
     /// `None` if the message has no body, in which case its framing headers stay as they are.
     pub body: Option<&'m MaskedBody>,
+    /// The unmasked body, with and without its content coding.
+    pub original_bodies: [&'m [u8]; 2],
 }
 
 impl<'a> Walker<'a> {
@@ -67,6 +70,14 @@ impl<'a> Walker<'a> {
         value: &str,
         output: &mut String,
     ) -> Result<bool> {
+        let masked_digests = (message.body)
+            .and_then(|body| mask_digests(name, value, message.original_bodies, &body.bytes));
+        if let Some(masked) =
+            masked_digests.or_else(|| self.mask_signature_header(message.request, name, value))
+        {
+            output.push_str(&masked);
+            return Ok(true);
+        }
         let has_rule = field.is_classified();
         match (name, message.body) {
             ("content-length", Some(body)) => output.push_str(&body.bytes.len().to_string()),
@@ -82,10 +93,10 @@ impl<'a> Walker<'a> {
             _ if has_rule && self.is_redacted(field) => {
                 return self.mask_value(field, value, output);
             }
-            ("cookie", _) => self.write_cookies(message.root, value, output)?,
+            ("cookie", _) => self.write_cookies(message, value, output)?,
             ("set-cookie", _) => {
                 let (cookie, attributes) = value.split_at(value.find(';').unwrap_or(value.len()));
-                self.write_cookies(message.root, cookie, output)?;
+                self.write_cookies(message, cookie, output)?;
                 self.write_parameters(attributes, output, |walker, name, value, output| {
                     if name == "path" {
                         return walker.write_cookie_path(message, value, output);
@@ -100,7 +111,7 @@ impl<'a> Walker<'a> {
                 })?;
             }
             _ if has_rule => return self.mask_value(field, value, output),
-            ("baggage", _) => self.write_pairs(field, value, ',', output)?,
+            ("baggage", _) => self.write_pairs(message, field, value, ',', output)?,
             ("location" | "content-location", _) => {
                 self.write_url(message.direction, &message.request.authority, value, output)?
             }
@@ -134,14 +145,20 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    fn write_cookies(&mut self, root: Cursor<'a>, text: &str, output: &mut String) -> Result<()> {
-        let parent = self.enter_root(root, "cookie");
-        self.write_pairs(parent, text, ';', output)
+    fn write_cookies(
+        &mut self,
+        message: Message<'a, '_>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        let parent = self.enter_root(message.root, "cookie");
+        self.write_pairs(message, parent, text, ';', output)
     }
 
     /// Masks a list of `name=value` pairs with percent-encoded values.
     fn write_pairs(
         &mut self,
+        message: Message<'a, '_>,
         parent: Cursor<'a>,
         text: &str,
         separator: char,
@@ -169,6 +186,13 @@ impl<'a> Walker<'a> {
             }
             self.descend(|walker| {
                 let field = walker.enter_field(parent, name.trim());
+                if separator == ';'
+                    && let Some(masked) =
+                        walker.mask_signed_cookie(message.request, field, name.trim(), value)?
+                {
+                    output.push_str(&masked);
+                    return Ok(());
+                }
                 write_encoded(value, Dialect::PATH, output, |text, output| {
                     walker.mask_value(field, text, output)
                 })

@@ -24,6 +24,7 @@ pub struct PolicyFile {
     pub inbound: BTreeMap<String, Section>,
     pub outbound: BTreeMap<String, Section>,
     pub table: BTreeMap<String, Section>,
+    pub signature: BTreeMap<String, toml::Table>,
 }
 
 impl Default for PolicyFile {
@@ -34,6 +35,7 @@ impl Default for PolicyFile {
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
             table: BTreeMap::new(),
+            signature: BTreeMap::new(),
         }
     }
 }

@@ -13,12 +13,15 @@ use std::sync::Arc;
 
 pub(crate) use automaton::Automaton;
 pub(crate) use cursor::{Cursor, KeyKind, Origin, Step};
-use file::{PRESETS, PolicyFile, Scope, check_result};
+pub(crate) use file::check_result;
+use file::{PRESETS, PolicyFile, Scope};
 pub(crate) use route::{PathSegment, RoutePattern};
 pub use selector::format_selector;
 pub(crate) use selector::{Segment, is_match};
 use shadowtee_capture::Request;
 use shadowtee_config::{ConfigError, InvalidValue, parse_toml};
+
+use crate::signature::{Scheme, compile_schemes};
 
 /// The name of the table section that applies to every table.
 pub(crate) const ANY_TABLE: &str = "*";
@@ -108,6 +111,7 @@ pub(crate) struct Compiled {
     /// In order of precedence, with the presets' routes last.
     pub routes: Vec<Route>,
     pub tables: BTreeMap<String, RuleSet>,
+    pub signature_schemes: Vec<Scheme>,
     /// Stands in for the rules of an undeclared route or table.
     pub empty: Arc<Automaton>,
 }
@@ -156,13 +160,8 @@ impl Policy {
     }
 
     pub(crate) fn find_route(&self, direction: Direction, request: &Request) -> Option<&Route> {
-        let path = request.path();
-        self.0.routes.iter().find(|route| {
-            route.direction == direction
-                && route.pattern.matches_path(path)
-                && route.pattern.matches_method(&request.method)
-                && route.pattern.matches_authority(&request.authority)
-        })
+        let mut routes = self.0.routes.iter();
+        routes.find(|route| route.direction == direction && route.pattern.matches_request(request))
     }
 
     /// Returns the cursor at the root of an exchange on `route`.
@@ -181,7 +180,9 @@ impl Policy {
             (format!("{direction} {method} {host}{}", pattern.template), rules)
         });
         let shared = [("shared".to_owned(), &self.0.shared)];
-        describe_rules(routes.chain(shared).chain(self.list_table_sections()))
+        let mut lines = describe_rules(routes.chain(shared).chain(self.list_table_sections()));
+        lines.extend(self.0.signature_schemes.iter().map(|scheme| scheme.description.clone()));
+        lines
     }
 
     fn list_table_sections(&self) -> impl Iterator<Item = (String, &RuleSet)> {
@@ -288,6 +289,7 @@ fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
         shared: compile_rules("shared".into(), shared_rules)?,
         routes: routes.into_values().chain(preset_routes).collect(),
         tables,
+        signature_schemes: compile_schemes(&file.signature)?,
         ..Compiled::default()
     })
 }

@@ -1,5 +1,7 @@
 //! Route patterns: `METHOD [HOST]/TEMPLATE`.
 
+use shadowtee_capture::Request;
+
 /// One segment of a path template. The order of the variants is their precedence.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PathSegment {
@@ -73,6 +75,12 @@ impl RoutePattern {
             self.segments.iter().map(rank_segment).collect::<Vec<_>>(),
             (self.method.is_none(), self.method.as_deref() != Some("HEAD"), self.method.clone()),
         )
+    }
+
+    pub fn matches_request(&self, request: &Request) -> bool {
+        self.matches_path(request.path())
+            && self.matches_method(&request.method)
+            && self.matches_authority(&request.authority)
     }
 
     /// A `GET` route also matches `HEAD`.

@@ -6,6 +6,7 @@ mod detectors;
 mod exchanges;
 mod mutation;
 mod policy;
+mod signatures;
 mod tokens;
 
 use shadowtee_capture::{Exchange, Failure, Headers, Outcome, Request};

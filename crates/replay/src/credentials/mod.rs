@@ -1,279 +1,88 @@
-//! Makes masked JSON Web Tokens as valid as they were in production.
+//! Makes the signatures and digests of a masked message as valid as they were in production.
 //!
-//! Masking changes a token's claims and erases its signature, and the token may have expired since.
-//! The replayed token has its times shifted by the age of the capture, and a signature from a key
-//! that the sandboxed services are configured to trust.
+//! Masking erases every signature, and the worker rewrites identifiers. The new signatures come
+//! from secrets that exist only in this partition and its sandboxes. See `docs/credentials.md`.
 
-mod keys;
+mod hmac;
+mod jwt;
 mod refusal;
 
-use std::cell::RefCell;
-use std::rc::Rc;
-use std::time::Duration;
-
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use bytes::Bytes;
-use foldhash::HashMap;
-use serde_json::{Map, Value};
-use shadowtee_capture::{Capture, Headers, Request, Response, Timestamp};
+use shadowtee_capture::{Capture, Request, Response, Timestamp};
 use shadowtee_config::{JwtConfig, ServiceConfig, Stub};
-use shadowtee_diff::to_unix_seconds;
-use shadowtee_masking::jwt::{find_jwts, is_erased_signature};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use shadowtee_masking::Policy;
+use shadowtee_masking::signature::digest::update_digests;
 
-pub use self::keys::KeyGenerationError;
-use self::keys::{SigningKeys, format_key_id};
-pub(crate) use self::refusal::{AssumedSignature, restore_expired_tokens};
-use self::refusal::{Refusal, is_expired};
+use self::hmac::HmacSigner;
+use self::jwt::JwtSigner;
+pub use self::jwt::KeyGenerationError;
+pub(crate) use self::jwt::{decode_jwt_claims, restore_expired_tokens};
+pub(crate) use self::refusal::AssumedSignature;
 
-const TIME_CLAIMS: [&str; 4] = ["exp", "nbf", "iat", "auth_time"];
-/// A token that production accepted stays valid for at least this long, since the replay may be
-/// slower than production.
-const MIN_VALIDITY: Duration = Duration::from_mins(2);
-const MAX_CACHE_BYTES: usize = 16 << 20;
-/// How every JWT starts: `{"` in base64.
-const JWT_PREFIX: &[u8] = b"eyJ";
+const SECRET_BYTES: usize = 32;
 
-/// Returns the claims of the token in an `Authorization: Bearer` value, as JSON text.
-pub(crate) fn decode_jwt_claims(header_value: &[u8]) -> Option<Vec<u8>> {
-    BASE64_URL_SAFE_NO_PAD.decode(header_value.split(|&byte| byte == b'.').nth(1)?).ok()
-}
-
-/// When a message was captured and when it is replayed.
+/// When a message was captured, and what the service's clock shows when it is replayed.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplayTime {
     pub captured_at: Timestamp,
-    pub wall_clock: Timestamp,
+    pub service_time: Timestamp,
 }
 
-struct SignedToken {
-    text: Rc<str>,
-    /// `exp` before and after the shift.
-    expiry: Option<(i64, i64)>,
-    /// A Bloom filter of the routes on which production accepted the token. A public route accepts
-    /// any token, so it proves nothing about another route.
-    accepting_routes: u64,
+impl ReplayTime {
+    /// Returns what to add to a signed timestamp. It is rounded down, because libraries reject a
+    /// timestamp in the future.
+    fn get_shift_seconds(self) -> i64 {
+        let nanoseconds = i128::from(self.service_time.0) - i128::from(self.captured_at.0);
+        nanoseconds.div_euclid(1_000_000_000) as i64
+    }
 }
 
-/// Saves a signature per request, and gives a session's requests the same token, as in production.
-#[derive(Default)]
-struct TokenCache {
-    tokens: HashMap<u128, SignedToken>,
-    byte_count: usize,
+/// Returns a random secret, which is valid as text, as hexadecimal and as base64.
+fn generate_secret() -> String {
+    hex::encode(rand::random::<[u8; SECRET_BYTES]>())
 }
 
+/// Signs for every sandbox of one partition. A message may be signed any number of times.
 pub(crate) struct TokenSigner {
-    config: JwtConfig,
-    keys: SigningKeys,
-    cache: RefCell<TokenCache>,
+    jwt: Option<JwtSigner>,
+    hmac: HmacSigner,
 }
 
 impl TokenSigner {
-    /// Returns `None` if `config` gives the services no way to get a key.
-    pub fn create(config: &JwtConfig) -> Result<Option<Self>, KeyGenerationError> {
-        let variables = [&config.secret_variable, &config.public_key_variable];
-        if config.jwks_urls.is_empty() && variables == [&None; 2] {
-            return Ok(None);
-        }
-        let keys = SigningKeys::generate()?;
-        Ok(Some(Self { config: config.clone(), keys, cache: RefCell::default() }))
+    pub fn create(config: &JwtConfig, policy: &Policy) -> Result<Self, KeyGenerationError> {
+        let jwt = JwtSigner::create(config)?;
+        let hmac = HmacSigner::new(policy, jwt.as_ref().and_then(JwtSigner::get_secret));
+        Ok(Self { jwt, hmac })
     }
 
-    /// Puts the keys into the environment of `service`.
+    /// Puts the secrets and keys into the environment of `service`.
     pub fn configure_service(&self, service: &mut ServiceConfig) {
-        for (name, value) in [
-            (&self.config.secret_variable, &self.keys.secret),
-            (&self.config.public_key_variable, &self.keys.rsa_public_key_pem),
-        ] {
-            service.environment.extend(name.clone().map(|name| (name, value.clone())));
-        }
+        self.jwt.iter().for_each(|jwt| jwt.configure_service(service));
+        self.hmac.configure_service(service);
     }
 
-    /// Returns the stubs that serve the key set.
+    /// Returns the stubs that serve the JSON Web Key Set.
     pub fn build_stubs(&self) -> impl Iterator<Item = Stub> {
-        self.config.jwks_urls.iter().map(|url| Stub {
-            method: Some("GET".into()),
-            url: url.clone(),
-            status: 200,
-            headers: [("content-type".into(), "application/json".into())].into(),
-            body: self.keys.build_key_set().to_string(),
-        })
+        self.jwt.iter().flat_map(JwtSigner::build_stubs)
     }
 
-    /// Signs each masked token in `request`, the rewritten request of `capture`. A token that the
-    /// service issued itself is unchanged. Returns what was assumed if production refused `capture`.
+    /// Signs `request`, the rewritten request of `capture`. A token or cookie that the service
+    /// issued itself is unchanged. Returns what was assumed if production refused `capture`.
     pub fn sign_request(
         &self,
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
     ) -> Option<AssumedSignature> {
-        let response = capture.exchange.outcome.response();
-        let refusal = response.and_then(|response| Refusal::from_response(response, &self.config));
-        let route_bit = 1 << (xxh3_64(capture.route.as_bytes()) % u64::from(u64::BITS));
-        let mut assumption = None;
-        replace_request_tokens(request, &mut |token| {
-            let Some(refusal) = refusal else {
-                let is_accepted = response.is_some_and(|response| response.status < 400);
-                return self.get_signed_token(token, time, if is_accepted { route_bit } else { 0 });
-            };
-            // The token may have expired between the request and the service's check.
-            let captured_at = capture.header.timestamp;
-            if is_expired(token, captured_at) {
-                let time = ReplayTime { captured_at, ..time };
-                return Some(self.shift_and_sign(token, time, AssumedSignature::Valid)?.text);
-            }
-            let is_valid = refusal == Refusal::Forbidden || self.was_accepted(token, route_bit);
-            let (signed_token, signature) = if is_valid {
-                (self.get_signed_token(token, time, 0)?, AssumedSignature::Valid)
-            } else {
-                let signature = AssumedSignature::Invalid;
-                (self.shift_and_sign(token, time, signature)?.text, signature)
-            };
-            assumption = assumption.max(Some(signature));
-            Some(signed_token)
-        });
-        assumption
+        // A digest covers the JWTs in a body, and an HMAC may cover the digest.
+        let assumption = self.jwt.as_ref().and_then(|jwt| jwt.sign_request(request, capture, time));
+        update_digests(&mut request.headers, &request.body);
+        assumption.max(self.hmac.sign_request(request, capture, time))
     }
 
-    /// Signs each masked token in a recorded answer, such as that of an identity provider.
+    /// Signs a rewritten recorded answer, such as that of an identity provider.
     pub fn sign_response(&self, response: &mut Response, time: ReplayTime) {
-        replace_message_tokens(&mut response.headers, &mut response.body, &mut |token| {
-            self.get_signed_token(token, time, u64::MAX)
-        });
-    }
-
-    fn was_accepted(&self, masked_token: &str, route_bit: u64) -> bool {
-        let cache = self.cache.borrow();
-        let token = cache.tokens.get(&xxh3_128(masked_token.as_bytes()));
-        token.is_some_and(|token| token.accepting_routes & route_bit != 0)
-    }
-
-    /// Returns `masked_token` with a valid signature, and records its `accepting_routes`.
-    fn get_signed_token(
-        &self,
-        masked_token: &str,
-        time: ReplayTime,
-        mut accepting_routes: u64,
-    ) -> Option<Rc<str>> {
-        let key = xxh3_128(masked_token.as_bytes());
-        let mut cache = self.cache.borrow_mut();
-        if let Some(token) = cache.tokens.get_mut(&key) {
-            token.accepting_routes |= accepting_routes;
-            accepting_routes = token.accepting_routes;
-            if token.expiry.is_none_or(|(original, shifted)| {
-                original > to_unix_seconds(time.captured_at)
-                    && shifted > to_unix_seconds(time.wall_clock + MIN_VALIDITY / 2)
-            }) {
-                return Some(token.text.clone());
-            }
-        }
-        let token = self.shift_and_sign(masked_token, time, AssumedSignature::Valid)?;
-        if cache.byte_count > MAX_CACHE_BYTES {
-            *cache = TokenCache::default();
-        }
-        let text = token.text.clone();
-        cache.byte_count += text.len() + size_of::<(u128, SignedToken)>();
-        cache.tokens.insert(key, SignedToken { accepting_routes, ..token });
-        Some(text)
-    }
-
-    /// Returns `None` if `masked_token` is not masked. A token without a signature gets none.
-    fn shift_and_sign(
-        &self,
-        masked_token: &str,
-        time: ReplayTime,
-        validity: AssumedSignature,
-    ) -> Option<SignedToken> {
-        let (signed_part, masked_signature) = masked_token
-            .rsplit_once('.')
-            .filter(|(_, signature)| is_erased_signature(signature))?;
-        let (header, claims) = signed_part.split_once('.')?;
-        let (mut header, mut claims) = (decode_object(header)?, decode_object(claims)?);
-        let algorithm = header.get("alg")?.as_str()?.to_owned();
-        if !algorithm.starts_with("HS") && !masked_signature.is_empty() {
-            header.insert("kid".into(), format_key_id(&algorithm).into());
-        }
-        let expiry = shift_times(&mut claims, time);
-        let message = format!("{}.{}", encode_object(header), encode_object(claims));
-        let mut signature = match masked_signature {
-            "" => Vec::new(),
-            _ => self.keys.sign(&algorithm, message.as_bytes())?,
-        };
-        if let (AssumedSignature::Invalid, [.., byte, _]) = (validity, &mut signature[..]) {
-            *byte ^= 1;
-        }
-        let text = format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature)).into();
-        Some(SignedToken { text, expiry, accepting_routes: 0 })
+        self.jwt.iter().for_each(|jwt| jwt.sign_response(response, time));
+        update_digests(&mut response.headers, &response.body);
+        self.hmac.sign_response(response, time);
     }
 }
-
-/// Shifts the time claims by the age of the capture. Returns `exp` before and after the shift.
-fn shift_times(claims: &mut Map<String, Value>, time: ReplayTime) -> Option<(i64, i64)> {
-    let captured_at = to_unix_seconds(time.captured_at);
-    let shift = to_unix_seconds(time.wall_clock) - captured_at;
-    let mut expiry = None;
-    for name in TIME_CLAIMS {
-        let Some(original) = claims.get(name).and_then(Value::as_f64) else { continue };
-        let original = original as i64;
-        let mut shifted = original.saturating_add(shift);
-        if name == "exp" {
-            if original > captured_at {
-                shifted = shifted.max(to_unix_seconds(time.wall_clock + MIN_VALIDITY));
-            }
-            expiry = Some((original, shifted));
-        }
-        claims.insert(name.into(), shifted.into());
-    }
-    expiry
-}
-
-/// Returns the replacement of a token, or `None` to leave it.
-type TokenReplacer<'a> = dyn FnMut(&str) -> Option<Rc<str>> + 'a;
-
-fn replace_request_tokens(request: &mut Request, replace: &mut TokenReplacer) {
-    if let Some(target) = replace_tokens(request.target.as_bytes(), replace) {
-        request.target = target;
-    }
-    replace_message_tokens(&mut request.headers, &mut request.body, replace);
-}
-
-fn replace_message_tokens(headers: &mut Headers, body: &mut Bytes, replace: &mut TokenReplacer) {
-    if memchr::memmem::find(headers.as_bytes(), JWT_PREFIX).is_some() {
-        let mut new_headers = Headers::with_capacity(headers.as_bytes().len());
-        for (name, value) in headers.iter() {
-            let new_value = replace_tokens(value, replace);
-            new_headers.push(name, new_value.as_ref().map_or(value, String::as_bytes));
-        }
-        *headers = new_headers;
-    }
-    if let Some(new_body) = replace_tokens(body, replace) {
-        *body = new_body.into();
-    }
-}
-
-/// Returns `None` if no token in `text` was replaced.
-fn replace_tokens(text: &[u8], replace: &mut TokenReplacer) -> Option<String> {
-    memchr::memmem::find(text, JWT_PREFIX)?;
-    let text = std::str::from_utf8(text).ok()?;
-    let (mut output, mut copied_length) = (String::new(), 0);
-    for range in find_jwts(text) {
-        if let Some(token) = replace(&text[range.clone()]) {
-            output.extend([&text[copied_length..range.start], &token]);
-            copied_length = range.end;
-        }
-    }
-    (copied_length > 0).then(|| output + &text[copied_length..])
-}
-
-fn decode_object(part: &str) -> Option<Map<String, Value>> {
-    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(part).ok()?).ok()
-}
-
-fn encode_object(object: Map<String, Value>) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(Value::Object(object).to_string())
-}
-
-#[cfg(test)]
-mod tests;

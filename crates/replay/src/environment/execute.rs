@@ -198,7 +198,7 @@ impl Environment {
         let Sides { candidate, control } = self.context.comparator.rewrite_request(state, capture);
         let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
         let time = get_replay_time(capture);
-        self.context.comparator.record_replay_time(time.captured_at, time.wall_clock);
+        self.context.comparator.record_replay_time(time.captured_at, time.service_time);
         let mut assumed_signature = None;
         let prepare_request = |mut request: Request| {
             restore_expired_tokens(&mut request, capture, &self.context.run.spec.replay.jwt);

@@ -231,7 +231,7 @@ impl Environment {
 fn get_replay_time(capture: &Capture) -> ReplayTime {
     // Production checked a token when the request arrived, and it may have expired by the response.
     let captured_at = capture.header.timestamp - capture.latency;
-    ReplayTime { captured_at, wall_clock: SystemTime::now().into() }
+    ReplayTime { captured_at, service_time: SystemTime::now().into() }
 }
 
 #[cfg(test)]

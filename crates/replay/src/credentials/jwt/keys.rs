@@ -8,8 +8,9 @@ use ring::{hmac, rsa::PublicKeyComponents};
 use rsa::pkcs8::{EncodePrivateKey, EncodePublicKey, LineEnding};
 use serde_json::{Value, json};
 
+use crate::credentials::{SECRET_BYTES, generate_secret};
+
 const RSA_BIT_COUNT: usize = 2048;
-const SECRET_BYTES: usize = 32;
 const RSA_ALGORITHMS: [(&str, &dyn RsaEncoding); 6] = [
     ("RS256", &signature::RSA_PKCS1_SHA256),
     ("RS384", &signature::RSA_PKCS1_SHA384),
@@ -48,7 +49,7 @@ impl SigningKeys {
         let ecdsa_der = EcdsaKeyPair::generate_pkcs8(ecdsa_algorithm, &random).map_err(to_error)?;
         let rsa_public_key_pem = rsa_key.to_public_key().to_public_key_pem(LineEnding::LF);
         Ok(Self {
-            secret: hex::encode(rand::random::<[u8; SECRET_BYTES]>()),
+            secret: generate_secret(),
             rsa_public_key_pem: rsa_public_key_pem.map_err(to_error)?,
             rsa: RsaKeyPair::from_pkcs8(rsa_der.as_bytes()).map_err(to_error)?,
             ecdsa: EcdsaKeyPair::from_pkcs8(ecdsa_algorithm, ecdsa_der.as_ref(), &random)

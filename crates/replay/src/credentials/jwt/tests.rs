@@ -4,9 +4,9 @@ use shadowtee_capture::{CaptureKind, Exchange, Outcome, RecordHeader};
 
 use super::*;
 
-fn create_signer() -> TokenSigner {
+fn create_signer() -> JwtSigner {
     let config = JwtConfig { secret_variable: Some("JWT_SECRET".into()), ..JwtConfig::default() };
-    TokenSigner::create(&config).unwrap().unwrap()
+    JwtSigner::create(&config).unwrap().unwrap()
 }
 
 fn build_token(algorithm: &str, expiry: i64, signature: &str) -> String {
@@ -43,20 +43,20 @@ fn build_capture(token: &str, route: &str, status: u16, responded_at: u64) -> Ca
     Capture { header, route: route.into(), latency: Duration::ZERO, exchange }
 }
 
-fn replay_capture(signer: &TokenSigner, capture: &Capture, wall_clock: u64) -> String {
+fn replay_capture(signer: &JwtSigner, capture: &Capture, service_time: u64) -> String {
     let captured_at = capture.header.timestamp - capture.latency;
-    let time = ReplayTime { captured_at, wall_clock: to_timestamp(wall_clock) };
+    let time = ReplayTime { captured_at, service_time: to_timestamp(service_time) };
     let mut request = capture.exchange.request.clone();
     signer.sign_request(&mut request, capture, time);
     get_token(&request)
 }
 
 /// Returns `token` as it is replayed. Both times are Unix seconds.
-fn replay_token(signer: &TokenSigner, token: &str, captured_at: u64, wall_clock: u64) -> String {
-    replay_capture(signer, &build_capture(token, "/orders", 200, captured_at), wall_clock)
+fn replay_token(signer: &JwtSigner, token: &str, captured_at: u64, service_time: u64) -> String {
+    replay_capture(signer, &build_capture(token, "/orders", 200, captured_at), service_time)
 }
 
-fn has_valid_signature(signer: &TokenSigner, token: &str) -> bool {
+fn has_valid_signature(signer: &JwtSigner, token: &str) -> bool {
     let mut service = ServiceConfig::default();
     signer.configure_service(&mut service);
     let key = hmac::Key::new(hmac::HMAC_SHA256, service.environment["JWT_SECRET"].as_bytes());
@@ -166,4 +166,11 @@ fn a_refused_token_that_had_expired_is_not_replaced_by_one_that_the_side_issued(
         restore_expired_tokens(&mut request, &capture, &JwtConfig::default());
         assert_eq!(get_token(&request), *expected, "{status} at {responded_at}");
     }
+}
+
+#[test]
+fn a_token_that_was_signed_for_a_later_clock_is_not_reused_under_an_earlier_one() {
+    let (signer, token) = (create_signer(), build_token("HS256", 2000, "A"));
+    assert_eq!(get_claims(&replay_token(&signer, &token, 1001, 1061))["iat"], 1060);
+    assert_eq!(get_claims(&replay_token(&signer, &token, 1001, 1001))["iat"], 1000);
 }
