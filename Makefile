@@ -25,6 +25,7 @@ test-dependencies:
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
+	PYTHONPATH=tests/accuracy .tools/python/bin/python -B -m unittest test_scoring
 	$(FORMAT_TEST)
 	$(FAULT_TEST) --size short
 
@@ -66,5 +67,6 @@ lint: test-dependencies
 	.tools/python/bin/mypy --strict benches tests/formats
 	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
 	.tools/python/bin/mypy --strict tests/promises
+	.tools/python/bin/mypy --strict --follow-imports=silent tests/accuracy/*.py tests/accuracy/delivery
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

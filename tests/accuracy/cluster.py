@@ -2,20 +2,19 @@
 
 import json
 import subprocess
+import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 from host import Host, find_free_port, show_progress, stop_process
+from scoring import RegressionFields, Truth, VerdictLine
 
 GATEWAY_COUNT = 3
 ACTIONS = ["keep", "tokenize", "redact"]
-
-# The regressions that change each request, by its `x-request-id`.
-Truth = dict[str, list[str]]
 
 
 @dataclass
@@ -31,7 +30,15 @@ class Service:
     policy_review: dict[str, Any]
     # Takes the gateways' URLs and whether to send only a sample for `policy suggest`.
     send_traffic: Callable[[list[str], bool], Truth]
-    regressions: set[str]
+    regressions: RegressionFields
+    # The `[service.NAME]` that behaves as production's `v1` does. `v2` has the regressions.
+    unchanged_candidate: str = "v1"
+    # A policy to use in place of the reviewed draft.
+    policy: dict[str, Any] | None = None
+    # The route on which `v2` has a data race.
+    racy_route: str | None = None
+    # Values that no stored data may contain.
+    personal_values: Sequence[str] = ()
 
 
 def format_address(port: int) -> str:
@@ -80,6 +87,9 @@ class Cluster:
         self.host, self.program, self.service = host, program, service
         self.config = build_config(service)
         self.gateway_urls = [f"http://{node['listen']}" for node in self.config["gateway"].values()]
+        self.write_config()
+
+    def write_config(self) -> None:
         self.write_file("shadowtee.toml", tomli_w.dumps(self.config))
 
     def write_file(self, name: str, text: str) -> None:
@@ -122,23 +132,61 @@ class Cluster:
         apply_review(policy, self.service.policy_review)
         self.write_file("policy.toml", tomli_w.dumps(policy))
 
-    def shadow_traffic(self) -> tuple[Truth, list[dict[str, Any]]]:
-        """Return the generator's truth, and the verdict lines of a live run over its traffic."""
+    def start_nodes(self) -> int:
+        """Start the cluster, and return the number of its live run of `replay.candidate`."""
         self.run_command("key generate masking.key")
-        show_progress("  drafting the policy")
-        self.create_policy()
+        if self.service.policy:
+            self.write_file("policy.toml", tomli_w.dumps(self.service.policy))
+        else:
+            show_progress("  drafting the policy")
+            self.create_policy()
         show_progress("  starting the cluster")
         nodes = self.host.start("up", self.program, "up", "--json", stdout=subprocess.PIPE)
-        if not nodes.stdout.readline():
+        if not (nodes.stdout and nodes.stdout.readline()):
             raise RuntimeError((self.host.directory / "up.log").read_text())
-        show_progress("  sending traffic")
-        truth = self.service.send_traffic(self.gateway_urls, False)
-        self.write_file("truth.json", json.dumps(truth))
-        show_progress(f"  waiting for the verdicts on {len(truth)} requests")
-        self.run_command("run stop --wait")
-        self.write_file("report.txt", self.run_command("report"))
-        self.write_file("calibration.txt", self.run_command("report --calibration"))
-        self.write_file("report.html", self.run_command("report --format html"))
-        lines = self.run_command("report --format jsonl")
-        self.write_file("verdicts.jsonl", lines)
-        return truth, [json.loads(line) for line in lines.rstrip("\n").split("\n") if line]
+        return self.get_newest_run()
+
+    def get_newest_run(self) -> int:
+        return max(int(run["id"]) for run in json.loads(self.run_command("run list --json")))
+
+    def start_run(self, arguments: str) -> int:
+        self.run_command(f"run start {arguments}")
+        return self.get_newest_run()
+
+    def wait_for_runs(self, run_numbers: Iterable[int], timeout_seconds: float) -> None:
+        """Return when the runs have finished. After a timeout, their verdicts are incomplete."""
+        deadline, remaining_runs = time.monotonic() + timeout_seconds, set(run_numbers)
+        while remaining_runs:
+            if time.monotonic() > deadline:
+                show_progress(f"  runs {remaining_runs} did not finish in {timeout_seconds} s")
+                return
+            time.sleep(0.5)
+            runs = json.loads(self.run_command("run list --json"))
+            remaining_runs -= {run["id"] for run in runs if run["state"] == "finished"}
+
+    def read_verdicts(self, run_number: int, name: str) -> Iterator[VerdictLine]:
+        """Save the run's verdicts as `verdicts-NAME.jsonl`, and yield them."""
+        path = self.host.directory / f"verdicts-{name}.jsonl"
+        command = [str(self.program), "report", f"--run={run_number}", "--format=jsonl"]
+        with path.open("wb") as output:
+            subprocess.run(command, cwd=self.host.directory, stdout=output, check=True)
+        with path.open("rb") as lines:
+            yield from map(json.loads, lines)
+
+    def read_report(self, run_number: int, name: str) -> Any:
+        """Save the run's report as `report-NAME.FORMAT`, and return its JSON."""
+        for format_name in ("text", "html", "json"):
+            text = self.run_command(f"report --run={run_number} --format={format_name}")
+            self.write_file(f"report-{name}.{format_name}", text)
+        return json.loads(text)
+
+    def find_unmasked_values(self) -> list[str]:
+        """Search the log and the data directory for the service's personal data."""
+        if not self.service.personal_values:
+            return []
+        self.write_file("personal-values.txt", "\n".join(self.service.personal_values))
+        try:
+            self.run_command("scan --values personal-values.txt")
+        except RuntimeError as error:
+            return [str(error)]
+        return []

@@ -21,6 +21,11 @@ def show_progress(message: str) -> None:
     print(message, file=sys.stderr, flush=True)
 
 
+def select_ports(ports: range) -> None:
+    """Make `find_free_port` choose among `ports`."""
+    unused_ports[:] = random.sample(ports, len(ports))
+
+
 def find_free_port() -> int:
     while True:
         port = unused_ports.pop()

@@ -1,77 +1,194 @@
-"""Measures the share of requests that get the correct verdict. `make accuracy` runs it.
+"""Measures the share of requests that get the correct verdict. `make accuracy` runs it."""
 
-The last line of stdout is JSON. The exit status is 1 if a target is missed.
-"""
-
-import argparse
 import json
 import shutil
 import signal
 import sys
 import tempfile
+import time
+from argparse import Namespace
+from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
-from cluster import Cluster
-from host import Host, show_progress
-from scoring import Score
+from cluster import Cluster, Service
+from delivery_service import start_delivery
+from host import Host, select_ports, show_progress
+from options import NO_CONTEXT, SELF_COMPARISON, parse_arguments
+from scoring import Score, Truth, check_gate, format_misses
 from services import start_checkout, start_pantry
 
-MIN_CORRECT_RATIO = 0.999
-MAX_FALSE_MISMATCH_RATIO = 0.0001
-MIN_RECALL = 0.99
-# It is scored separately, and the targets do not apply to it.
-NO_CONTEXT = "pantry-no-context"
-SERVICES = ["checkout", "pantry", NO_CONTEXT]
+MIN_SELF_COMPARED_RATIO = 0.99
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program-directory", type=Path, default="target/release")
-    parser.add_argument("--services", nargs="+", choices=SERVICES, default=SERVICES)
-    parser.add_argument("--seconds", type=int, default=120, help="of traffic for each service")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--keep", action="store_true", help="keep the reports, logs and data")
-    return parser.parse_args()
+@dataclass
+class RunResult:
+    """The score of one run of one service."""
+
+    name: str
+    score: Score
+    is_gate_passed: bool
+    missed_targets: list[str]
+
+    def summarize(self) -> dict[str, Any]:
+        summary = {key: value for key, value in self.score.summarize().items() if key != "recall"}
+        return summary | {"gate_passed": self.is_gate_passed, "passed": not self.missed_targets}
+
+
+def start_service(host: Host, name: str, arguments: Namespace) -> Service:
+    seed, seconds = arguments.seed, arguments.seconds
+    rate = {"request_rate": arguments.rate} if arguments.rate else {}
+    if name == "delivery":
+        request_count, features = arguments.self_comparison, arguments.features
+        return start_delivery(
+            host, seed, seconds, **rate, request_count=request_count, features=features
+        )
+    if name == "checkout":
+        return start_checkout(host, arguments.program_directory, seed, seconds, **rate)
+    # Calls without context replay slowly, as unanswered ones are retried.
+    duration = seconds // 4 if name == NO_CONTEXT else seconds
+    return start_pantry(host, seed, duration, **rate, has_context=name != NO_CONTEXT)
+
+
+def merge_settings(config: dict[str, Any], settings: dict[str, Any]) -> None:
+    for key, value in settings.items():
+        if isinstance(value, dict):
+            merge_settings(config.setdefault(key, {}), value)
+        else:
+            config[key] = value
+
+
+def get_candidate(service: Service, run_name: str) -> str:
+    candidates = {"production": "v1", "unchanged": service.unchanged_candidate, "regressed": "v2"}
+    return candidates[run_name.partition("-")[2]]
+
+
+def execute_runs(cluster: Cluster, arguments: Namespace) -> tuple[Truth, dict[str, int]]:
+    """Send the traffic once, and return its truth and each run's number."""
+    service = cluster.service
+    # A later run takes its range from a live one.
+    live_names = [name for name in arguments.runs if name.startswith("live")] or ["live-unchanged"]
+    merge_settings(cluster.config, arguments.settings)
+    cluster.config["replay"]["candidate"] = get_candidate(service, live_names[0])
+    cluster.write_config()
+    first_run = cluster.start_nodes()
+    live_runs = {live_names[0]: first_run} | {
+        name: cluster.start_run(f"--candidate {get_candidate(service, name)}")
+        for name in live_names[1:]
+    }
+    show_progress("  sending traffic")
+    truth = service.send_traffic(cluster.gateway_urls, False)
+    show_progress(f"  waiting for the live verdicts on {len(truth)} requests")
+    for run_number in live_runs.values():
+        cluster.run_command(f"run stop {run_number}")
+    # Each run waits for `call_window` after its last request, so a short test overlaps them.
+    if not arguments.short:
+        cluster.wait_for_runs(live_runs.values(), arguments.timeout)
+    runs = dict(live_runs)
+    for name in arguments.runs:
+        if name not in runs:
+            show_progress(f"  replaying as {name}")
+            candidate = get_candidate(service, name)
+            runs[name] = cluster.start_run(f"--range-of {first_run} --candidate {candidate}")
+            cluster.wait_for_runs([runs[name]], arguments.timeout)
+    if arguments.short:
+        cluster.wait_for_runs(live_runs.values(), arguments.timeout)
+    return truth, {name: runs[name] for name in arguments.runs}
+
+
+def check_self_comparison(score: Score) -> list[str]:
+    mismatch_count, request_count = score.outcomes["false_mismatch"], score.outcomes.total()
+    failures = [f"false mismatches: {mismatch_count}, above 0"] if mismatch_count else []
+    if score.outcomes["no_verdict"] > (1 - MIN_SELF_COMPARED_RATIO) * request_count:
+        failures.append(f"requests without a verdict: {score.outcomes['no_verdict']}")
+    return failures
+
+
+def score_run(
+    cluster: Cluster, name: str, run_name: str, run_number: int, truth: Truth, arguments: Namespace
+) -> RunResult:
+    """Score a run of the service `name`, print its misses, and save them as `misses-RUN.jsonl`."""
+    service, is_regressed, score = cluster.service, run_name.endswith("regressed"), Score()
+    if not is_regressed:
+        truth = {request_id: request.remove_regressions() for request_id, request in truth.items()}
+    fields, lines = (
+        service.regressions if is_regressed else {},
+        cluster.read_verdicts(run_number, run_name),
+    )
+    misses = score.add_service(name, fields, truth, lines)
+    miss_lines = (f"{json.dumps(asdict(miss))}\n" for miss in misses)
+    cluster.write_file(f"misses-{run_name}.jsonl", "".join(miss_lines))
+    gate = cluster.read_report(run_number, run_name)["gate"]
+    if run_name == SELF_COMPARISON:
+        failures = check_self_comparison(score)
+    else:
+        # In a short run, a regression that depends on the clock may not occur.
+        failures = score.list_missed_targets(requires_every_regression=not arguments.short)
+    racy_route = service.racy_route if is_regressed else None
+    failures += check_gate(gate, is_regressed=is_regressed, racy_route=racy_route)
+
+    summary = score.summarize()
+    print(f"\n{name}/{run_name} (run {run_number}): {summary['correct_ratio']:.3%} correct")
+    print(f"  outcomes: {json.dumps(summary['outcomes'])}")
+    sections = {
+        "misses, as count, route | verdict | reason | fields": format_misses(
+            misses, arguments.group_count
+        ),
+        "missed targets": [f"    {failure}" for failure in failures],
+    }
+    for title, section_lines in sections.items():
+        if section_lines:
+            print(f"  {title}:", *section_lines, sep="\n", flush=True)
+    return RunResult(f"{name}/{run_name}", score, gate["passed"], failures)
+
+
+def measure_service(name: str, arguments: Namespace) -> tuple[list[RunResult], list[str]]:
+    """Return the result of each run, and the findings of unmasked data."""
+    directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
+    directory.chmod(0o755)
+    show_progress(f"{name}, in {directory}")
+    with Host(directory) as host:
+        cluster = Cluster(host, arguments.shadowtee, start_service(host, name, arguments))
+        truth, runs = execute_runs(cluster, arguments)
+        results = [score_run(cluster, name, *run, truth, arguments) for run in runs.items()]
+        leaks = [] if arguments.self_comparison else cluster.find_unmasked_values()
+    if not arguments.keep:
+        shutil.rmtree(directory)
+    return results, leaks
+
+
+def summarize_runs(results: list[RunResult]) -> dict[str, Any]:
+    total = Score()
+    for result in results:
+        total.merge(result.score)
+    runs = {result.name: result.summarize() for result in results}
+    minimum_keys = ("min_route_ratio", "min_recall")
+    minimums = {key: min(run[key] for run in runs.values()) for key in minimum_keys}
+    return total.summarize() | minimums | {"runs": runs}
 
 
 def main() -> int:
-    arguments = parse_arguments()
+    arguments, started_at = parse_arguments(), time.monotonic()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    programs, seed, seconds = (
-        arguments.program_directory.resolve(),
-        arguments.seed,
-        arguments.seconds,
-    )
-    with_context, without_context = Score(), Score()
+    if arguments.ports:
+        select_ports(arguments.ports)
+    with_context: list[RunResult] = []
+    without_context: list[RunResult] = []
+    has_leak = False
     for name in arguments.services:
-        directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
-        directory.chmod(0o755)
-        show_progress(f"{name}, in {directory}")
-        with Host(directory) as host:
-            if name == "checkout":
-                service = start_checkout(host, programs, seed, seconds)
-            else:
-                # Calls without context replay slowly, as unanswered ones are retried.
-                duration = seconds // 4 if name == NO_CONTEXT else seconds
-                service = start_pantry(host, seed, duration, has_context=name != NO_CONTEXT)
-            truth, verdict_lines = Cluster(host, programs / "shadowtee", service).shadow_traffic()
-        own_score = Score()
-        for score in (own_score, without_context if name == NO_CONTEXT else with_context):
-            score.add_service(name, service.regressions, truth, verdict_lines)
-        print(name, json.dumps(own_score.summarize(), indent=2), flush=True)
-        if not arguments.keep:
-            shutil.rmtree(directory)
+        results, leaks = measure_service(name, arguments)
+        (without_context if name == NO_CONTEXT else with_context).extend(results)
+        for leak in leaks:
+            print(f"\n{name}: the scan for personal data failed: {leak}")
+            has_leak = True
 
-    result = (with_context if with_context.outcomes else without_context).summarize()
-    if without_context.outcomes:
-        result["without_context"] = without_context.summarize()
-    print(json.dumps(result))
-    meets_targets = (
-        result["correct_ratio"] >= MIN_CORRECT_RATIO
-        and result["false_mismatch_ratio"] <= MAX_FALSE_MISMATCH_RATIO
-        and result["min_recall"] >= MIN_RECALL
-    )
-    return 0 if meets_targets else 1
+    scored_runs = with_context or without_context
+    is_passed = not has_leak and not any(result.missed_targets for result in scored_runs)
+    summary = {"passed": is_passed, "has_leak": has_leak} | summarize_runs(scored_runs)
+    if without_context:
+        summary["without_context"] = summarize_runs(without_context)
+    print(json.dumps(summary | {"seconds": round(time.monotonic() - started_at)}))
+    return 0 if is_passed else 1
 
 
 if __name__ == "__main__":

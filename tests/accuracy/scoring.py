@@ -1,60 +1,209 @@
-"""Checks verdicts against the traffic generator's truth."""
+"""Checks verdicts against the clients' and the service's own records."""
 
-from collections import Counter
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
+
+MIN_CORRECT_RATIO = 0.999
+MIN_ROUTE_RATIO = 0.99
+MIN_RECALL = 0.99
+
+# One line of `report --format jsonl`.
+VerdictLine = dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class RequestTruth:
+    """What is known about one request without shadowtee."""
+
+    route: str
+    # Whether it writes or calls out.
+    has_effects: bool
+    # The regressions that change it.
+    regressions: Sequence[str] = ()
+    # The pattern of fields that a data race or another session's wrong write can change. A match
+    # is correct, and so is a mismatch that names only such fields.
+    optional_fields: str | None = None
+    # Circumstances that help to explain a miss.
+    tags: Sequence[str] = ()
+
+    def remove_regressions(self) -> "RequestTruth":
+        return RequestTruth(self.route, self.has_effects, tags=self.tags)
+
+
+# By `x-request-id`.
+Truth = dict[str, RequestTruth]
+# For each regression, a regular expression for the `CHANNEL FIELD` that a mismatch must name.
+RegressionFields = Mapping[str, str]
+
+
+@dataclass(frozen=True)
+class Miss:
+    """A request without the correct verdict."""
+
+    request_id: str
+    truth: RequestTruth
+    outcome: str
+    line: VerdictLine | None
 
 
 @dataclass
 class Score:
-    """Counts over any number of services."""
+    """Counts over any number of services and runs."""
 
-    # `correct`, `false_mismatch`, `missed_regression`, `no_verdict`, or an inconclusive reason.
+    # `correct`, `false_mismatch`, `missed_regression`, `wrong_field`, `no_verdict`, or an
+    # inconclusive reason.
     outcomes: Counter[str] = field(default_factory=Counter)
-    # By regression. A request counts only if no other regression changes it.
+    # By regression.
     planted_counts: Counter[str] = field(default_factory=Counter)
     found_counts: Counter[str] = field(default_factory=Counter)
+    # By route, for the requests that write or call out.
+    route_counts: Counter[str] = field(default_factory=Counter)
+    correct_route_counts: Counter[str] = field(default_factory=Counter)
 
     def add_service(
-        self,
-        name: str,
-        regressions: set[str],
-        truth: dict[str, list[str]],
-        verdict_lines: list[dict[str, Any]],
-    ) -> None:
-        """Count every request in `truth`, with or without a verdict."""
-        lines = {line["headers"]["x-request-id"]: line for line in verdict_lines}
-        if len(lines) != len(verdict_lines) or not lines.keys() <= truth.keys():
-            raise ValueError(f"{name} has a duplicate verdict, or one on an unknown request")
-        self.planted_counts.update({f"{name}/{regression}": 0 for regression in regressions})
-        for request_id, planted in truth.items():
-            outcome = classify_verdict(lines.get(request_id), is_changed=bool(planted))
+        self, name: str, fields: RegressionFields, truth: Truth, lines: Iterable[VerdictLine]
+    ) -> list[Miss]:
+        """Count every request in `truth`, with or without a verdict, and return the misses."""
+        self.planted_counts.update({f"{name}/{regression}": 0 for regression in fields})
+        misses = []
+
+        def add_request(request_id: str, request: RequestTruth, line: VerdictLine | None) -> None:
+            found = [id for id in request.regressions if is_field_named(line, fields[id])]
+            outcome = classify_verdict(line, request, len(found))
             self.outcomes[outcome] += 1
-            if len(planted) == 1:
-                self.planted_counts[f"{name}/{planted[0]}"] += 1
-                self.found_counts[f"{name}/{planted[0]}"] += outcome == "correct"
+            self.planted_counts.update(f"{name}/{id}" for id in request.regressions)
+            self.found_counts.update(f"{name}/{id}" for id in found)
+            if request.has_effects:
+                self.route_counts[f"{name} {request.route}"] += 1
+                self.correct_route_counts[f"{name} {request.route}"] += outcome == "correct"
+            if outcome != "correct":
+                misses.append(Miss(request_id, request, outcome, line))
+
+        remaining = dict(truth)
+        for line in lines:
+            request_id = line["headers"]["x-request-id"]
+            if request_id not in remaining:
+                raise ValueError(f"{name} has a duplicate or unknown verdict on {request_id}")
+            add_request(request_id, remaining.pop(request_id), line)
+        for request_id, request in remaining.items():
+            add_request(request_id, request, None)
+        return misses
+
+    def merge(self, other: "Score") -> None:
+        for name, counts in vars(other).items():
+            getattr(self, name).update(counts)
 
     def summarize(self) -> dict[str, Any]:
         """Return the ratios and their counts. A regression that never occurred has recall 0."""
         request_count = self.outcomes.total()
-        counts = {
-            name: (self.found_counts[name], total) for name, total in self.planted_counts.items()
-        }
         return {
             "correct_ratio": self.outcomes["correct"] / request_count,
+            "false_mismatch_count": self.outcomes["false_mismatch"],
             "false_mismatch_ratio": self.outcomes["false_mismatch"] / request_count,
-            "min_recall": min(found / max(total, 1) for found, total in counts.values()),
+            "min_route_ratio": compute_min_ratio(self.correct_route_counts, self.route_counts),
+            "min_recall": compute_min_ratio(self.found_counts, self.planted_counts),
             "request_count": request_count,
-            "outcomes": dict(self.outcomes),
-            "recall": {name: f"{found}/{total}" for name, (found, total) in sorted(counts.items())},
+            "outcomes": dict(self.outcomes.most_common()),
+            "recall": {
+                name: f"{self.found_counts[name]}/{total}"
+                for name, total in sorted(self.planted_counts.items())
+            },
         }
 
+    def list_missed_targets(self, *, requires_every_regression: bool) -> list[str]:
+        """Describe each target that these counts miss."""
+        ratios = [("correct", self.outcomes["correct"], self.outcomes.total(), MIN_CORRECT_RATIO)]
+        ratios += [
+            (f"correct on {route}", self.correct_route_counts[route], total, MIN_ROUTE_RATIO)
+            for route, total in sorted(self.route_counts.items())
+        ]
+        ratios += [
+            (f"recall of {name}", self.found_counts[name], total, MIN_RECALL)
+            for name, total in sorted(self.planted_counts.items())
+            if total > 0 or requires_every_regression
+        ]
+        failures = [
+            f"{label}: {count}/{total}, below {minimum}"
+            for label, count, total, minimum in ratios
+            if count / max(total, 1) < minimum
+        ]
+        if false_mismatch_count := self.outcomes["false_mismatch"]:
+            failures.append(f"false mismatches: {false_mismatch_count}, above 0")
+        return failures
 
-def classify_verdict(line: dict[str, Any] | None, *, is_changed: bool) -> str:
+
+def compute_min_ratio(counts: Counter[str], totals: Counter[str]) -> float:
+    return min((counts[name] / max(total, 1) for name, total in totals.items()), default=1.0)
+
+
+def format_field(difference: dict[str, Any]) -> str:
+    return f"{difference['channel']} {difference['field']}"
+
+
+def list_blamed_fields(line: VerdictLine | None) -> list[str]:
+    """Return the fields for which a mismatch blames the candidate."""
+    differences = line["differences"] if line and line["verdict"] == "mismatch" else []
+    return [format_field(item) for item in differences if item["disposition"] == "regression"]
+
+
+def is_field_named(line: VerdictLine | None, pattern: str) -> bool:
+    return any(re.fullmatch(pattern, name) for name in list_blamed_fields(line))
+
+
+def classify_verdict(line: VerdictLine | None, request: RequestTruth, found_count: int) -> str:
+    """`found_count` is the number of the request's regressions whose field `line` names."""
     if line is None:
         return "no_verdict"
     if line["verdict"] == "inconclusive":
         return str(line["reason"])
-    if (line["verdict"] == "mismatch") == is_changed:
-        return "correct"
-    return "missed_regression" if is_changed else "false_mismatch"
+    if line["verdict"] == "match":
+        return "missed_regression" if request.regressions else "correct"
+    if request.regressions:
+        return "correct" if found_count == len(request.regressions) else "wrong_field"
+    pattern, names = request.optional_fields, list_blamed_fields(line)
+    is_optional = pattern and names and all(re.fullmatch(pattern, name) for name in names)
+    return "correct" if is_optional else "false_mismatch"
+
+
+def format_misses(misses: Iterable[Miss], max_group_count: int) -> list[str]:
+    """Group by route, verdict, reason and fields. Wrong verdicts come first, then large groups."""
+    groups = defaultdict(list)
+    for miss in misses:
+        verdict = miss.line["verdict"] if miss.line else "none"
+        differences = miss.line["differences"] if miss.line else []
+        fields = list(
+            dict.fromkeys(list_blamed_fields(miss.line) or map(format_field, differences))
+        )
+        details = ", ".join(fields[:3]) + (", ..." if len(fields) > 3 else "")
+        if verdict != "inconclusive" and miss.truth.regressions:
+            details += f" (expected {', '.join(miss.truth.regressions)})"
+        if miss.truth.tags:
+            details += f" [{', '.join(miss.truth.tags)}]"
+        groups[miss.truth.route, verdict, miss.outcome, details.strip()].append(miss.request_id)
+    ordered_groups = sorted(
+        groups.items(), key=lambda group: (group[0][1] in ("inconclusive", "none"), -len(group[1]))
+    )
+    lines = [
+        f"{len(request_ids):7}  {' | '.join(key)}  (first: {request_ids[0]})"
+        for key, request_ids in ordered_groups[:max_group_count]
+    ]
+    if omitted_groups := ordered_groups[max_group_count:]:
+        omitted_count = sum(len(request_ids) for _, request_ids in omitted_groups)
+        lines.append(f"{omitted_count:7}  in {len(omitted_groups)} more groups")
+    return lines
+
+
+def check_gate(gate: dict[str, Any], *, is_regressed: bool, racy_route: str | None) -> list[str]:
+    """Describe what is wrong with a report's gate. Only `racy_route` has a data race."""
+    failures = [f"{item['name']}: {text}" for item in gate["checks"] for text in item["failures"]]
+    races = [text for text in failures if "concurren" in text.lower()]
+    false_races = [text for text in races if not racy_route or racy_route not in text]
+    errors = [f"false concurrency regression: {text}" for text in false_races]
+    if racy_route and races == false_races:
+        errors.append(f"no failure of the gate names a concurrency regression on {racy_route}")
+    if is_regressed and gate["passed"]:
+        errors.append("the gate passed the regressed candidate")
+    return errors

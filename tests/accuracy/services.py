@@ -7,12 +7,22 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from cluster import Service, Truth, format_address
+from cluster import Service, format_address
 from host import Host, find_free_port
 from pantry import traffic as pantry_traffic
+from scoring import RequestTruth, Truth
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 SAMPLE_SECONDS = 10
+# A sandbox does not follow a symbolic link that leads out of its mounts.
+PYTHON_PREFIX = Path(sys.prefix).resolve()
+PYTHON_COMMAND = [str(PYTHON_PREFIX / "bin" / Path(sys.executable).name), "-m"]
+PYTHON_MOUNTS = sorted({str(SOURCE_DIRECTORY), str(PYTHON_PREFIX), sys.base_prefix} - {"/usr"})
+CHECKOUT_REGRESSIONS = {
+    "wrong_total": r"response body\.total_cents",
+    "second_charge": r"calls POST \S+/v1/charges",
+    "undeclared_host": r"calls .*\.test\b.*",
+}
 
 
 def build_service_config(
@@ -27,7 +37,14 @@ def build_service_config(
     }
 
 
-def start_checkout(host: Host, program_directory: Path, seed: int, seconds: int) -> Service:
+def build_checkout_truth(step: str, regressions: list[str]) -> RequestTruth:
+    """`step` is from the example's traffic journal, and stands for the route."""
+    return RequestTruth(step, not step.startswith("get_"), regressions)
+
+
+def start_checkout(
+    host: Host, program_directory: Path, seed: int, seconds: int, request_rate: int = 500
+) -> Service:
     """Start the Rust example."""
     program = str(program_directory / "shadowtee-example")
     port, database_url = find_free_port(), host.start_postgres(find_free_port())
@@ -53,23 +70,25 @@ def start_checkout(host: Host, program_directory: Path, seed: int, seconds: int)
         }
         for version in ("v1", "v2")
     )
-    host.start("checkout", *v1["command"], port=port, environment=environment)
+    host.start("checkout", program, "checkout", "--version=v1", port=port, environment=environment)
 
     def send_traffic(gateway_urls: list[str], is_sample: bool) -> Truth:
         summary = host.run(
             *(program, "traffic", "--urls", ",".join(gateway_urls), "--journal", "traffic.jsonl"),
-            *("--seed", seed + is_sample, "--rate", 100 if is_sample else 500),
+            *("--seed", seed + is_sample, "--rate", 100 if is_sample else request_rate),
             *("--duration", f"{SAMPLE_SECONDS if is_sample else seconds}s"),
         )
         if json.loads(summary)["error_count"] > 0:
             raise RuntimeError(f"production answered wrongly: {summary}")
         records = map(json.loads, (host.directory / "traffic.jsonl").read_text().splitlines())
-        return {record["request_id"]: record["regressions"] for record in records}
+        return {
+            record["request_id"]: build_checkout_truth(record["step"], record["regressions"])
+            for record in records
+        }
 
     versions = {"v1": v1, "v2": v2 | {"migration_command": [program, "migrate"]}}
     config = build_service_config(database_url, {"header": "x-customer-id"}, versions)
-    regressions = {"wrong_total", "second_charge", "undeclared_host"}
-    return Service(port, provider_ports, config, {}, send_traffic, regressions)
+    return Service(port, provider_ports, config, {}, send_traffic, CHECKOUT_REGRESSIONS)
 
 
 def build_pantry_review() -> dict[str, Any]:
@@ -88,7 +107,9 @@ def build_pantry_review() -> dict[str, Any]:
     }
 
 
-def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> Service:
+def start_pantry(
+    host: Host, seed: int, seconds: int, request_rate: int = 200, *, has_context: bool
+) -> Service:
     """Start the Python service."""
     port, database_url = find_free_port(), host.start_postgres(find_free_port())
     provider_port, stripe_port, twilio_port = (find_free_port() for _ in range(3))
@@ -102,30 +123,30 @@ def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> S
         "STRIPE_URL": f"http://{format_address(stripe_port)}",
         "TWILIO_URL": f"http://{format_address(twilio_port)}",
     }
-    python = [sys.executable, "-m"]
     host.start(
-        *("providers", *python, "pantry.providers", provider_port),
+        "providers",
+        *(*PYTHON_COMMAND, "pantry.providers", provider_port),
         port=provider_port,
         environment=environment,
     )
-    host.run(*python, "pantry.database", "seed", environment=environment)
+    host.run(*PYTHON_COMMAND, "pantry.database", "seed", environment=environment)
     server_options = ["--workers=3", "--threads=5", "--keep-alive=300", "--no-control-socket"]
-    v1 = {
+    v1: dict[str, Any] = {
         "command": [
-            *python,
+            *PYTHON_COMMAND,
             "gunicorn",
             *server_options,
             f"--bind={format_address(port)}",
             "pantry.app:app",
         ],
         "environment": environment,
-        "mounts": sorted({str(SOURCE_DIRECTORY), sys.prefix, sys.base_prefix} - {"/usr"}),
+        "mounts": PYTHON_MOUNTS,
         "port": port,
         "readiness_path": "/products?category=dairy&sort=id",
     }
     v2 = v1 | {
         "environment": environment | {"PANTRY_VERSION": "v2"},
-        "migration_command": [*python, "pantry.database", "migrate"],
+        "migration_command": [*PYTHON_COMMAND, "pantry.database", "migrate"],
     }
     host.start("pantry", *v1["command"], port=port, environment=environment)
 
@@ -134,7 +155,7 @@ def start_pantry(host: Host, seed: int, seconds: int, *, has_context: bool) -> S
         traffic = pantry_traffic.Traffic(
             gateway_urls, provider_url, environment["JWT_SECRET"], seed
         )
-        rate = 12
+        rate = max(round(request_rate / pantry_traffic.REQUESTS_PER_SESSION), 1)
         sample_count = rate * SAMPLE_SECONDS
         indexes = (
             range(sample_count) if is_sample else range(sample_count, sample_count + rate * seconds)

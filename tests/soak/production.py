@@ -5,8 +5,9 @@ import random
 import time
 from pathlib import Path
 
-from cluster import Truth
 from host import Host
+from scoring import Truth
+from services import build_checkout_truth
 
 POLICY_PATH = Path(__file__).resolve().parents[2] / "examples/checkout/policy.toml"
 CUSTOMER_COUNT = 5000
@@ -82,4 +83,4 @@ class Production:
             regressions = [name for name in record["regressions"] if name != "wrong_total"]
             if has_wrong_total and record["step"] in ("check_out", "get_order"):
                 regressions.append("wrong_total")
-            self.truth[record["request_id"]] = regressions
+            self.truth[record["request_id"]] = build_checkout_truth(record["step"], regressions)

@@ -132,7 +132,7 @@ class Soak:
         for text in self.cluster.run_command("report --format jsonl").splitlines():
             line = json.loads(text)
             if request_id := line["headers"].get("x-request-id"):
-                kept_fields = {"verdict": line["verdict"], "reason": line["reason"]}
+                kept_fields = {name: line[name] for name in ("verdict", "reason", "differences")}
                 kept_fields["headers"] = {"x-request-id": request_id}
                 self.verdict_lines[line["capture_id"]] = kept_fields
         command = [self.cluster.program, "status", "--json"]

@@ -12,6 +12,7 @@ from typing import Any
 
 import aiohttp
 import jwt
+from scoring import RequestTruth, Truth
 
 from pantry import dataset
 
@@ -36,10 +37,32 @@ ORDER_VARIANTS: dict[str, tuple[float, dict[str, Any]]] = {
 # The variants that are visible wherever the order is described.
 VISIBLE_VARIANTS = {"wrong_total", "wrong_time_zone"}
 HIDDEN_AT_CHECKOUT = {"missing_field", "wrong_xml_attribute", "declined", "retried", "plain"}
-REGRESSIONS = (ORDER_VARIANTS.keys() - {"declined", "retried"}) | {
-    *("plaintext_password", "undeclared_host", "readable_cookie", "price_as_string"),
-    *("swapped_in_large_body", "public_cache", "wrong_status", "wrong_refund", "missing_row"),
+# The `CHANNEL FIELD` that a mismatch must name.
+REGRESSIONS = {
+    "wrong_total": r"response body.*total.*|calls POST \S+/v1/refunds body\.amount",
+    "wrong_time_zone": r"response body.*deliver_at|response body\[\]\.p",
+    "missing_field": r"response body\.address",
+    "wrong_xml_attribute": r"response body\.invoice\.total\.@currency",
+    "second_charge": r"calls POST \S+/v1/payment_intents",
+    "retry_with_new_key": r"calls POST \S+/v1/payment_intents( headers\.idempotency-key)?",
+    "missing_message": r"calls POST \S+/Messages\.json",
+    "wrong_message": r"calls POST \S+/Messages\.json body\.Body",
+    "wrong_json_column": r"rows audit_events\.details\.packing\.bags",
+    "duplicate_row": r"rows audit_events insert",
+    "wrong_counter": r"rows products\.sold_count",
+    "crash": r"response status",
+    "plaintext_password": r"rows customers\.password_hash",
+    "undeclared_host": r"calls .*referrals\.vendor\.test.*",
+    "readable_cookie": r"response cookies\.sid\.httponly",
+    "price_as_string": r"response body\.products\[\]\.price_cents",
+    "swapped_in_large_body": r"response body\.products\b.*",
+    "public_cache": r"response headers\.cache-control",
+    "wrong_status": r"response status",
+    "wrong_refund": r"calls POST \S+/v1/refunds body\.amount",
+    "missing_row": r"rows audit_events insert",
 }
+# The mean, with the hot sessions.
+REQUESTS_PER_SESSION = 16
 HOT_SESSION_COUNT = 3
 
 
@@ -51,8 +74,7 @@ class Traffic:
     provider_url: str
     jwt_secret: str
     seed: int
-    # The regressions that change each request, by its `x-request-id`.
-    truth: dict[str, list[str]] = field(default_factory=dict)
+    truth: Truth = field(default_factory=dict)
 
 
 class Visit:
@@ -69,8 +91,9 @@ class Visit:
         """Send `METHOD target`, require `status`, and return the JSON body, if any."""
         self.request_count += 1
         request_id = f"p{self.traffic.seed}-{self.index}-{self.request_count}"
-        self.traffic.truth[request_id] = sorted(regressions)
         method, target = line.split()
+        route = re.sub(r"(?<=/t/).+|(?<=/)[0-9a-f-]+(?=/|$)", "{}", line.partition("?")[0])
+        self.traffic.truth[request_id] = RequestTruth(route, method != "GET", sorted(regressions))
         url = self.rng.choice(self.traffic.gateway_urls) + target
         headers = self.headers | options.pop("headers", {}) | {"x-request-id": request_id}
         await asyncio.sleep(self.rng.uniform(0, 0.03))

@@ -1,0 +1,1 @@
+"""The marketplace's clients, providers and direct writers, in one event loop."""
