@@ -10,6 +10,7 @@
 mod changes;
 pub mod decoding;
 mod error;
+mod migration;
 mod programs;
 pub mod replication;
 mod server;
@@ -20,6 +21,7 @@ mod store;
 
 pub use crate::changes::{ChangeBatch, ChangeStream, ClockReading, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
+pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{
     ADMIN_ROLE, Connector, Server, ServerSpec, TEXT_FORMAT_OPTIONS, get_file_owner,

@@ -169,16 +169,18 @@ impl ReplicationConnection {
 
     /// Starts streaming the transactions that committed at or after `position`, or after the
     /// slot's confirmed position if that is later. With `is_local_only`, it omits those that have a
-    /// replication origin.
+    /// replication origin, and includes those without rows: older releases would otherwise omit the
+    /// commit of a transaction that has only logical messages.
     pub async fn start_streaming(
         &mut self,
         name: &str,
         position: Lsn,
         is_local_only: bool,
     ) -> Result<()> {
+        let skips_empty = !is_local_only;
         let command = format!(
             "START_REPLICATION SLOT \"{name}\" LOGICAL {position} \
-             (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on', \
+             (\"include-timestamp\" 'on', \"skip-empty-xacts\" '{skips_empty}', \
               \"only-local\" '{is_local_only}')"
         );
         frontend::query(&command, &mut self.output).map_err(to_error)?;

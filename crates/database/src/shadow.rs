@@ -58,6 +58,7 @@ struct ImageState {
     relations: Arc<dyn Image>,
     /// Present if the image is a frozen shadow database.
     _storage: Option<OwnedDirectory>,
+    migration_effects: Vec<MigrationEffect>,
 }
 
 impl DatabaseImage {
@@ -95,6 +96,7 @@ impl DatabaseImage {
                 data_directory,
                 relations,
                 _storage: None,
+                migration_effects: Vec::new(),
             })))
         })
         .await
@@ -103,6 +105,11 @@ impl DatabaseImage {
     /// The backend of the image's overlays.
     pub fn overlay_backend(&self) -> OverlayBackend {
         self.0.relations.backend()
+    }
+
+    /// What the migration did, if the image is from [`ShadowDatabase::freeze_migration`].
+    pub fn migration_effects(&self) -> &[MigrationEffect] {
+        &self.0.migration_effects
     }
 
     /// The server parameters of the image's shadow databases.
@@ -174,6 +181,7 @@ impl Files {
             data_directory: self.storage.path().join(DATA_DIRECTORY),
             relations: self.overlay.freeze()?,
             _storage: Some(self.storage),
+            migration_effects: image.migration_effects.clone(),
         })))
     }
 }
@@ -288,6 +296,14 @@ impl ShadowDatabase {
         let files = self.files.clone();
         run_blocking(move || files.lock().take().expect("only consumers take the files").freeze())
             .await
+    }
+
+    /// Like [`freeze`](Self::freeze), but the image also has what `observer` has seen.
+    pub async fn freeze_migration(self, observer: MigrationObserver) -> Result<DatabaseImage> {
+        let effects = observer.finish().await?;
+        let mut image = self.freeze().await?;
+        Arc::get_mut(&mut image.0).expect("a new image has no clone").migration_effects = effects;
+        Ok(image)
     }
 
     /// Kills the server and deletes its files.

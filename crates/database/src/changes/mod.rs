@@ -22,10 +22,12 @@ use crate::replication::{Lsn, ReplicationConnection, ReplicationEvent};
 use crate::server_log::{BARRIER_MESSAGE, ServerLog};
 
 const BARRIER_PREFIX: &str = "shadowtee_barrier";
+/// The prefix of the messages of `report_ddl.sql`.
+const DDL_PREFIX: &str = "shadowtee_ddl";
 /// A batch ends after the transaction that reaches this size, and a transaction is truncated at it.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
-/// One committed transaction that changed at least one row.
+/// One committed transaction that changed a row or the schema.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     /// PostgreSQL's transaction ID.
@@ -36,6 +38,8 @@ pub struct Transaction {
     /// Its changes, in order. [`RowOperation::Omitted`] stands for a large object, and for each
     /// table's changes past 16 MiB.
     pub changes: Vec<RowChange>,
+    /// Its DDL statements on objects that are not temporary, such as `DROP TABLE public.carts`.
+    pub schema_changes: Vec<String>,
 }
 
 /// The result of [`ChangeStream::read_committed`].
@@ -69,6 +73,7 @@ pub struct ChangeStream {
 #[derive(Default)]
 struct OpenTransaction {
     changes: Vec<RowChange>,
+    schema_changes: Vec<String>,
     omitted_tables: HashSet<TableName<'static>>,
     byte_count: usize,
 }
@@ -89,7 +94,7 @@ fn mark_large_object(change: &RowChange) -> Option<RowChange> {
 }
 
 /// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.
-fn escape_invalid_utf8(content: &[u8]) -> Cow<'_, str> {
+pub(crate) fn escape_invalid_utf8(content: &[u8]) -> Cow<'_, str> {
     str::from_utf8(content).map(Cow::Borrowed).unwrap_or_else(|_| {
         let chunks = content.utf8_chunks();
         chunks.map(|chunk| format!("{}{}", chunk.valid(), chunk.invalid().escape_ascii())).collect()
@@ -110,6 +115,8 @@ impl ChangeStream {
         let query = "SELECT getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
         let row = client.query_one(query, &[]).await;
         let needs_conversion = row.describe_sql("read the shadow database's encoding")?.get(0);
+        let result = client.batch_execute(include_str!("report_ddl.sql")).await;
+        result.describe_sql("install the event triggers that report DDL")?;
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position, true).await?;
@@ -192,6 +199,10 @@ impl ChangeStream {
     ) -> Result<()> {
         let transaction = &mut self.open_transaction;
         match message {
+            Message::Marker { prefix: DDL_PREFIX, content } => {
+                transaction.schema_changes.push(content.into());
+                transaction.byte_count += byte_count;
+            }
             Message::Begin | Message::Marker { .. } => {}
             Message::Row(row) if transaction.byte_count >= MAX_BATCH_BYTES => {
                 let name = row.table.to_static();
@@ -215,12 +226,18 @@ impl ChangeStream {
                 transaction.byte_count += byte_count;
             }
             Message::Commit { id, time } => {
-                let OpenTransaction { changes, byte_count, .. } = std::mem::take(transaction);
+                let OpenTransaction { changes, schema_changes, byte_count, .. } =
+                    std::mem::take(transaction);
                 self.committed_position = position;
                 self.batch_bytes += byte_count;
-                if !changes.is_empty() {
+                if !changes.is_empty() || !schema_changes.is_empty() {
                     let committed_at = self.clock.convert_time(time);
-                    self.transactions.push(Transaction { id, committed_at, changes });
+                    self.transactions.push(Transaction {
+                        id,
+                        committed_at,
+                        changes,
+                        schema_changes,
+                    });
                 }
             }
         }

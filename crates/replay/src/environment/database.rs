@@ -8,9 +8,10 @@ use shadowtee_cluster::Generation;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_database::{
     ChangeBatch, ChangeStream, ConnectionCount, DatabaseError, DatabaseImage, LiveTable,
-    LiveTableSession, ShadowDatabase,
+    LiveTableSession, MigrationEffect, MigrationObserver, ShadowDatabase,
 };
 use shadowtee_sandbox::{Sandbox, Service};
+use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 use tokio::sync::Mutex;
 
 use super::images::ImageCell;
@@ -57,6 +58,7 @@ impl InstanceDatabase {
         let migrated_cell = host.images.get_cell((run, generation.id, Some(service.name.clone())));
         if !service.config.migration_command.is_empty() {
             image = migrated_cell.get_or_try_init(|| migrate_image(launcher, image)).await?;
+            add_migration_effects(&mut launcher.context.summary.borrow_mut(), launcher.side, image);
         }
         let directory = host.allocate_overlay_directory();
         let result = ShadowDatabase::start(sandbox, image, &directory).await;
@@ -137,13 +139,36 @@ async fn migrate_image(
     let directory = launcher.context.host.allocate_overlay_directory();
     let database =
         ShadowDatabase::start(&served.sandbox, image, &directory).await.map_err(to_error)?;
+    let observer = MigrationObserver::start(&database).await.map_err(to_error)?;
     let result = Service::migrate(&served.sandbox, &launcher.build_service_config()).await;
     result.map_err(|error| launcher.to_startup_error(&error))?;
-    let image = database.freeze().await.map_err(to_error)?;
+    let image = database.freeze_migration(observer).await.map_err(to_error)?;
     tracing::info!(
         "ran the migration of `{}` in {:.1?}",
         launcher.service.name,
         started_at.elapsed()
     );
     Ok(image)
+}
+
+/// Every user of a migrated `image` calls this, as the one that migrated it may never commit.
+fn add_migration_effects(summary: &mut RunSummary, side: Side, image: &DatabaseImage) {
+    for effect in image.migration_effects() {
+        match effect {
+            MigrationEffect::Addition(change) => {
+                summary.add_schema_changes([&format!("the {side}'s migration {change}")]);
+            }
+            MigrationEffect::SchemaChange(change) => {
+                summary.add_uncompared_effect(side, UncomparedKind::MigrationSchema, change, 1);
+            }
+            MigrationEffect::DataChange { table, row_count } => {
+                summary.add_uncompared_effect(
+                    side,
+                    UncomparedKind::MigrationData,
+                    table,
+                    *row_count,
+                );
+            }
+        }
+    }
 }

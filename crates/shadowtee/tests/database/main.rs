@@ -13,6 +13,7 @@ mod fixture;
 mod follower;
 mod generations;
 mod live_tables;
+mod migrations;
 mod overlays;
 mod policy;
 mod production;

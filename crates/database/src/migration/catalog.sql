@@ -1,0 +1,127 @@
+-- One row for each object of the service's schema. `CatalogObject` describes the columns.
+WITH namespace AS (
+    SELECT oid, nspname, CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END AS prefix
+    FROM pg_namespace
+    WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'
+), extension_member AS (
+    SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
+), relation AS (
+    SELECT class.*, prefix, prefix || relname AS path,
+           CASE relkind WHEN 'v' THEN 'view ' WHEN 'm' THEN 'materialized view '
+                        WHEN 'S' THEN 'sequence ' WHEN 'c' THEN 'composite type '
+                        ELSE 'table ' END || prefix || relname AS name
+    FROM pg_class class JOIN namespace ON namespace.oid = relnamespace
+    WHERE relkind NOT IN ('i', 'I', 't')
+      AND ('pg_class'::regclass::oid, class.oid) NOT IN (SELECT * FROM extension_member)
+), attribute AS (
+    SELECT pg_attribute.*, relation.name AS relation_name, relkind,
+           'column ' || path || '.' || attname AS name
+    FROM pg_attribute JOIN relation ON relation.oid = attrelid
+    WHERE attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'f', 'c')
+), type AS (
+    SELECT pg_type.*, 'type ' || prefix || typname AS name
+    FROM pg_type JOIN namespace ON namespace.oid = typnamespace
+    WHERE typtype IN ('d', 'e', 'r')
+      AND ('pg_type'::regclass::oid, pg_type.oid) NOT IN (SELECT * FROM extension_member)
+), object (name, parent, definition, identity, storage, restricted_columns) AS (
+    SELECT 'schema ' || nspname, NULL::text, '', NULL::text, NULL::text, NULL::text[] FROM namespace
+  UNION ALL
+    SELECT 'extension ' || extname, NULL, extversion, NULL, NULL, NULL FROM pg_extension
+  UNION ALL
+    SELECT name,
+           (SELECT attribute.name FROM pg_depend
+            JOIN attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+            WHERE relation.relkind = 'S' AND classid = 'pg_class'::regclass
+              AND objid = relation.oid AND deptype IN ('a', 'i') LIMIT 1),
+           concat_ws(' ', relowner, relrowsecurity, relforcerowsecurity,
+                     pg_get_expr(relpartbound, oid),
+                     (SELECT array_agg(inhparent ORDER BY inhseqno) FROM pg_inherits
+                      WHERE inhrelid = relation.oid),
+                     (SELECT (seqtypid, seqincrement, seqmin, seqmax, seqcycle)::text
+                      FROM pg_sequence WHERE seqrelid = relation.oid),
+                     CASE WHEN relkind IN ('v', 'm') THEN md5(pg_get_viewdef(oid)) END),
+           CASE WHEN relkind IN ('r', 'p', 'S') THEN oid::text END,
+           CASE WHEN relkind IN ('r', 'S') THEN relfilenode::text END,
+           NULL
+    FROM relation
+  UNION ALL
+    SELECT name, relation_name,
+           concat_ws(' ', format_type(atttypid, atttypmod),
+                     (SELECT 'COLLATE ' || collname FROM pg_collation
+                      WHERE oid = attcollation AND collname <> 'default'),
+                     CASE WHEN attnotnull THEN 'NOT NULL' END,
+                     CASE WHEN attidentity <> '' THEN 'IDENTITY' END,
+                     CASE WHEN attgenerated <> '' THEN 'GENERATED' END,
+                     'DEFAULT ' || pg_get_expr(adbin, adrelid)),
+           attnum::text, NULL,
+           CASE WHEN attnotnull AND adbin IS NULL AND attidentity = '' THEN '{}'::text[] END
+    FROM attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+  UNION ALL
+    SELECT 'constraint ' || conname || ' on ' || coalesce(relation.name, type.name),
+           coalesce(relation.name, type.name), pg_get_constraintdef(pg_constraint.oid), NULL, NULL,
+           ARRAY(SELECT name FROM attribute WHERE attrelid = conrelid AND attnum = ANY (conkey))
+    FROM pg_constraint LEFT JOIN relation ON relation.oid = conrelid
+                       LEFT JOIN type ON type.oid = contypid
+    WHERE contype NOT IN ('n', 't') AND coalesce(relation.name, type.name) IS NOT NULL
+  UNION ALL
+    SELECT CASE WHEN indisunique THEN 'unique ' ELSE '' END || 'index ' || prefix || index.relname,
+           relation.name, pg_get_indexdef(indexrelid) || indisvalid, NULL, NULL,
+           CASE WHEN indisunique THEN ARRAY(
+               SELECT attribute.name FROM pg_depend
+               JOIN attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+               WHERE classid = 'pg_class'::regclass AND objid = indexrelid) END
+    FROM pg_index JOIN relation ON relation.oid = indrelid
+                  JOIN pg_class index ON index.oid = indexrelid
+    WHERE indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE contype IN ('p', 'u', 'x'))
+  UNION ALL
+    SELECT 'trigger ' || tgname || ' on ' || name, name,
+           pg_get_triggerdef(pg_trigger.oid) || tgenabled::text, NULL, NULL, '{}'
+    FROM pg_trigger JOIN relation ON relation.oid = tgrelid WHERE NOT tgisinternal
+  UNION ALL
+    SELECT 'rule ' || rulename || ' on ' || name, name,
+           pg_get_ruledef(pg_rewrite.oid) || ev_enabled::text, NULL, NULL, '{}'
+    FROM pg_rewrite JOIN relation ON relation.oid = ev_class WHERE rulename <> '_RETURN'
+  UNION ALL
+    SELECT 'policy ' || polname || ' on ' || name, name,
+           (polcmd, polpermissive, polroles, pg_get_expr(polqual, polrelid),
+            pg_get_expr(polwithcheck, polrelid))::text, NULL, NULL, '{}'
+    FROM pg_policy JOIN relation ON relation.oid = polrelid
+  UNION ALL
+    SELECT 'privilege ' || privilege_type || ' of '
+               || CASE grantee WHEN 0 THEN 'PUBLIC' ELSE pg_get_userbyid(grantee)::text END
+               || ' on ' || name,
+           name, '', NULL, NULL, NULL
+    FROM relation, aclexplode(relacl) WHERE grantee <> relowner
+  UNION ALL
+    SELECT name, NULL, concat_ws(' ', typtype, typbasetype, typtypmod, typnotnull, typdefault),
+           NULL, NULL, NULL
+    FROM type
+  UNION ALL
+    SELECT 'value ' || enumlabel || ' of ' || name, name, '', NULL, NULL, NULL
+    FROM pg_enum JOIN type ON type.oid = enumtypid
+  UNION ALL
+    SELECT 'function ' || prefix || proname || '(' || oidvectortypes(proargtypes) || ')', NULL,
+           CASE prokind WHEN 'a' THEN '' ELSE md5(pg_get_functiondef(pg_proc.oid)) END,
+           NULL, NULL, NULL
+    FROM pg_proc JOIN namespace ON namespace.oid = pronamespace
+    WHERE ('pg_proc'::regclass::oid, pg_proc.oid) NOT IN (SELECT * FROM extension_member)
+  UNION ALL
+    SELECT 'event trigger ' || evtname, NULL, (evtevent, evtfoid, evtenabled, evttags)::text,
+           NULL, NULL, '{}'
+    FROM pg_event_trigger
+  UNION ALL
+    SELECT 'role ' || rolname, NULL,
+           (rolsuper, rolcanlogin, rolbypassrls, rolconnlimit, rolvaliduntil)::text, NULL, NULL, NULL
+    FROM pg_roles
+  UNION ALL
+    SELECT 'database ' || datname, NULL, (datallowconn, datconnlimit)::text, oid::text, NULL, NULL
+    FROM pg_database
+  UNION ALL
+    SELECT concat_ws(' of ', 'setting ' || split_part(setting, '=', 1), 'role ' || rolname,
+                     'database ' || datname),
+           'role ' || rolname, setting, NULL, NULL, '{}'
+    FROM pg_db_role_setting LEFT JOIN pg_roles ON pg_roles.oid = setrole
+                            LEFT JOIN pg_database ON pg_database.oid = setdatabase,
+         unnest(setconfig) setting
+)
+SELECT * FROM object

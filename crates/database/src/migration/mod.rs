@@ -1,0 +1,155 @@
+//! What a migration does to schema and data.
+//!
+//! The catalog is compared before and after, and the rows are counted in the migration's WAL, so the
+//! cost does not depend on the size of the tables that it leaves alone.
+//! See `journal/uncompared-effects.md`.
+
+mod catalog;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use tokio_postgres::Client;
+
+use self::catalog::Catalog;
+use crate::ShadowDatabase;
+use crate::changes::escape_invalid_utf8;
+use crate::decoding::{Message, RowMessage, TableName, Value, parse_message};
+use crate::error::{Result, SqlContext};
+
+const CREATE_SLOT: &str =
+    "SELECT pg_create_logical_replication_slot('shadowtee_migration', 'test_decoding', true)";
+/// The commit flushes the WAL, even if the migration turned `synchronous_commit` off.
+const FLUSH_WAL: &str = "SELECT pg_logical_emit_message(true, 'shadowtee_migration', text '')";
+const READ_CHANGES: &str = "
+    SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN data
+           ELSE convert(data, getdatabaseencoding(), 'UTF8') END
+    FROM pg_logical_slot_get_binary_changes('shadowtee_migration', NULL, NULL)
+    WHERE substring(data FOR 6) = 'table '";
+const DROP_SLOT: &str = "SELECT pg_drop_replication_slot('shadowtee_migration')";
+const FIND_PARTITION_ROOT: &str = "
+    SELECT nspname::text, relname::text
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE pg_class.oid = pg_partition_root(to_regclass(format('%I.%I', $1::text, $2::text)))";
+
+/// The tables in which migration tools record what they have applied. Every migration writes one.
+const HISTORY_TABLES: [&str; 22] = [
+    "__diesel_schema_migrations",
+    "__drizzle_migrations",
+    "__EFMigrationsHistory",
+    "_prisma_migrations",
+    "_sqlx_migrations",
+    "alembic_version",
+    "ar_internal_metadata",
+    "atlas_schema_revisions",
+    "databasechangelog",
+    "databasechangeloglock",
+    "django_migrations",
+    "doctrine_migration_versions",
+    "flyway_schema_history",
+    "goose_db_version",
+    "knex_migrations",
+    "knex_migrations_lock",
+    "migrations",
+    "mikro_orm_migrations",
+    "pgmigrations",
+    "refinery_schema_history",
+    "schema_migrations",
+    "SequelizeMeta",
+];
+
+/// One thing that a migration did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MigrationEffect {
+    /// A change that leaves existing data and valid writes alone, such as `added table coupons`.
+    Addition(String),
+    /// Any other change of the schema, such as `dropped column orders.tip`.
+    SchemaChange(String),
+    /// Inserts, updates and deletes in a table that existed.
+    DataChange {
+        /// The table, with its schema unless that is `public`.
+        table: String,
+        /// The number of row changes. An update that changes no value does not count.
+        row_count: u64,
+    },
+}
+
+/// The state of a shadow database before its migration.
+pub struct MigrationObserver {
+    client: Client,
+    catalog: Catalog,
+}
+
+impl MigrationObserver {
+    /// Starts observing `database`. It holds no snapshot or lock for which the migration could wait.
+    pub async fn start(database: &ShadowDatabase) -> Result<Self> {
+        let client = database.connect_as_admin().await?;
+        // The catalog query is too complex for its compilation to pay off.
+        let settings = "SET jit = off; SET idle_session_timeout = 0";
+        client.batch_execute(settings).await.describe_sql("configure the migration's observer")?;
+        client.batch_execute(CREATE_SLOT).await.describe_sql("create the migration's slot")?;
+        Ok(Self { catalog: Catalog::read(&client).await?, client })
+    }
+
+    /// Returns what has been committed since [`start`](Self::start).
+    pub(crate) async fn finish(self) -> Result<Vec<MigrationEffect>> {
+        let catalog = Catalog::read(&self.client).await?;
+        let mut effects = self.catalog.list_changes(&catalog);
+        let mut row_counts = BTreeMap::<_, u64>::new();
+        for (name, row_count) in self.count_row_changes().await? {
+            *row_counts.entry(self.find_partition_root(name).await?).or_default() += row_count;
+        }
+        for ((schema, name), row_count) in row_counts {
+            let is_history = HISTORY_TABLES.contains(&name.as_str());
+            let table = if schema == "public" { name } else { format!("{schema}.{name}") };
+            let object = format!("table {table}");
+            effects.push(if is_history {
+                MigrationEffect::Addition(format!("recorded its history in {object}"))
+            } else if catalog.contains(&object) && !self.catalog.contains(&object) {
+                MigrationEffect::Addition(format!("wrote rows to the new {object}"))
+            } else {
+                MigrationEffect::DataChange { table, row_count }
+            });
+        }
+        Ok(effects)
+    }
+
+    /// Returns the number of row changes by schema and table.
+    async fn count_row_changes(&self) -> Result<BTreeMap<(String, String), u64>> {
+        let action = "decode the migration's changes";
+        self.client.batch_execute(FLUSH_WAL).await.describe_sql(action)?;
+        let rows = self.client.query_raw(READ_CHANGES, [0; 0]).await.describe_sql(action)?;
+        let (mut rows, mut row_counts) = (pin!(rows), BTreeMap::new());
+        while let Some(row) = rows.try_next().await.describe_sql(action)? {
+            // The catalog shows a truncation.
+            if let Message::Row(change) = parse_message(&escape_invalid_utf8(row.get(0)))?
+                && !is_redundant_update(&change)
+            {
+                let TableName { schema, name } = change.table;
+                *row_counts.entry((schema.into(), name.into())).or_default() += 1;
+            }
+        }
+        self.client.batch_execute(DROP_SLOT).await.describe_sql(action)?;
+        Ok(row_counts)
+    }
+
+    /// Returns the schema and name of the partitioned table, or `table` if that is no partition.
+    async fn find_partition_root(&self, table: (String, String)) -> Result<(String, String)> {
+        let result = self.client.query_opt(FIND_PARTITION_ROOT, &[&table.0, &table.1]).await;
+        let row = result.describe_sql(format_args!("find the partition root of {}", table.1))?;
+        Ok(row.map_or(table, |row| (row.get(0), row.get(1))))
+    }
+}
+
+/// Whether `change` leaves every value as it was, as a repeated upsert of seed data does.
+fn is_redundant_update(change: &RowMessage) -> bool {
+    let Some(old_fields) = &change.old_fields else { return false };
+    let new_fields: Vec<_> =
+        change.new_fields.iter().filter(|field| field.value != Value::Null).collect();
+    !change.new_fields.is_empty()
+        && old_fields.len() == new_fields.len()
+        && old_fields.iter().zip(new_fields).all(|(old, new)| {
+            old.name == new.name && (old.value == new.value || new.value == Value::Unchanged)
+        })
+}
