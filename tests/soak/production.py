@@ -13,8 +13,6 @@ POLICY_PATH = Path(__file__).resolve().parents[2] / "examples/checkout/policy.to
 CUSTOMER_COUNT = 5000
 RESTAURANT_COUNT = 200
 MENU_LENGTH = 12
-# The checkout only reads these.
-LIVE_TABLES = ["customers", "menu_items", "restaurants"]
 # The example's v2 omits the delivery fee from an order with at least this subtotal.
 WRONG_TOTAL_SUBTOTAL_CENTS = 8000
 

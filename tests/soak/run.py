@@ -21,7 +21,7 @@ from typing import Any
 import tomli_w
 from cluster import Cluster
 from host import Host, show_progress
-from production import LIVE_TABLES, POLICY_PATH, Production
+from production import POLICY_PATH, Production
 from resources import Usage, compute_growth, list_nodes, measure_usage
 from scoring import Score
 from services import start_checkout
@@ -59,9 +59,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--method",
-        choices=["live", "follow", "copy"],
-        default="live",
-        help="database.snapshot.method; live is follow with live_tables",
+        choices=["follow", "copy"],
+        default="follow",
+        help="database.snapshot.method",
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keep", action="store_true", help="keep the reports, logs and data")
@@ -91,8 +91,6 @@ class Soak:
         day_seconds, config = self.arguments.day_seconds, self.cluster.config
         config["storage"] = {"retention_age": f"{RETENTION_DAYS * day_seconds}s"}
         snapshot = {"interval": f"{day_seconds}s", "method": self.arguments.method}
-        if self.arguments.method == "live":
-            snapshot |= {"method": "follow", "live_tables": LIVE_TABLES}
         config["database"]["snapshot"] = snapshot
         config["replay"] |= {
             "idle_timeout": f"{max(day_seconds // 48, 3)}s",

@@ -95,16 +95,14 @@ pub struct SnapshotConfig {
     /// The overlay quota and a diverged follower cause a generation at most this often.
     #[serde(with = "humantime_serde")]
     pub min_interval: Duration,
-    /// How `snapshot serve` gets the rows of a new generation.
-    pub method: SnapshotMethod,
+    /// How `snapshot serve` gets the rows of a new generation. Default: `follow` while production
+    /// meets every precondition, and otherwise `copy`.
+    pub method: Option<SnapshotMethod>,
     /// The follower's replication slot. Clusters that follow one server need different names.
     pub slot_name: String,
-    /// Tables that only other services write, named like `empty_tables`. The follower's changes of
-    /// them are applied to running overlays, which saves the verdicts that stale rows cost. Empty by
-    /// default, because the WAL does not say which service wrote a row. With `method = "follow"`,
-    /// list each table that the service reads, and neither writes nor caches. See
-    /// `journal/live-tables.md`.
-    pub live_tables: Vec<String>,
+    /// A removed setting. It is read only to refuse a list that is not empty.
+    #[serde(rename = "live_tables")]
+    pub removed_live_tables: Vec<String>,
 }
 
 impl Default for SnapshotConfig {
@@ -117,9 +115,9 @@ impl Default for SnapshotConfig {
             listen: None,
             interval: Duration::from_hours(24),
             min_interval: Duration::from_mins(10),
-            method: SnapshotMethod::Copy,
+            method: None,
             slot_name: "shadowtee".into(),
-            live_tables: Vec::new(),
+            removed_live_tables: Vec::new(),
         }
     }
 }
@@ -130,7 +128,7 @@ impl Default for SnapshotConfig {
 pub enum SnapshotMethod {
     /// Reads every table again.
     Copy,
-    /// Keeps a masked follower current through one logical replication slot.
+    /// Keeps a masked follower current through one logical replication slot, and logs its changes.
     Follow,
 }
 
@@ -183,10 +181,10 @@ impl SnapshotConfig {
             format_args!("it must be from 1 to {MAX_STREAM_COUNT}"),
         )?;
         InvalidValue::check(
-            self.live_tables.is_empty() || self.method == SnapshotMethod::Follow,
+            self.removed_live_tables.is_empty(),
             "database.snapshot.live_tables",
-            &self.live_tables,
-            "it needs database.snapshot.method = \"follow\"",
+            &self.removed_live_tables,
+            "it was removed, because the follower now logs the changes of every table. Delete the key",
         )?;
         InvalidValue::check(
             !self.interval.is_zero(),

@@ -51,7 +51,7 @@ pub enum DatabaseError {
         /// What is wrong.
         reason: String,
     },
-    /// The log of the live tables' changes could not be read or written.
+    /// The log of production's changes could not be read or written.
     #[error("cannot use the change log {path}: {reason}")]
     ChangeLog {
         /// The segment, relative to the snapshot store.

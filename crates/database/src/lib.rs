@@ -2,7 +2,8 @@
 //!
 //! A worker gets a generation's [`Snapshot`] from the [`SnapshotStore`], opens it as a
 //! [`DatabaseImage`], and starts one [`ShadowDatabase`] on that image in each sandbox. A
-//! [`ChangeStream`] reports the rows that the service writes there. To run a migration once for
+//! [`ChangeStream`] reports the rows that the service writes there, and a [`RowWriter`] undoes them
+//! or applies production's from a [`ChangeLogReader`]. To run a migration once for
 //! many sandboxes, run it on one shadow database and [`freeze`](ShadowDatabase::freeze) that.
 //!
 //! This crate never connects to production.
@@ -16,8 +17,8 @@ pub mod replication;
 mod server;
 mod server_log;
 mod shadow;
-mod statements;
 mod store;
+mod writer;
 
 pub use crate::changes::{ChangeBatch, ChangeStream, ClockReading, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
@@ -28,12 +29,21 @@ pub use crate::server::{
     initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
-pub use crate::shadow::{DatabaseImage, LiveTableSession, ShadowDatabase};
-pub use crate::statements::{MaskedStatement, StatementError, StatementExecutor, TextParameter};
+pub use crate::shadow::{DatabaseImage, ShadowDatabase};
 pub use crate::store::{
-    ChangeLogReader, ChangeLogWriter, LiveTable, LoggedTransaction, Manifest, ManifestFile,
-    PartialSnapshot, Snapshot, SnapshotDescription, SnapshotStore,
+    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,
+    LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Snapshot, SnapshotDescription,
+    SnapshotStore,
 };
+pub use crate::writer::{RowWriter, SourceWriter, StatementError, TriggerName, list_triggers};
+
+/// Puts every schema on the search path of a session in a sandbox.
+pub const SEARCH_PATH_STATEMENT: &str = include_str!("search_path.sql");
+
+/// Returns `name` as an SQL identifier.
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
 
 /// Runs `work` on a thread that may block.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

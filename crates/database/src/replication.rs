@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::TEXT_FORMAT_OPTIONS;
 use crate::error::{DatabaseError, Result};
 
+/// The name under which a server lists the connection among its standbys.
+pub const APPLICATION_NAME: &str = "shadowtee";
 /// A tag and a length that includes itself.
 const HEADER_BYTES: usize = 5;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -66,6 +68,15 @@ pub struct SlotStart {
     pub snapshot_name: String,
 }
 
+/// Positions are comparable only between servers that have the same identity.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct WalIdentity {
+    /// The identifier that `initdb` chose.
+    pub system: String,
+    /// Changes at each promotion of a standby.
+    pub timeline: String,
+}
+
 /// What a server sends while it streams.
 #[derive(Clone, Debug)]
 pub enum ReplicationEvent {
@@ -106,7 +117,7 @@ impl ReplicationConnection {
             ("user", role),
             ("database", database),
             ("replication", "database"),
-            ("application_name", "shadowtee"),
+            ("application_name", APPLICATION_NAME),
             ("client_encoding", "UTF8"),
             ("options", TEXT_FORMAT_OPTIONS),
         ];
@@ -152,19 +163,33 @@ impl ReplicationConnection {
         let command = format!(
             "CREATE_REPLICATION_SLOT \"{name}\" {lifetime} LOGICAL test_decoding EXPORT_SNAPSHOT"
         );
-        frontend::query(&command, &mut self.output).map_err(to_error)?;
-        let mut columns = Vec::new();
-        loop {
-            match self.read_message().await? {
-                (b'D', row) => columns = split_text_columns(row),
-                (b'Z', _) => break,
-                _ => {}
-            }
-        }
+        let columns = self.query_row(&command).await?;
         let [_, position, snapshot_name, ..] = &columns[..] else {
             return Err(to_error("the server did not describe the new slot"));
         };
         Ok(SlotStart { position: position.parse()?, snapshot_name: snapshot_name.clone() })
+    }
+
+    /// Returns which WAL the server has.
+    pub async fn identify_system(&mut self) -> Result<WalIdentity> {
+        match &self.query_row("IDENTIFY_SYSTEM").await?[..] {
+            [system, timeline, ..] => {
+                Ok(WalIdentity { system: system.clone(), timeline: timeline.clone() })
+            }
+            _ => Err(to_error("the server did not identify itself")),
+        }
+    }
+
+    async fn query_row(&mut self, command: &str) -> Result<Vec<String>> {
+        frontend::query(command, &mut self.output).map_err(to_error)?;
+        let mut columns = Vec::new();
+        loop {
+            match self.read_message().await? {
+                (b'D', row) => columns = split_text_columns(row),
+                (b'Z', _) => return Ok(columns),
+                _ => {}
+            }
+        }
     }
 
     /// Starts streaming the transactions that committed at or after `position`, or after the
@@ -208,11 +233,13 @@ impl ReplicationConnection {
         }
     }
 
-    /// Lets the server recycle the WAL before `position`. With `requests_keepalive`, the server
-    /// answers with its own position. The next read or [`flush`](Self::flush) sends the message.
-    pub fn queue_status(&mut self, position: Lsn, requests_keepalive: bool) {
-        let mut body = vec![b'r'];
-        for value in [position.0, position.0, position.0, 0] {
+    /// Reports that everything before `received` has arrived, and lets the server recycle the WAL
+    /// before `flushed`. A client whose last status has no `flushed` cannot be a synchronous standby.
+    /// With `requests_keepalive`, the server answers with its own position. The next read or
+    /// [`flush`](Self::flush) sends the message.
+    pub fn queue_status(&mut self, received: Lsn, flushed: Option<Lsn>, requests_keepalive: bool) {
+        let (mut body, flushed) = (vec![b'r'], flushed.unwrap_or_default());
+        for value in [received.0, flushed.0, flushed.0, 0] {
             body.put_u64(value);
         }
         body.put_u8(requests_keepalive.into());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use shadowtee_capture::TableSchema;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_overlay::{
     CopyMethod, Image, Overlay, OwnedDirectory, PathContext, copy_directory, get_directory_size,
@@ -52,7 +53,7 @@ struct ImageState {
     programs: Programs,
     database_name: String,
     settings: BTreeMap<String, String>,
-    live_tables: Vec<LiveTable>,
+    change_log: Option<Arc<ChangeLogDescription>>,
     /// Each shadow database copies this, except the tables and indexes.
     data_directory: PathBuf,
     relations: Arc<dyn Image>,
@@ -92,7 +93,7 @@ impl DatabaseImage {
                 programs,
                 database_name: description.database_name,
                 settings,
-                live_tables: description.live_tables,
+                change_log: description.change_log.map(Arc::new),
                 data_directory,
                 relations,
                 _storage: None,
@@ -117,23 +118,22 @@ impl DatabaseImage {
         &self.0.settings
     }
 
-    /// The tables whose later changes are in the snapshot's change log.
-    pub fn live_tables(&self) -> &[LiveTable] {
-        &self.0.live_tables
+    /// Whether production's later changes are in a change log.
+    pub fn has_change_log(&self) -> bool {
+        self.0.change_log.is_some()
+    }
+
+    /// Whether the change log covers `table`. It omits `database.snapshot.empty_tables`, and the
+    /// tables of extensions and migrations.
+    pub fn is_table_logged(&self, table: &TableSchema) -> bool {
+        let mut tables = self.0.change_log.iter().flat_map(|change_log| &change_log.tables);
+        tables.any(|(schema, name)| *schema == table.schema && *name == table.name)
     }
 
     /// The release of PostgreSQL that runs the image.
     pub fn programs(&self) -> &Programs {
         &self.0.programs
     }
-}
-
-/// The result of [`ShadowDatabase::open_live_table_session`].
-pub struct LiveTableSession {
-    /// Applies the changes.
-    pub executor: StatementExecutor,
-    /// The definitions of the tables' triggers, which the executor does not run.
-    pub triggers: Vec<String>,
 }
 
 /// The files of one shadow database. Dropping it deletes them.
@@ -177,7 +177,7 @@ impl Files {
             programs: image.programs.clone(),
             database_name: image.database_name.clone(),
             settings: image.settings.clone(),
-            live_tables: image.live_tables.clone(),
+            change_log: image.change_log.clone(),
             data_directory: self.storage.path().join(DATA_DIRECTORY),
             relations: self.overlay.freeze()?,
             _storage: Some(self.storage),
@@ -197,6 +197,7 @@ pub struct ShadowDatabase {
     /// Locked while it is measured.
     files: Arc<parking_lot::Mutex<Option<Files>>>,
     database_name: String,
+    change_log: Option<Arc<ChangeLogDescription>>,
 }
 
 impl ShadowDatabase {
@@ -232,7 +233,9 @@ impl ShadowDatabase {
         };
         let server = Server::start(sandbox, spec).await?;
         let files = Arc::new(parking_lot::Mutex::new(Some(files)));
-        Ok(Self { server, files, database_name: image.0.database_name.clone() })
+        let (database_name, change_log) =
+            (image.0.database_name.clone(), image.0.change_log.clone());
+        Ok(Self { server, files, database_name, change_log })
     }
 
     /// Starts reporting the transactions that commit from now on. It waits for open transactions
@@ -246,19 +249,9 @@ impl ShadowDatabase {
         self.server.connector().connect(&self.database_name).await
     }
 
-    /// Opens the one session that applies production's changes of `tables`. The change stream omits
-    /// its transactions.
-    pub async fn open_live_table_session(&self, tables: &[LiveTable]) -> Result<LiveTableSession> {
-        let client = self.connect_as_admin().await?;
-        let result = client.batch_execute(include_str!("live_table_session.sql")).await;
-        result.describe_sql("create a replication origin")?;
-        let (schemas, names): (Vec<_>, Vec<_>) =
-            tables.iter().map(|table| (&table.schema, &table.name)).unzip();
-        let result =
-            client.query(include_str!("live_table_triggers.sql"), &[&schemas, &names]).await;
-        let rows = result.describe_sql("list the triggers of the live tables")?;
-        let triggers = rows.iter().map(|row| row.get(0)).collect();
-        Ok(LiveTableSession { executor: StatementExecutor::create(client).await?, triggers })
+    /// Opens a session that applies production's changes and undoes the service's.
+    pub async fn open_row_writer(&self) -> Result<RowWriter> {
+        RowWriter::create(self.connect_as_admin().await?, self.change_log.clone()).await
     }
 
     /// Returns a command that runs the client program at `path` on the host, as the superuser.

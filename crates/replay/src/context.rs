@@ -39,8 +39,6 @@ pub(crate) struct RunContext {
     pub has_uncorrelated_calls: Cell<bool>,
     /// Shared by the generations, and copied to a serial replay.
     pub late_commits: Rc<RefCell<LateCommits>>,
-    /// Whether new environments apply the changes of `database.snapshot.live_tables`.
-    pub applies_live_tables: Cell<bool>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
@@ -87,7 +85,6 @@ impl RunContext {
             has_correlated_calls: Cell::new(false),
             late_commits: Rc::default(),
             has_uncorrelated_calls: Cell::new(false),
-            applies_live_tables: Cell::new(true),
             replay_position: Cell::new(run.start),
             summary: RefCell::default(),
             stalls: RefCell::new(StallDetector::new(

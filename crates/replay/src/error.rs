@@ -122,14 +122,6 @@ pub enum ReplayError {
     /// and after the step cannot be compared.
     #[error("the wall clock was stepped by {0:?}; let this host's time service slew it instead")]
     ClockStepped(Duration),
-    /// A service wrote to a table whose changes in production are applied to the overlays.
-    #[error("the {side} wrote to {table}, which is in database.snapshot.live_tables")]
-    LiveTableWritten {
-        /// Which side it is.
-        side: Side,
-        /// The table.
-        table: String,
-    },
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -144,13 +136,7 @@ impl ReplayError {
     /// Whether to start the partition again at once, on new overlays.
     pub(crate) fn is_recoverable(&self) -> bool {
         self.is_environment_failure()
-            || matches!(
-                self,
-                Self::CursorMoved(_)
-                    | Self::Storage { .. }
-                    | Self::ClockStepped(_)
-                    | Self::LiveTableWritten { .. }
-            )
+            || matches!(self, Self::CursorMoved(_) | Self::Storage { .. } | Self::ClockStepped(_))
     }
 }
 

@@ -1,13 +1,11 @@
 //! What all partitions of one process share.
 
-use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytesize::ByteSize;
-use shadowtee_capture::RunId;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
 use shadowtee_log::LogClient;
@@ -17,7 +15,6 @@ use shadowtee_sandbox::SandboxSpec;
 
 use crate::ReplayError;
 use crate::environment::ImageCache;
-use crate::partition::ConfirmedDifferences;
 
 const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";
@@ -30,9 +27,6 @@ pub(crate) struct Host {
     pub log: LogClient,
     pub snapshots: SnapshotStore,
     pub images: ImageCache,
-    /// The runs in which a service has written one of `database.snapshot.live_tables`.
-    pub live_table_writers: parking_lot::Mutex<HashSet<RunId>>,
-    pub confirmed_differences: ConfirmedDifferences,
     /// The parts of a sandbox's specification that do not depend on the run.
     pub sandbox_spec: SandboxSpec,
     directory: PathBuf,
@@ -85,8 +79,6 @@ impl Host {
             log: LogClient::new(transport, config),
             snapshots: SnapshotStore::new(config),
             images: ImageCache::default(),
-            live_table_writers: Default::default(),
-            confirmed_differences: ConfirmedDifferences::default(),
             sandbox_spec: SandboxSpec {
                 image_directory: Some(directory.join("images")),
                 ..SandboxSpec::from_config(config, config_path)

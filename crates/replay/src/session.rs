@@ -41,8 +41,6 @@ pub(crate) struct Session {
     has_executed_refused_request: Cell<bool>,
     /// Whether a stall of shadowtee has changed what the candidate did.
     pub was_stalled: Cell<bool>,
-    /// Whether its sides may have seen different versions of a live table.
-    pub has_raced_with_change: Cell<bool>,
     /// Whether its sides may have committed late transactions in different orders.
     pub has_unordered_commits: Cell<bool>,
     /// The route of the last request whose late commits it has not awaited, and when that was
@@ -73,7 +71,6 @@ impl Session {
             has_unequal_answers: Cell::new(false),
             has_missing_answer_body: Cell::new(false),
             was_stalled: Cell::new(false),
-            has_raced_with_change: Cell::new(false),
             has_unordered_commits: Cell::new(false),
             last_answer: Cell::new(None),
             raced_request_count: Cell::new(0),

@@ -1,30 +1,40 @@
 //! Produces one snapshot after another, by the configured method.
 
+use shadowtee_capture::Timestamp;
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::Snapshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Result, SnapshotError};
 use crate::follower::{ClusterCopy, Follower, slot};
-use crate::{SnapshotBuilder, Source};
+use crate::{SnapshotBuilder, Source, list_follow_problems};
 
-/// Owns the follower, if `database.snapshot.method` is `follow`. Only one may use a store.
+/// Owns the follower, if production is followed. Only one may use a store.
 pub struct Generator {
     builder: SnapshotBuilder,
     follower: Option<Follower>,
+    /// Whether the preconditions have held at some time, so that production may have a slot.
+    could_follow: bool,
     has_diverged: bool,
+    /// Of the last snapshot that this has created.
+    last_timestamp: Option<Timestamp>,
 }
 
 impl Generator {
-    /// With the method `follow`, refuses a production that cannot be followed safely, and resumes
-    /// the follower that an earlier [`stop`](Self::stop) left.
+    /// Resumes the follower that an earlier [`stop`](Self::stop) left. With the method `follow`, it
+    /// refuses a production that cannot be followed safely.
     pub async fn start(builder: SnapshotBuilder) -> Result<Self> {
-        let mut generator = Self { builder, follower: None, has_diverged: false };
-        if generator.is_following() {
-            Follower::check_preconditions(&generator.builder).await?;
+        let mut generator = Self {
+            builder,
+            follower: None,
+            could_follow: false,
+            has_diverged: false,
+            last_timestamp: None,
+        };
+        let is_required = generator.builder.config.snapshot.method == Some(SnapshotMethod::Follow);
+        if generator.check_preconditions(is_required).await? {
             generator.follower = Follower::resume(&generator.builder).await?;
-            generator.has_diverged = generator.follower.is_none()
-                && !generator.builder.config.snapshot.live_tables.is_empty();
+            generator.has_diverged = generator.follower.is_none();
         }
         if generator.follower.is_none() && generator.builder.store.get_follower_directory().exists()
         {
@@ -33,14 +43,36 @@ impl Generator {
         Ok(generator)
     }
 
-    fn is_following(&self) -> bool {
-        self.builder.config.snapshot.method == SnapshotMethod::Follow
+    /// Returns whether production is to be followed. With `is_required`, an obstacle is an error.
+    async fn check_preconditions(&mut self, is_required: bool) -> Result<bool> {
+        let SnapshotBuilder { config, masker, .. } = &self.builder;
+        if config.snapshot.method == Some(SnapshotMethod::Copy) {
+            return Ok(false);
+        }
+        let problems = list_follow_problems(config, masker).await?;
+        let list = problems.join("\n  - ");
+        match (problems.is_empty(), is_required) {
+            (true, _) => self.could_follow = true,
+            (false, true) => {
+                return Err(SnapshotError::Refused(format!(
+                    "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
+                )));
+            }
+            (false, false) => {
+                tracing::warn!("generations are copied without a change log, because:\n  - {list}");
+            }
+        }
+        Ok(problems.is_empty())
     }
 
-    /// Whether production has changed, since the last snapshot, in a way that the follower could not
-    /// follow, or overlays have stopped getting the changes of `live_tables`.
+    /// Whether the change log has ended since the last snapshot, and a new one would continue it.
     pub fn has_diverged(&self) -> bool {
         self.has_diverged || self.follower.as_ref().is_some_and(Follower::is_log_interrupted)
+    }
+
+    /// Whether the generation at `timestamp` is newer than the follower's, and so has no change log.
+    pub fn is_superseded_by(&self, timestamp: Timestamp) -> bool {
+        self.follower.is_some() && self.last_timestamp.is_some_and(|last| last < timestamp)
     }
 
     /// Uses `builder` from now on. A new key or policy discards the follower.
@@ -69,19 +101,20 @@ impl Generator {
 
     /// Adds a snapshot of the current state to the store.
     pub async fn create_snapshot(&mut self) -> Result<Snapshot> {
-        let copy = if self.is_following() { self.copy_follower().await? } else { None };
+        let copy = self.copy_follower().await?;
         self.has_diverged = false;
         let builder = self.builder.clone();
-        let Some(ClusterCopy { partial, programs, settings, timestamp, live_tables }) = copy else {
+        let Some(ClusterCopy { partial, programs, settings, timestamp, change_log }) = copy else {
             return builder.create_snapshot().await;
         };
+        self.last_timestamp = Some(timestamp);
         let finish = async {
             let source = Source::new(&builder.config)?;
             let directories = (partial.get_data_directory(), partial.get_scratch_directory());
             let target =
                 builder.create_target(&source, programs, &directories.0, &directories.1).await?;
             builder
-                .publish_cluster(&source, target, settings, timestamp, live_tables, partial)
+                .publish_cluster(&source, target, settings, timestamp, Some(change_log), partial)
                 .await
         };
         self.follow_during(Box::pin(finish)).await
@@ -97,6 +130,9 @@ impl Generator {
                 Err(error @ SnapshotError::Diverged(_)) => self.handle_divergence(&error).await,
                 result => return result.map(Some),
             }
+        }
+        if !self.check_preconditions(false).await? {
+            return Ok(None);
         }
         let load = async {
             let mut follower = Follower::load(&self.builder).await?;
@@ -126,6 +162,8 @@ impl Generator {
         if let Some(follower) = self.follower.take() {
             follower.discard().await;
         }
+        let _ =
+            self.builder.store.end_paused_changes().inspect_err(|error| tracing::warn!("{error}"));
         let directory = self.builder.store.get_follower_directory();
         let may_have_slot = slot::drop_slot(&self.builder.config)
             .await
@@ -150,7 +188,7 @@ impl Generator {
             },
             None => Ok(()),
         };
-        if self.is_following() {
+        if self.could_follow {
             self.discard_follower().await;
         }
         result

@@ -17,6 +17,9 @@ mod source;
 
 pub use crate::build::{ClusterClock, SnapshotBuilder};
 pub use crate::error::SnapshotError;
+pub use shadowtee_database::quote_identifier;
+
+pub use crate::follower::preconditions::list_follow_problems;
 pub use crate::follower::slot::{drop_slot, has_slot};
 pub use crate::generator::Generator;
 pub use crate::loss::LossDetector;
@@ -24,6 +27,6 @@ pub use crate::progress::{Phase, Progress, ProgressReport};
 pub use crate::schedule::{CutReason, ScheduleInput, find_cut_reason, list_expired_generations};
 pub use crate::schema::{
     Column, Constraint, ConstraintKind, DatabaseSchema, QualifiedName, Table, ValueType,
-    quote_identifier, read_schema,
+    read_schema,
 };
 pub use crate::source::Source;

@@ -15,6 +15,9 @@ pub enum CutReason {
     /// The newest generation's files are missing or damaged.
     #[error("the newest one is missing or damaged")]
     Loss,
+    /// `up` needs one for its run, or the node has started and has no change log.
+    #[error("one is needed for a new run or a new change log")]
+    Request,
     /// The newest generation is older than `interval`.
     #[error("database.snapshot.interval has passed")]
     Interval,
@@ -38,6 +41,8 @@ pub struct ScheduleInput<'a> {
     pub partitions: Vec<&'a PartitionStatus>,
     /// [`Generator::has_diverged`](crate::Generator::has_diverged).
     pub has_diverged: bool,
+    /// Whether a generation is needed regardless of `min_interval`.
+    pub is_requested: bool,
     /// A generation that this node cannot serve.
     pub lost_generation: Option<GenerationId>,
 }
@@ -53,6 +58,7 @@ pub fn find_cut_reason(config: &SnapshotConfig, input: &ScheduleInput<'_>) -> Op
     };
     match input.now.duration_since(newest.timestamp) {
         _ if input.lost_generation == Some(newest.id) => Some(CutReason::Loss),
+        _ if input.is_requested => Some(CutReason::Request),
         age if age >= config.interval => Some(CutReason::Interval),
         age if age < config.min_interval => None,
         _ if input.has_diverged => Some(CutReason::Divergence),
@@ -111,6 +117,7 @@ mod tests {
                 generations: &generations,
                 partitions: vec![&partition],
                 has_diverged,
+                is_requested: false,
                 lost_generation: Some(GenerationId(2)),
             };
             find_cut_reason(&config, &input)

@@ -15,6 +15,7 @@ use tokio_postgres::types::Type;
 
 pub use self::clock::ClockReading;
 use self::tables::Tables;
+pub(crate) use self::tables::read_table_schema;
 use crate::Server;
 use crate::decoding::{Message, TableName, parse_message};
 use crate::error::{Result, SqlContext};
@@ -160,7 +161,7 @@ impl ChangeStream {
             self.apply_message(message, position, content.len()).await?;
             self.pending_message = None;
         }
-        self.connection.queue_status(self.committed_position, false);
+        self.connection.queue_status(self.committed_position, Some(self.committed_position), false);
         self.batch_bytes = 0;
         let transactions = std::mem::take(&mut self.transactions);
         Ok(ChangeBatch { transactions, caught_up_at: is_caught_up.then_some(started_at) })

@@ -64,11 +64,24 @@ impl Tables {
     }
 }
 
+/// Returns the table or partition `name` as the stream reports it. The search path of `client` must
+/// be `pg_catalog`.
+pub(crate) async fn read_table_schema(
+    client: &Client,
+    name: &TableName<'_>,
+) -> Result<Arc<TableSchema>, tokio_postgres::Error> {
+    Ok(Table::query(client, name).await?.schema)
+}
+
 impl Table {
     /// A table that no longer exists has no columns.
     async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
-        let result = client.query(COLUMNS_QUERY, &[&name.schema, &name.name]).await;
-        let rows = result.describe_sql(format_args!("read the columns of {}", name.name))?;
+        let result = Self::query(client, name).await;
+        result.describe_sql(format_args!("read the columns of {}", name.name))
+    }
+
+    async fn query(client: &Client, name: &TableName<'_>) -> Result<Self, tokio_postgres::Error> {
+        let rows = client.query(COLUMNS_QUERY, &[&name.schema, &name.name]).await?;
         let columns = rows.iter().map(|row| ColumnSchema {
             name: row.get("name"),
             type_name: row.get("base_type"),

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-pub(super) const FORMAT_VERSION: u32 = 1;
+use crate::ChangeLogDescription;
+
+pub(super) const FORMAT_VERSION: u32 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 /// What a snapshot was taken from.
@@ -25,17 +27,8 @@ pub struct SnapshotDescription {
     pub major_version: u32,
     /// Production's server parameters that change the results of SQL statements.
     pub settings: BTreeMap<String, String>,
-    /// The tables whose later changes are in the change log.
-    pub live_tables: Vec<LiveTable>,
-}
-
-/// A table that only other services write. For a partitioned one, the root.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LiveTable {
-    /// The unquoted schema.
-    pub schema: String,
-    /// The unquoted name.
-    pub name: String,
+    /// Present if production's later changes are in the change log. Version 1 lacks it.
+    pub change_log: Option<ChangeLogDescription>,
 }
 
 /// The content of `manifest.json`. Its checksum is part of the snapshot's name.
@@ -88,9 +81,9 @@ impl Manifest {
         }
         let describe_error = |error| format!("its manifest is malformed: {error}");
         let Header { format_version } = serde_json::from_slice(encoded).map_err(describe_error)?;
-        if format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
             return Err(format!(
-                "it has format version {format_version}, and this build reads {FORMAT_VERSION}"
+                "it has format version {format_version}, and this build reads 1 to {FORMAT_VERSION}"
             ));
         }
         let manifest: Self = serde_json::from_slice(encoded).map_err(describe_error)?;

@@ -4,6 +4,7 @@
 //! built under a name that starts with a dot and renamed when it is complete and on disk.
 
 mod change_log;
+mod cut_request;
 mod manifest;
 mod transfer;
 
@@ -18,9 +19,12 @@ use shadowtee_cluster::Generation;
 use shadowtee_config::Config;
 use shadowtee_overlay::{OwnedDirectory, PathContext, flush_directory};
 
-pub use self::change_log::{ChangeLogReader, ChangeLogWriter, LoggedTransaction};
+pub use self::change_log::{
+    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,
+    LoggedTransaction,
+};
 use self::manifest::{FORMAT_VERSION, compute_checksum};
-pub use self::manifest::{LiveTable, Manifest, ManifestFile, SnapshotDescription};
+pub use self::manifest::{Manifest, ManifestFile, SnapshotDescription};
 use crate::error::{DatabaseError, Result};
 use crate::run_blocking;
 

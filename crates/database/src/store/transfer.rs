@@ -16,7 +16,7 @@ use shadowtee_rpc::{CallError, Client, Method, Role, Router, Status, Transport, 
 use super::manifest::{compute_checksum, is_below_root};
 use super::*;
 
-pub(super) const READ_CHUNK: Method<ChunkRequest, WithPayloads<()>> =
+const READ_CHUNK: Method<ChunkRequest, WithPayloads<()>> =
     Method::new("snapshot.read_chunk", &[Role::Worker, Role::Admin]).idempotent();
 pub(super) const CHUNK_BYTES: u64 = 1 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -46,6 +46,7 @@ impl SnapshotStore {
                 .map_err(|error| Status::Rejected(format!("cannot read {path:?}: {error}")))?;
             Ok(WithPayloads { header: (), payloads: vec![chunk] })
         });
+        change_log::add_read_method(&mut router, &self.directory);
         router
     }
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use shadowtee_cluster::Generation;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_database::{
-    ChangeBatch, ChangeStream, ConnectionCount, DatabaseError, DatabaseImage, LiveTable,
-    LiveTableSession, MigrationEffect, MigrationObserver, ShadowDatabase,
+    ChangeBatch, ChangeStream, ConnectionCount, DatabaseError, DatabaseImage, MigrationEffect,
+    MigrationObserver, ShadowDatabase,
 };
 use shadowtee_sandbox::{Sandbox, Service};
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
@@ -27,7 +27,6 @@ pub(crate) struct InstanceDatabase {
     database: Option<Mutex<ShadowDatabase>>,
     _images: [Arc<ImageCell>; 2],
     overlay_backend: OverlayBackend,
-    live_tables: Vec<LiveTable>,
     /// The size at which the overlay has grown by its quota.
     max_size: u64,
     size: Cell<u64>,
@@ -70,7 +69,6 @@ impl InstanceDatabase {
             changes: Mutex::new(database.open_change_stream().await.map_err(to_error)?),
             database: Some(Mutex::new(database)),
             overlay_backend: image.overlay_backend(),
-            live_tables: image.live_tables().to_vec(),
             _images: [migrated_cell, base_cell],
             max_size: size.saturating_add(config.overlay_quota.as_u64()),
             size: Cell::new(size),
@@ -86,14 +84,6 @@ impl InstanceDatabase {
                 Err(tokio::time::timeout(EXIT_TIMEOUT, wait_for_exit).await.unwrap_or(error))
             }
         }
-    }
-
-    pub(super) fn live_tables(&self) -> &[LiveTable] {
-        &self.live_tables
-    }
-
-    pub(super) async fn open_live_table_session(&self) -> Result<LiveTableSession, DatabaseError> {
-        self.get_database().lock().await.open_live_table_session(&self.live_tables).await
     }
 
     pub(super) async fn find_storage_failure(&self) -> Option<String> {

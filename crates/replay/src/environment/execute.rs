@@ -95,12 +95,6 @@ impl Environment {
         for instance in instances {
             instance.wait_until_ready().await?;
         }
-        let _live_table_guard = match self.live_tables.get() {
-            Some(tables) => {
-                Some(Box::pin(tables.admit_request(self, &execution.production.capture)).await?)
-            }
-            None => None,
-        };
 
         let sent_at = Instant::now();
         let window = self.open_window(&execution, &requests, sent_at);

@@ -64,15 +64,6 @@ impl Environment {
     async fn read_instance_rows(&self, instance: &Instance) -> Result<(), ReplayError> {
         loop {
             let ChangeBatch { transactions, caught_up_at } = instance.read_committed().await?;
-            if let Some(live_tables) = self.live_tables.get() {
-                for transaction in &transactions {
-                    live_tables.check_service_rows(
-                        &self.context,
-                        instance.side,
-                        &transaction.changes,
-                    )?;
-                }
-            }
             let transactions = transactions
                 .into_iter()
                 .map(|transaction| (transaction.committed_at, transaction.changes));

@@ -248,21 +248,6 @@ impl Environment {
         progress
     }
 
-    /// Waits for the late calls of every session that preceded `next` in production.
-    pub(super) async fn wait_for_all_late_calls(&self, next: &Capture) {
-        let started_at = next.header.timestamp - next.latency;
-        let callers: Vec<_> = self.late_callers.borrow().values().flatten().cloned().collect();
-        let waits = callers.iter().map(async |caller| {
-            let deadline = caller.get_short_deadline(started_at);
-            if let Progress::Made { timestamp, called_at } =
-                self.wait_for_late_calls(caller, started_at, deadline).await
-            {
-                sleep_until(caller.estimate_completion(timestamp, called_at).into()).await;
-            }
-        });
-        futures::future::join_all(waits).await;
-    }
-
     pub(super) fn forget_late_caller(&self, session: SessionId, capture_id: CaptureId) {
         let mut late_callers = self.late_callers.borrow_mut();
         let Some(callers) = late_callers.get_mut(&session) else { return };

@@ -7,7 +7,6 @@ mod finalize;
 mod images;
 mod instance;
 mod late_calls;
-mod live_tables;
 mod service_log;
 mod timing;
 mod uncorrelated;
@@ -29,7 +28,6 @@ pub(crate) use self::execute::Execution;
 pub(crate) use self::images::ImageCache;
 use self::instance::{Instance, Launcher};
 use self::late_calls::{LateCallState, LateCaller};
-use self::live_tables::LiveTables;
 use self::uncorrelated::CorrelationState;
 use self::unpaired_calls::UnansweredCalls;
 use crate::ReplayError;
@@ -144,7 +142,6 @@ pub(crate) struct Environment {
     context: Rc<RunContext>,
     /// The candidate, then the control if the run has one. Empty while they start.
     instances: OnceCell<Vec<Instance>>,
-    live_tables: OnceCell<LiveTables>,
     open_requests: RefCell<HashMap<CaptureId, OpenRequest>>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
@@ -182,7 +179,6 @@ impl Environment {
             )),
             context: context.clone(),
             instances: OnceCell::new(),
-            live_tables: OnceCell::new(),
             open_requests: RefCell::default(),
             answered_requests: RefCell::default(),
             late_callers: RefCell::default(),
@@ -201,10 +197,7 @@ impl Environment {
             ))
         });
         let instances = futures::future::try_join_all(startups).await?;
-        let instances = environment.instances.get_or_init(|| instances);
-        if let Some(live_tables) = LiveTables::start(&context, generation, instances).await? {
-            environment.live_tables.get_or_init(|| live_tables);
-        }
+        environment.instances.get_or_init(|| instances);
         Ok(environment)
     }
 

@@ -14,7 +14,6 @@ pub(super) struct LastingCauses {
     stall: bool,
     has_overtaken_task: bool,
     follows_raced_write: bool,
-    live_table_race: bool,
 }
 
 impl Environment {
@@ -39,11 +38,6 @@ impl Environment {
                 ),
             has_overtaken_task,
             follows_raced_write: session.take_raced_write(),
-            // Work that outlasts the response may have read a live table before a change on one side,
-            // and after it on the other.
-            live_table_race: self.live_tables.get().is_some_and(|tables| {
-                tables.was_changed_between(request.answered_at, open_request.last_effect_at)
-            }),
         };
         caveats.sandbox_stall = was_stalled || causes.stall || session.was_stalled.get();
         caveats.replay_race = has_overtaken_task
@@ -51,7 +45,6 @@ impl Environment {
             || causes.follows_raced_write
             || session.has_unordered_commits.get();
         caveats.overtaken_task = session.has_task_after(request.sent_at);
-        caveats.live_table_race = causes.live_table_race || session.has_raced_with_change.get();
         causes
     }
 
@@ -85,7 +78,6 @@ impl Environment {
         if has_raced && !open_request.late_calls.is_safe_method {
             session.record_raced_write();
         }
-        session.has_raced_with_change.update(|is_set| is_set || causes.live_table_race);
     }
 
     fn has_delayed_call(

@@ -1,7 +1,6 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
 mod ambiguous_rows;
-mod confirmation;
 mod dispatch;
 mod purge_margin;
 mod reader;
@@ -22,8 +21,6 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
 use self::ambiguous_rows::AmbiguousRequests;
-pub(crate) use self::confirmation::ConfirmedDifferences;
-use self::confirmation::UnconfirmedMismatches;
 use self::dispatch::Job;
 use self::serial_routes::SerialRoutes;
 pub(crate) use self::supervisor::PartitionThread;
@@ -79,7 +76,6 @@ struct Partition {
     lost_generations: Vec<GenerationId>,
     serial_routes: SerialRoutes,
     ambiguous_requests: AmbiguousRequests,
-    unconfirmed_mismatches: UnconfirmedMismatches,
     suspects: Rc<RefCell<Suspects>>,
     suspect_lock: RwLock<()>,
     dispatch_signal: Notify,
@@ -120,7 +116,6 @@ impl Partition {
             lost_generations: Vec::new(),
             serial_routes: SerialRoutes::default(),
             ambiguous_requests: AmbiguousRequests::default(),
-            unconfirmed_mismatches: UnconfirmedMismatches::default(),
             suspects,
             suspect_lock: RwLock::new(()),
             dispatch_signal: Notify::new(),
@@ -151,7 +146,6 @@ impl Partition {
         }
         self.context.spawn(self.clone().finalize_requests());
         self.context.spawn(self.clone().settle_ambiguous_requests());
-        self.context.spawn(self.clone().confirm_mismatches());
         self.commit_results().await
     }
 
@@ -182,11 +176,7 @@ impl Partition {
             sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
                 for (sequence, settlement) in environment.finalize_requests().await? {
-                    let follows_change = environment.has_live_table_changes();
-                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement)
-                        && let Some(settlement) =
-                            self.check_mismatch(sequence, settlement, follows_change)
-                    {
+                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement) {
                         self.settle_request(sequence, settlement);
                     }
                 }

@@ -1,5 +1,4 @@
-//! Replays some of a partition's requests again: serially, in sandboxes and a thread of their own,
-//! and on their generations without the changes of live tables.
+//! Replays some of a partition's requests again: serially, in sandboxes and a thread of their own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,7 +87,6 @@ impl Batch {
     async fn replay(&self) -> Result<HashMap<CaptureId, Comparison>, ReplayError> {
         let requests = self.fetch_requests().await?;
         let context = RunContext::create(self.host.clone(), self.run.clone(), &self.name, false)?;
-        context.applies_live_tables.set(false);
         context.late_commits.replace(self.late_commits.clone());
         let is_compared =
             |request: &RecordedRequest| self.captures.contains_key(&request.record.header.id);

@@ -94,7 +94,7 @@ impl Bench {
             .await?;
         server.stop().await?;
         Ok(partial.publish(SnapshotDescription {
-            live_tables: Vec::new(),
+            change_log: None,
             timestamp: SystemTime::now().into(),
             fingerprint: Default::default(),
             database_name: DATABASE.into(),

@@ -105,7 +105,7 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
     }
 
     let mut builder = create_builder(POLICIES[0].1, 4);
-    builder.config.snapshot.method = SnapshotMethod::Follow;
+    builder.config.snapshot.method = Some(SnapshotMethod::Follow);
     let mut generator = Generator::start(builder.clone()).await?;
     builder.store.remove_snapshot(&generator.create_snapshot().await?.to_generation(None))?;
     for first_id in (options.row_count + 1..).step_by(100).take(FOLLOWED_ROW_COUNT as usize / 100) {

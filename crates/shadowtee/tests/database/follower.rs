@@ -42,7 +42,7 @@ const SLOTS_QUERY: &str = "SELECT slot_name FROM pg_replication_slots";
 async fn create_fixture(programs: &Programs) -> Fixture {
     let mut fixture = Fixture::create_with_programs(programs, SCHEMA, POLICY).await;
     fixture.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
-    fixture.builder.config.snapshot.method = SnapshotMethod::Follow;
+    fixture.builder.config.snapshot.method = Some(SnapshotMethod::Follow);
     fixture
 }
 
@@ -193,7 +193,7 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
             FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
         ALTER TABLE audited ENABLE ALWAYS TRIGGER audit; ALTER ROLE reader NOREPLICATION";
     let mut fixture = Fixture::create(script, "").await;
-    fixture.builder.config.snapshot.method = SnapshotMethod::Follow;
+    fixture.builder.config.snapshot.method = Some(SnapshotMethod::Follow);
     let error = Generator::start(fixture.builder.clone()).await.err().unwrap().to_string();
     for expected in [
         "max_slot_wal_keep_size is not set",
@@ -211,17 +211,4 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
     fixture.production.execute("ALTER TABLE audited ENABLE TRIGGER audit").await;
     fixture.builder.config.snapshot.empty_tables = vec!["keyless".into(), "cache".into()];
     Generator::start(fixture.builder.clone()).await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refuses_live_tables_that_are_unknown_or_lack_a_referenced_table() {
-    let mut fixture = create_fixture(&find_system_programs()).await;
-    for (table, expected) in [
-        ("event", "has \"event\", which matches no copied table"),
-        ("events", "has public.events but not public.customers"),
-    ] {
-        fixture.builder.config.snapshot.live_tables = vec![table.into()];
-        let error = Generator::start(fixture.builder.clone()).await.err().unwrap();
-        assert_contains(&error.to_string(), expected);
-    }
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::cluster::{find_processes, wait_until};
 use crate::fixture::{assert_contains, find_files_containing, query_text};
-use crate::run_fixture::{FOLLOW_ITEMS, RunFixture};
+use crate::run_fixture::{FOLLOW, RunFixture};
 
 const RAISE_PRICES: &str = "UPDATE items SET price = price + 10";
 
@@ -36,7 +36,7 @@ fn the_quota_cuts_a_generation_and_each_session_keeps_its_own_in_a_later_replay_
 #[test]
 fn a_generation_expires_with_its_captures() {
     let fixture = RunFixture::start(&format!(
-        "{FOLLOW_ITEMS}
+        "{FOLLOW}
          storage.retention_age = '10s'
          replay.idle_timeout = '1s'
          replay.max_age = '2s'"
@@ -86,7 +86,7 @@ fn a_replaced_candidate_keeps_its_results_and_its_successor_continues_the_sessio
 
 #[test]
 fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everything() {
-    let mut fixture = RunFixture::start(&format!("{FOLLOW_ITEMS} replay.idle_timeout = '1s'"));
+    let mut fixture = RunFixture::start(&format!("{FOLLOW} replay.idle_timeout = '1s'"));
     fixture.post("first", &["/total"]);
     fixture.cluster.send_signal("snapshot", Signal::STOP);
     fixture.execute(&format!(
@@ -102,7 +102,6 @@ fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everythin
                               ALTER TABLE items ALTER buyer DROP DEFAULT"
     ));
     fixture.wait_until_generation_is_used(3);
-    fixture.change_live_table(RAISE_PRICES);
     fixture.post("third", &["/total"]);
     assert_eq!(fixture.wait_for_verdicts("1", 3), ["first match", "second match", "third match"]);
     fixture.wait_for_stderr("first", "generation 1 has drained");

@@ -3,6 +3,7 @@
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
 
 mod ambiguous_rows;
+mod change_log;
 mod changes;
 #[allow(dead_code, reason = "the replay tests use the rest")]
 #[path = "../replay/cluster.rs"]
@@ -12,11 +13,11 @@ mod fetch;
 mod fixture;
 mod follower;
 mod generations;
-mod live_tables;
 mod migrations;
 mod overlays;
 mod policy;
 mod production;
+mod row_writer;
 mod run_fixture;
 mod schemas;
 mod snapshots;

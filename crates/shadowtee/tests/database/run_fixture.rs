@@ -15,8 +15,7 @@ use crate::cluster::{Cluster, build_command, wait_until};
 use crate::fixture::{BINARY, allocate_address, find_system_programs};
 use crate::production::Production;
 
-pub const FOLLOW_ITEMS: &str = "database.snapshot.method = 'follow'
-                                database.snapshot.live_tables = ['items']\n";
+pub const FOLLOW: &str = "database.snapshot.method = 'follow'\n";
 const SERVICE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/database/service.py");
 const SCHEMA: &str = "SET ROLE app;
     CREATE TABLE items (id serial PRIMARY KEY, price int, supplier text);
@@ -29,8 +28,6 @@ const CREATE_TRIGGER: &str = "CREATE TRIGGER skip BEFORE UPDATE ON items \
 const POLICY: &str = "shared.keep = ['header.x-label', 'path.action', 'body.total']
     table.'*'.keep = ['id', 'price', 'label', 'content']
     [inbound.'POST /{action}']";
-/// Exceeds the error in the cluster time of a commit.
-const CHANGE_MARGIN: Duration = Duration::from_millis(500);
 
 pub struct RunFixture {
     pub cluster: Cluster,
@@ -54,8 +51,11 @@ impl RunFixture {
 
         let call_window =
             if settings.contains("call_window") { "" } else { "replay.call_window = '200ms'" };
+        let method =
+            if settings.contains(FOLLOW) { "" } else { "database.snapshot.method = 'copy'" };
         let mut settings = format!(
             "{settings}
+             {method}
              cluster.shard_count = 1
              capture.session_key.header = 'x-label'
              storage.closing_lag = '3s'
@@ -116,27 +116,6 @@ impl RunFixture {
 
     pub fn execute(&self, script: &str) {
         self.runtime.block_on(self.production.execute(script));
-    }
-
-    /// Commits `script` as another service would, and waits until the change log has it.
-    pub fn change_live_table(&self, script: &str) {
-        std::thread::sleep(CHANGE_MARGIN);
-        let previous_size = self.get_change_log_size();
-        self.execute(script);
-        self.wait_for_change_log(previous_size);
-    }
-
-    pub fn wait_for_change_log(&self, previous_size: u64) {
-        wait_until(|| {
-            let has_grown = self.get_change_log_size() > previous_size;
-            has_grown.then_some(()).ok_or("the change log has not grown".into())
-        });
-        std::thread::sleep(CHANGE_MARGIN);
-    }
-
-    pub fn get_change_log_size(&self) -> u64 {
-        let paths = self.list_directory("data/snapshots/changes");
-        paths.iter().map(|path| path.metadata().unwrap().len()).sum()
     }
 
     /// `path` is relative to the cluster's directory.

@@ -15,8 +15,8 @@ use futures::future::BoxFuture;
 use shadowtee_capture::Timestamp;
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
-    LiveTable, PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore, SqlContext,
-    find_programs, run_blocking,
+    ChangeLogDescription, PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore,
+    SqlContext, find_programs, run_blocking,
 };
 use shadowtee_masking::Masker;
 use tokio_postgres::Client;
@@ -107,7 +107,7 @@ impl SnapshotBuilder {
         let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
         let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
         let LoadedCluster { target, settings, timestamp, .. } = cluster;
-        self.publish_cluster(&source, target, settings, timestamp, Vec::new(), partial).await
+        self.publish_cluster(&source, target, settings, timestamp, None, partial).await
     }
 
     pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
@@ -142,7 +142,7 @@ impl SnapshotBuilder {
             Globals::read(&view),
             SchemaArchive::dump(&view, &target.programs),
         )?;
-        let tables = self.select_tables(&schema)?;
+        let tables = select_tables(&self.config, &schema)?;
         let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
         globals.create_database(&target).await?;
         let archive = archive.restore_definitions(&target, &globals).await?;
@@ -166,7 +166,7 @@ impl SnapshotBuilder {
         mut target: Target,
         settings: BTreeMap<String, String>,
         timestamp: Timestamp,
-        live_tables: Vec<LiveTable>,
+        change_log: Option<ChangeLogDescription>,
         partial: PartialSnapshot,
     ) -> Result<Snapshot> {
         let client = source.connect().await?;
@@ -182,7 +182,7 @@ impl SnapshotBuilder {
             database_name: target.database_name.clone(),
             major_version: target.programs.major_version,
             settings,
-            live_tables,
+            change_log,
         };
         target.stop().await?;
         drop(target);
@@ -193,23 +193,26 @@ impl SnapshotBuilder {
     pub(crate) async fn read_clock(&self) -> Result<Timestamp> {
         (self.clock)().await.map_err(SnapshotError::Clock)
     }
+}
 
-    /// Returns the tables and partitions whose rows are copied.
-    pub(crate) fn select_tables<'a>(&self, schema: &'a DatabaseSchema) -> Result<Vec<&'a Table>> {
-        let patterns = &self.config.snapshot.empty_tables;
-        let matches = |table: &Table, pattern: &str| {
-            table.name.matches(pattern) || table.root_name.matches(pattern)
-        };
-        for pattern in patterns {
-            if !schema.tables.iter().any(|table| matches(table, pattern)) {
-                return Err(SnapshotError::Refused(format!(
-                    "database.snapshot.empty_tables has {pattern:?}, which matches no table"
-                )));
-            }
+/// Returns the tables and partitions whose rows are copied.
+pub(crate) fn select_tables<'a>(
+    config: &DatabaseConfig,
+    schema: &'a DatabaseSchema,
+) -> Result<Vec<&'a Table>> {
+    let patterns = &config.snapshot.empty_tables;
+    let matches = |table: &Table, pattern: &str| {
+        table.name.matches(pattern) || table.root_name.matches(pattern)
+    };
+    for pattern in patterns {
+        if !schema.tables.iter().any(|table| matches(table, pattern)) {
+            return Err(SnapshotError::Refused(format!(
+                "database.snapshot.empty_tables has {pattern:?}, which matches no table"
+            )));
         }
-        let is_copied = |table: &&Table| {
-            table.has_storage && !patterns.iter().any(|pattern| matches(table, pattern))
-        };
-        Ok(schema.tables.iter().filter(is_copied).collect())
     }
+    let is_copied = |table: &&Table| {
+        table.has_storage && !patterns.iter().any(|pattern| matches(table, pattern))
+    };
+    Ok(schema.tables.iter().filter(is_copied).collect())
 }

@@ -16,7 +16,8 @@ use tokio_postgres::{Client, CopyInSink, CopyOutStream};
 use super::{SourceView, Target, begin_transaction};
 use crate::error::{Result, SnapshotError};
 use crate::masking::RowMasker;
-use crate::schema::{DatabaseSchema, Table, quote_identifier};
+use crate::quote_identifier;
+use crate::schema::{DatabaseSchema, Table};
 use crate::{Progress, SnapshotBuilder};
 
 /// A table is read in parts of this many pages (128 MiB), each in its own transaction. So one table

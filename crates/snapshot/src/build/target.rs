@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shadowtee_database::{Connector, Programs, Server, ServerSpec, SqlContext, initialize_cluster};
+use shadowtee_database::{
+    Connector, Programs, SEARCH_PATH_STATEMENT, Server, ServerSpec, SqlContext, initialize_cluster,
+};
 use shadowtee_overlay::OwnedDirectory;
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio_postgres::Client;
@@ -93,8 +95,7 @@ impl Target {
 
     pub(crate) async fn connect(&self) -> Result<Client> {
         let client = self.connector().connect(&self.database_name).await?;
-        // Functions in constraints, indexes and views often name things without their schema.
-        let result = client.batch_execute("SET search_path = pg_catalog, public").await;
+        let result = client.batch_execute(SEARCH_PATH_STATEMENT).await;
         result.describe_sql("set the search path")?;
         Ok(client)
     }

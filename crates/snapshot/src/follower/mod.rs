@@ -4,29 +4,36 @@
 //! never repairs itself: whatever it cannot follow makes it [diverge](SnapshotError::Diverged), and
 //! it is loaded again.
 
-mod live_tables;
+mod applier;
+mod changes;
+pub(crate) mod preconditions;
+mod sampler;
 mod session;
 pub(crate) mod slot;
-mod statements;
+mod watermark;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_database::replication::WalIdentity;
 use shadowtee_database::{
-    LiveTable, PartialSnapshot, Programs, SqlContext, get_file_owner, run_blocking,
+    ChangeLogDescription, PartialSnapshot, Programs, SqlContext, get_file_owner, list_triggers,
+    run_blocking,
 };
 use shadowtee_overlay::{
     CopyMethod, OwnedDirectory, PathContext, check_free_space, copy_directory, get_directory_size,
 };
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use self::live_tables::{LiveTableLog, LogPosition, select_live_tables};
-use self::session::{AppliedState, Session, StopCondition};
-use self::statements::StatementBuilder;
-use crate::build::{LoadedCluster, SourceView, Target, compute_definition_digest};
+use self::applier::{AppliedState, Applier};
+use self::changes::ChangeMasker;
+use self::sampler::Sampler;
+use self::session::{Session, StopCondition};
+use crate::build::{LoadedCluster, SourceView, Target, compute_definition_digest, select_tables};
 use crate::error::{Result, SnapshotError};
 use crate::schema::DatabaseSchema;
 use crate::{SnapshotBuilder, Source};
@@ -35,7 +42,7 @@ const DATA_DIRECTORY: &str = "data";
 const SCRATCH_DIRECTORY: &str = "scratch";
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
-const STATE_FORMAT_VERSION: u32 = 1;
+const STATE_FORMAT_VERSION: u32 = 2;
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SCHEMA_CHECK_INTERVAL: Duration = Duration::from_mins(5);
 
@@ -50,21 +57,33 @@ struct State {
     /// The file node of each copied table. A rewrite changes it, and is not in the WAL stream.
     file_nodes: BTreeMap<u32, u32>,
     settings: BTreeMap<String, String>,
+    /// Version 1 lacks it.
+    wal_identity: Option<WalIdentity>,
+    /// Current only in the file.
     applied: AppliedState,
-    /// Present only in the file.
-    log_position: Option<LogPosition>,
+    /// Where the change log continues. Present only in a file of version 2.
+    log_segment: Option<Timestamp>,
+}
+
+/// What a schema check compares.
+struct Definitions {
+    digest: u64,
+    file_nodes: BTreeMap<u32, u32>,
 }
 
 pub(crate) struct Follower {
     builder: SnapshotBuilder,
     source: Source,
     state: State,
-    statements: StatementBuilder,
-    log: LiveTableLog,
+    masker: ChangeMasker,
+    applier: Applier,
+    logged_tables: Vec<(String, String)>,
     session: Option<Session>,
     /// Whether the current outage has been logged.
     is_disconnected: bool,
     schema_checked_at: Instant,
+    /// Runs beside the stream, which a large schema would hold up.
+    schema_check: Option<JoinHandle<Result<Definitions>>>,
     target: Target,
     storage: OwnedDirectory,
 }
@@ -75,21 +94,12 @@ pub(crate) struct ClusterCopy {
     pub(crate) programs: Programs,
     pub(crate) settings: BTreeMap<String, String>,
     pub(crate) timestamp: Timestamp,
-    pub(crate) live_tables: Vec<LiveTable>,
+    pub(crate) change_log: ChangeLogDescription,
 }
 
 impl Follower {
-    /// Checks that production can be followed safely.
-    pub(crate) async fn check_preconditions(builder: &SnapshotBuilder) -> Result<()> {
-        let view = SourceView::open(&Source::new(&builder.config)?, None).await?;
-        let schema = DatabaseSchema::read(&view.client).await?;
-        select_live_tables(builder, &schema)?;
-        slot::check_preconditions(&view.client, &builder.select_tables(&schema)?).await
-    }
-
     /// Creates the slot and copies every table. If it fails, the caller drops the slot.
     pub(crate) async fn load(builder: &SnapshotBuilder) -> Result<Self> {
-        Self::check_preconditions(builder).await?;
         slot::drop_slot(&builder.config).await?;
         let source = Source::new(&builder.config)?;
         let programs = builder.select_programs(&source).await?;
@@ -102,6 +112,7 @@ impl Follower {
         let target = start_target(builder, &source, programs, storage.path()).await?;
 
         let mut connection = source.connect_for_replication().await?;
+        let wal_identity = Some(connection.identify_system().await?);
         let slot = connection.create_slot(&builder.config.snapshot.slot_name, false).await?;
         let view = SourceView::open(&source, Some(&slot.snapshot_name)).await?;
         drop(connection);
@@ -118,7 +129,8 @@ impl Follower {
             file_nodes: list_file_nodes(builder, &schema)?,
             settings,
             applied: AppliedState { position: slot.position, ..AppliedState::default() },
-            log_position: None,
+            wal_identity,
+            log_segment: None,
         };
         Self::new(builder, source, state, &schema, target, storage)
     }
@@ -134,8 +146,10 @@ impl Follower {
         let schema = DatabaseSchema::read(&view.client).await?;
         drop(view);
         let state = serde_json::from_slice(&encoded).ok().filter(|state: &State| {
-            (state.format_version, state.fingerprint, state.major_version)
-                == (STATE_FORMAT_VERSION, builder.masker.fingerprint(), programs.major_version)
+            (1..=STATE_FORMAT_VERSION).contains(&state.format_version)
+                && !state.applied.is_uncertain
+                && (state.fingerprint, state.major_version)
+                    == (builder.masker.fingerprint(), programs.major_version)
         });
         let Some(state) = state else { return Ok(None) };
         std::fs::remove_file(&state_path)
@@ -157,20 +171,24 @@ impl Follower {
         target: Target,
         storage: OwnedDirectory,
     ) -> Result<Self> {
-        let (tables, live_tables) =
-            (builder.select_tables(schema)?, select_live_tables(builder, schema)?);
-        let statements = StatementBuilder::new(schema, &tables, &live_tables, &builder.masker);
-        let log = LiveTableLog::new(&builder.store, live_tables, state.log_position.take())?;
-        let schema_checked_at = Instant::now();
+        let tables = select_tables(&builder.config, schema)?;
+        let root_names: BTreeSet<_> = tables.iter().map(|table| &table.root_name).collect();
+        let log =
+            state.log_segment.take().map(|segment| builder.store.open_change_log_writer(segment));
         Ok(Self {
             builder: builder.clone(),
             source,
+            masker: ChangeMasker::new(schema, &tables, &builder.masker),
+            applier: Applier::new(state.applied.clone(), log.transpose()?),
+            logged_tables: root_names
+                .iter()
+                .map(|name| (name.schema.clone(), name.name.clone()))
+                .collect(),
             state,
-            statements,
-            log,
             session: None,
             is_disconnected: false,
-            schema_checked_at,
+            schema_checked_at: Instant::now(),
+            schema_check: None,
             target,
             storage,
         })
@@ -180,20 +198,18 @@ impl Follower {
         self.state.fingerprint
     }
 
-    /// Whether overlays get no changes of the live tables until the next generation.
+    /// Whether overlays get no changes until the next generation.
     pub(crate) fn is_log_interrupted(&self) -> bool {
-        self.log.is_interrupted()
+        !self.applier.has_log()
     }
 
     /// Applies changes until `stop` is cancelled, and reconnects meanwhile. It fails only by
     /// diverging.
     pub(crate) async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
-        let check_interval =
-            self.builder.config.snapshot.get_min_interval().min(MAX_SCHEMA_CHECK_INTERVAL);
         loop {
             let mut result = self.apply_changes(&StopCondition::Cancelled(stop)).await;
-            if result.is_ok() && self.schema_checked_at.elapsed() >= check_interval {
-                result = self.check_schema(false).await;
+            if result.is_ok() {
+                result = self.poll_schema_check().await;
             }
             match result {
                 Ok(()) | Err(SnapshotError::Diverged(_)) => {
@@ -215,20 +231,23 @@ impl Follower {
             Some(session) => session,
             None => self.open_session().await?,
         };
-        self.log.update_clock_offset(&self.builder, &self.source).await;
-        session
-            .apply_changes(&mut self.statements, &mut self.state.applied, &mut self.log, stop)
-            .await?;
+        session.apply_changes(&mut self.masker, &mut self.applier, stop).await?;
         self.session = Some(session);
         Ok(())
     }
 
-    async fn open_session(&self) -> Result<Session> {
-        if self.state.applied.is_uncertain {
-            return Err(SnapshotError::Diverged("a commit was interrupted".into()));
-        }
+    async fn open_session(&mut self) -> Result<Session> {
+        self.applier.connect(&self.target).await?;
         let (slot_name, position) =
-            (&self.builder.config.snapshot.slot_name, self.state.applied.position);
+            (&self.builder.config.snapshot.slot_name, self.applier.applied.position);
+        let mut connection = self.source.connect_for_replication().await?;
+        let identity = connection.identify_system().await?;
+        // A promoted standby can have the slot and lack transactions that the follower has.
+        if *self.state.wal_identity.get_or_insert_with(|| identity.clone()) != identity {
+            return Err(SnapshotError::Diverged(
+                "production has failed over or was restored".into(),
+            ));
+        }
         let confirmed_position =
             slot::read_confirmed_position(&self.source.connect().await?, slot_name).await?;
         // The server would skip what somebody else has consumed.
@@ -237,34 +256,51 @@ impl Follower {
                 "the replication slot {slot_name} is lost"
             )));
         }
-        let result = self.target.connect().await;
-        result
-            .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")))?;
-        Session::open(&self.source, slot_name, &self.target, position).await
+        let sampler = Sampler::start(&self.builder, &self.source).await?;
+        connection.start_streaming(slot_name, position, false).await?;
+        Session::create(connection, sampler, position).await
     }
 
-    /// With `catches_up`, the follower also applies everything that precedes the check.
-    async fn check_schema(&mut self, catches_up: bool) -> Result<()> {
-        let diverge = |reason: &str| Err(SnapshotError::Diverged(reason.into()));
-        if catches_up {
-            self.catch_up().await?;
+    /// Starts a schema check if one is due, and evaluates one that has ended.
+    async fn poll_schema_check(&mut self) -> Result<()> {
+        if let Some(task) = self.schema_check.take_if(|task| task.is_finished()) {
+            self.schema_checked_at = Instant::now();
+            return self
+                .check_definitions(task.await.expect("a schema check does not panic")?)
+                .await;
         }
-        let view = SourceView::open(&self.source, None).await?;
-        if compute_definition_digest(&view, &self.target.programs).await?
-            != self.state.definition_digest
-        {
+        let interval =
+            self.builder.config.snapshot.get_min_interval().min(MAX_SCHEMA_CHECK_INTERVAL);
+        if self.schema_check.is_none() && self.schema_checked_at.elapsed() >= interval {
+            self.schema_check = Some(tokio::spawn(self.read_definitions()));
+        }
+        Ok(())
+    }
+
+    fn read_definitions(&self) -> impl Future<Output = Result<Definitions>> + use<> {
+        let (builder, source, programs) =
+            (self.builder.clone(), self.source.clone(), self.target.programs.clone());
+        async move {
+            let view = SourceView::open(&source, None).await?;
+            let digest = compute_definition_digest(&view, &programs).await?;
+            let file_nodes = list_file_nodes(&builder, &DatabaseSchema::read(&view.client).await?)?;
+            Ok(Definitions { digest, file_nodes })
+        }
+    }
+
+    async fn check_definitions(&mut self, definitions: Definitions) -> Result<()> {
+        let diverge = |reason: &str| Err(SnapshotError::Diverged(reason.into()));
+        let Definitions { digest, file_nodes } = definitions;
+        if digest != self.state.definition_digest {
             return diverge("production's schema has changed");
         }
-        let file_nodes =
-            list_file_nodes(&self.builder, &DatabaseSchema::read(&view.client).await?)?;
-        drop(view);
         if !file_nodes.keys().eq(self.state.file_nodes.keys()) {
             return diverge("the set of copied tables has changed");
         }
         if file_nodes != self.state.file_nodes {
             // A truncation changes the file node too, and is in the stream.
             self.catch_up().await?;
-            let truncated_tables = &mut self.state.applied.truncated_tables;
+            let truncated_tables = &self.applier.applied.truncated_tables;
             let mut changed_tables =
                 file_nodes.iter().filter(|(oid, node)| self.state.file_nodes[oid] != **node);
             if !changed_tables.all(|(oid, _)| truncated_tables.contains(oid)) {
@@ -272,13 +308,12 @@ impl Follower {
             }
             // A table that was truncated again after the check must stay in the set.
             let current_nodes = self.read_file_nodes().await?;
-            self.state
+            self.applier
                 .applied
                 .truncated_tables
                 .retain(|oid| current_nodes.get(oid) != file_nodes.get(oid));
             self.state.file_nodes = file_nodes;
         }
-        self.schema_checked_at = Instant::now();
         Ok(())
     }
 
@@ -289,27 +324,27 @@ impl Follower {
 
     /// Applies what production has committed so far.
     async fn catch_up(&mut self) -> Result<()> {
-        let query = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
-                                  ELSE pg_current_wal_flush_lsn() END)::text";
-        let row = self.source.connect().await?.query_one(query, &[]).await;
-        let position =
-            row.describe_sql("read production's WAL position")?.get::<_, &str>(0).parse()?;
-        match self.apply_changes(&StopCondition::Reached(position)).await {
+        let stop = StopCondition::CaughtUp(Instant::now());
+        match self.apply_changes(&stop).await {
             // The session may have been idle for longer than the server allows.
-            Err(SnapshotError::Database(_)) => {
-                self.apply_changes(&StopCondition::Reached(position)).await
-            }
+            Err(SnapshotError::Database(_)) => self.apply_changes(&stop).await,
             result => result,
         }
     }
 
     /// Catches up and copies the cluster, which is stopped meanwhile.
     pub(crate) async fn copy_cluster(&mut self) -> Result<ClusterCopy> {
-        self.check_schema(true).await?;
+        self.schema_check.take().inspect(JoinHandle::abort);
+        self.catch_up().await?;
+        self.check_definitions(self.read_definitions().await?).await?;
+        self.schema_checked_at = Instant::now();
+        let triggers = list_triggers(&self.target.connect().await?).await;
+        let triggers = triggers.describe_sql("list the follower's triggers")?;
         // Read after the last commit was applied, so a request that starts later has no write here.
         let timestamp = self.builder.read_clock().await?;
         self.session = None;
-        self.log.start_segment(timestamp, self.state.applied.position)?;
+        self.applier.disconnect().await?;
+        self.applier.start_segment(&self.builder.store, timestamp)?;
         let (store, data_directory) =
             (self.builder.store.clone(), self.target.data_directory.clone());
         let copy = async {
@@ -333,18 +368,20 @@ impl Follower {
         result
             .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")))?;
         let (programs, settings) = (self.target.programs.clone(), self.state.settings.clone());
-        let live_tables = self.log.tables().to_vec();
-        Ok(ClusterCopy { partial: partial?, programs, settings, timestamp, live_tables })
+        let change_log = ChangeLogDescription { tables: self.logged_tables.clone(), triggers };
+        Ok(ClusterCopy { partial: partial?, programs, settings, timestamp, change_log })
     }
 
     /// Stops the cluster and keeps it, and the slot, for [`resume`](Self::resume).
     pub(crate) async fn stop(mut self) -> Result<()> {
         self.session = None;
+        self.applier.disconnect().await?;
         self.target.stop().await?;
-        let Self { target, storage, mut state, log, .. } = self;
+        let Self { target, storage, mut state, mut applier, .. } = self;
         drop(target);
         run_blocking(move || {
-            state.log_position = log.close()?;
+            state.log_segment = applier.pause_log()?;
+            (state.format_version, state.applied) = (STATE_FORMAT_VERSION, applier.applied);
             let state_path = storage.path().join(STATE_FILE);
             let save = || {
                 shadowtee_overlay::flush_directory(storage.path())
@@ -382,7 +419,10 @@ fn list_file_nodes(
     builder: &SnapshotBuilder,
     schema: &DatabaseSchema,
 ) -> Result<BTreeMap<u32, u32>> {
-    Ok(builder.select_tables(schema)?.iter().map(|table| (table.oid, table.file_node)).collect())
+    Ok(select_tables(&builder.config, schema)?
+        .iter()
+        .map(|table| (table.oid, table.file_node))
+        .collect())
 }
 
 fn flush_path(path: &Path) -> std::io::Result<()> {

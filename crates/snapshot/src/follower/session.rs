@@ -1,212 +1,224 @@
-//! One replication connection, and the session that applies its changes.
+//! One replication connection. It masks a batch of changes while the previous one is applied.
 
-use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use shadowtee_database::DatabaseError;
 use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::{Lsn, ReplicationConnection, ReplicationEvent};
-use shadowtee_database::{DatabaseError, MaskedStatement, StatementError, StatementExecutor};
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
-use super::live_tables::LiveTableLog;
-use super::statements::StatementBuilder;
-use crate::Source;
-use crate::build::Target;
+use super::applier::{Applier, Batch, Commit};
+use super::changes::ChangeMasker;
+use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
+use super::watermark::Watermark;
 use crate::error::{Result, SnapshotError};
 
-/// Changes are sent to the follower's cluster in pipelined batches of this size.
-const BATCH_BYTES: usize = 256 << 10;
-/// Many of production's transactions are applied as one, for at most this long.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
-const IDLE_INTERVAL: Duration = Duration::from_millis(50);
-/// The server answers each status, so this much silence means that the connection is broken.
+/// Of decoded changes. A transaction that is larger is applied and logged in parts.
+const BATCH_BYTES: usize = 1 << 20;
+/// How often production may recycle the applied WAL.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The server answers each request, so this much silence means that the connection is broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
-const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What has been committed to the follower's cluster.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub(super) struct AppliedState {
-    /// Every transaction that committed before this position is applied, and no later one.
-    pub(super) position: Lsn,
-    /// The tables that were truncated since their file nodes were recorded.
-    pub(super) truncated_tables: BTreeSet<u32>,
-    /// A commit was cancelled or failed, so the cluster may be ahead of `position`.
-    pub(super) is_uncertain: bool,
-}
-
-/// Dropping it rolls back what it has not committed.
 pub(super) struct Session {
     connection: ReplicationConnection,
-    executor: StatementExecutor,
-    batch: Vec<MaskedStatement>,
-    batch_bytes: usize,
+    sampler: Sampler,
+    sample: Sample,
+    watermark: Watermark,
+    /// The complete transactions that have not been passed on, and their decoded size.
+    batch: (Batch, usize),
+    /// The same for the transaction that is being received.
+    transaction: Option<(Batch, usize)>,
     /// The position after the last complete transaction that was received.
     received_position: Lsn,
+    /// In the last keepalive. It precedes `received_position` while the server seeks to that.
+    server_position: Lsn,
+    is_awaiting_keepalive: bool,
     last_event_at: Instant,
+    confirmed_at: Instant,
 }
 
 /// When [`Session::apply_changes`] returns. It returns only between production's transactions.
 pub(super) enum StopCondition<'a> {
     Cancelled(&'a CancellationToken),
-    /// The position is reached, or the server has had nothing to send for a while. The server's
-    /// flush position can be in the middle of a record that it cannot decode yet.
-    Reached(Lsn),
+    /// Everything that production could decode at this instant is applied.
+    CaughtUp(Instant),
 }
 
 impl Session {
-    pub(super) async fn open(
-        source: &Source,
-        slot_name: &str,
-        target: &Target,
+    /// `connection` must be streaming from `position`.
+    pub(super) async fn create(
+        connection: ReplicationConnection,
+        mut sampler: Sampler,
         position: Lsn,
     ) -> Result<Self> {
-        let mut connection = source.connect_for_replication().await?;
-        connection.start_streaming(slot_name, position, false).await?;
         Ok(Self {
             connection,
-            executor: StatementExecutor::create(target.connect().await?).await?,
-            batch: Vec::new(),
-            batch_bytes: 0,
+            sample: sampler.get_sample().await?,
+            sampler,
+            watermark: Watermark::default(),
+            batch: Default::default(),
+            transaction: None,
             received_position: position,
+            server_position: Lsn::default(),
+            is_awaiting_keepalive: false,
             last_event_at: Instant::now(),
+            confirmed_at: Instant::now(),
         })
     }
 
     /// After an error or a cancellation, the session must be dropped.
     pub(super) async fn apply_changes(
         &mut self,
-        builder: &mut StatementBuilder,
-        applied: &mut AppliedState,
-        log: &mut LiveTableLog,
+        masker: &mut ChangeMasker,
+        applier: &mut Applier,
         stop: &StopCondition<'_>,
     ) -> Result<()> {
-        let (mut is_in_transaction, mut committed_at) = (false, Instant::now());
-        let mut progressed_at = Instant::now();
-        self.connection.queue_status(applied.position, true);
+        let (sender, mut receiver) = mpsc::channel(1);
+        let applied_position = AtomicU64::new(applier.applied.position.0);
+        let apply = async {
+            while let Some(batch) = receiver.recv().await {
+                applier.apply_batch(batch).await?;
+                applied_position.store(applier.applied.position.0, Ordering::Relaxed);
+            }
+            Ok(())
+        };
+        // The batches that precede a broken connection are still applied.
+        let receive =
+            async { Ok(self.receive_batches(masker, sender, &applied_position, stop).await) };
+        tokio::try_join!(apply, receive).and_then(|((), result)| result)
+    }
+
+    async fn receive_batches(
+        &mut self,
+        masker: &mut ChangeMasker,
+        sender: mpsc::Sender<Batch>,
+        applied_position: &AtomicU64,
+        stop: &StopCondition<'_>,
+    ) -> Result<()> {
+        let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut is_batch_due = false;
         loop {
-            let previous_position = self.received_position;
-            match tokio::time::timeout(IDLE_INTERVAL, self.connection.read_event()).await {
-                Ok(event) => {
-                    self.last_event_at = Instant::now();
-                    self.handle_event(event?, builder, applied, log, &mut is_in_transaction)
-                        .await?;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    self.handle_tick(Lsn(applied_position.load(Ordering::Relaxed))).await?;
+                    is_batch_due = true;
                 }
-                Err(_) if self.last_event_at.elapsed() > SILENCE_TIMEOUT => {
-                    return Err(DatabaseError::Replication(format!(
-                        "production has sent nothing for {SILENCE_TIMEOUT:?}"
-                    ))
-                    .into());
+                event = self.connection.read_event() => self.handle_event(event?, masker)?,
+            }
+            let is_part_due = self.transaction.as_ref().is_some_and(|part| part.1 >= BATCH_BYTES);
+            // A batch without commits would end a transaction of which parts have been applied.
+            let can_end_batch = self.transaction.is_none() || !self.batch.0.commits.is_empty();
+            if can_end_batch && (is_batch_due || is_part_due || self.batch.1 >= BATCH_BYTES) {
+                self.watermark.advance(self.received_position);
+                let end = Some((self.received_position, self.watermark.complete_through));
+                // The receiver is dropped only together with this future.
+                let _ = sender.send(Batch { end, ..std::mem::take(&mut self.batch).0 }).await;
+                let is_stopped = match stop {
+                    StopCondition::Cancelled(token) => token.is_cancelled(),
+                    StopCondition::CaughtUp(time) => self.watermark.caught_up_at >= Some(*time),
+                };
+                if is_stopped && self.transaction.is_none() {
+                    return Ok(());
                 }
-                Err(_) => {}
+                is_batch_due = is_stopped;
             }
-            if is_in_transaction {
-                continue;
-            }
-            if self.received_position > previous_position {
-                progressed_at = Instant::now();
-            }
-            let is_stopped = match stop {
-                StopCondition::Cancelled(token) => token.is_cancelled(),
-                StopCondition::Reached(position) => {
-                    self.received_position >= *position
-                        || self.last_event_at.saturating_duration_since(progressed_at)
-                            > CATCH_UP_IDLE_TIMEOUT
-                }
-            };
-            if is_stopped || committed_at.elapsed() >= COMMIT_INTERVAL {
-                self.commit(applied).await?;
-                committed_at = Instant::now();
-            }
-            if is_stopped {
-                return Ok(());
+            if let Some(part) = self.transaction.as_mut().filter(|_| is_part_due) {
+                let _ = sender.send(std::mem::take(part).0).await;
             }
         }
     }
 
-    async fn handle_event(
-        &mut self,
-        event: ReplicationEvent,
-        builder: &mut StatementBuilder,
-        applied: &mut AppliedState,
-        log: &mut LiveTableLog,
-        is_in_transaction: &mut bool,
-    ) -> Result<()> {
-        let (position, content) = match event {
-            ReplicationEvent::Data { position, content } => (position, content),
+    async fn handle_tick(&mut self, applied_position: Lsn) -> Result<()> {
+        self.sample = self.sampler.get_sample().await?;
+        let Sample { taken_at, decodable, written, .. } = self.sample;
+        self.watermark.add_sample(taken_at, decodable, written);
+        if self.last_event_at.elapsed() > SILENCE_TIMEOUT {
+            let reason = format!("production has sent nothing for {SILENCE_TIMEOUT:?}");
+            return Err(DatabaseError::Replication(reason).into());
+        }
+        // Only a client that has reported a flush position can be a synchronous standby. So this
+        // reports one only after a recent check of the setting, and withdraws it in the same packet.
+        let is_confirmation_due = self.confirmed_at.elapsed() >= CONFIRMATION_INTERVAL;
+        if is_confirmation_due {
+            if taken_at > self.confirmed_at {
+                self.connection.queue_status(self.received_position, Some(applied_position), false);
+            }
+            self.connection.queue_status(self.received_position, None, false);
+            self.confirmed_at = Instant::now();
+        }
+        if !std::mem::replace(&mut self.is_awaiting_keepalive, true) {
+            if self.transaction.is_none() {
+                self.watermark.record_answer(Instant::now());
+            }
+            self.connection.queue_status(self.received_position, None, true);
+        }
+        Ok(self.connection.flush().await?)
+    }
+
+    fn handle_event(&mut self, event: ReplicationEvent, masker: &mut ChangeMasker) -> Result<()> {
+        self.last_event_at = Instant::now();
+        match event {
+            ReplicationEvent::Data { position, content } => {
+                self.watermark.record_progress();
+                self.handle_message(position, &content, masker).map_err(SnapshotError::Diverged)
+            }
             ReplicationEvent::Keepalive { position, requests_reply } => {
-                if !*is_in_transaction {
+                self.is_awaiting_keepalive = false;
+                if std::mem::replace(&mut self.server_position, position) != position {
+                    self.watermark.record_progress();
+                }
+                if self.transaction.is_none() {
                     self.received_position = self.received_position.max(position);
                 }
                 if requests_reply {
-                    self.connection.queue_status(applied.position, false);
+                    self.connection.queue_status(self.received_position, None, false);
                 }
-                return Ok(());
+                Ok(())
             }
-        };
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        position: Lsn,
+        content: &Bytes,
+        masker: &mut ChangeMasker,
+    ) -> Result<(), String> {
         // Only the content of another application's logical message can be invalid UTF-8.
-        let text = String::from_utf8_lossy(&content);
-        let statement = match parse_message(&text)
-            .map_err(|error| SnapshotError::Diverged(error.to_string()))?
-        {
-            Message::Begin => {
-                *is_in_transaction = true;
-                log.begin_transaction();
-                None
+        let text =
+            str::from_utf8(content).map_or_else(|_| String::from_utf8_lossy(content), Into::into);
+        let message = parse_message(&text).map_err(|error| error.to_string())?;
+        if matches!(message, Message::Marker { .. }) {
+            return Ok(());
+        }
+        let (transaction, byte_count) = self.transaction.get_or_insert_default();
+        *byte_count += content.len();
+        match message {
+            Message::Begin | Message::Marker { .. } => {}
+            Message::Row(row) => transaction.changes.extend(masker.mask_row(&row)?),
+            Message::Truncate(names) => {
+                let (changes, oids) = masker.convert_truncation(&names)?;
+                transaction.changes.extend(changes);
+                transaction.truncated_tables.extend(oids);
             }
             Message::Commit { time, .. } => {
-                log.commit_transaction(position, time);
-                (*is_in_transaction, self.received_position) = (false, position);
-                None
+                let (batch, batch_bytes) = &mut self.batch;
+                let (timestamp, time_error) = self.sample.convert_time(time);
+                let change_count = transaction.changes.len();
+                batch.commits.push(Commit { change_count, timestamp, time_error });
+                batch.changes.append(&mut transaction.changes);
+                batch.truncated_tables.append(&mut transaction.truncated_tables);
+                *batch_bytes += *byte_count;
+                (self.transaction, self.received_position) = (None, position);
             }
-            Message::Marker { .. } => None,
-            Message::Row(row) => {
-                let statement = builder.convert_row(&row).map_err(SnapshotError::Diverged)?;
-                if let Some(statement) = statement.as_ref().filter(|_| builder.is_live(&row.table))
-                {
-                    log.add_statement(statement, content.len());
-                }
-                statement
-            }
-            Message::Truncate(mut names) => {
-                let (statement, oids) =
-                    builder.convert_truncation(&names).map_err(SnapshotError::Diverged)?;
-                applied.truncated_tables.extend(oids);
-                names.retain(|name| builder.is_live(name));
-                if let Ok((Some(statement), _)) = builder.convert_truncation(&names) {
-                    log.add_statement(&statement, content.len());
-                }
-                statement
-            }
-        };
-        if let Some(statement) = statement {
-            self.batch_bytes += statement.text.len() + content.len();
-            self.batch.push(statement);
-        }
-        if self.batch_bytes >= BATCH_BYTES {
-            self.execute_batch().await?;
-            // The server disconnects a silent client, even during one long transaction.
-            self.connection.queue_status(applied.position, false);
         }
         Ok(())
     }
-
-    async fn execute_batch(&mut self) -> Result<()> {
-        self.executor.execute(&self.batch).await.map_err(to_divergence)?;
-        self.batch.clear();
-        self.batch_bytes = 0;
-        Ok(())
-    }
-
-    async fn commit(&mut self, applied: &mut AppliedState) -> Result<()> {
-        self.execute_batch().await?;
-        applied.is_uncertain = true;
-        self.executor.commit().await.map_err(to_divergence)?;
-        (applied.position, applied.is_uncertain) = (self.received_position, false);
-        self.connection.queue_status(applied.position, true);
-        Ok(self.connection.flush().await?)
-    }
-}
-
-fn to_divergence(error: StatementError) -> SnapshotError {
-    SnapshotError::Diverged(error.to_string())
 }

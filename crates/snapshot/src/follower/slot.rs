@@ -9,8 +9,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::Source;
-use crate::error::{Result, SnapshotError};
-use crate::schema::Table;
+use crate::error::Result;
 
 /// A slot with this name but another plugin or database is somebody else's.
 const OWN_SLOT: &str = "FROM pg_replication_slots \
@@ -18,56 +17,6 @@ const OWN_SLOT: &str = "FROM pg_replication_slots \
 /// How long the server may take to notice that the follower has disconnected.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_LISTED_TABLE_COUNT: usize = 10;
-
-/// Refuses unless a stalled follower is harmless to production, and the WAL describes every change
-/// of `tables`. The error lists every problem.
-pub(super) async fn check_preconditions(client: &Client, tables: &[&Table]) -> Result<()> {
-    let row = client.query_one(include_str!("preconditions.sql"), &[]).await;
-    let row = row.describe_sql("check production's replication settings")?;
-    let mut problems: Vec<String> = [
-        ("has_logical_wal", "wal_level is not logical"),
-        (
-            "limits_retained_wal",
-            "max_slot_wal_keep_size is not set, so a stalled slot could fill production's disk",
-        ),
-        ("may_replicate", "the role in database.source_url lacks REPLICATION"),
-        ("can_decode", "a standby can decode only from PostgreSQL 16"),
-        ("is_utf8", "the database's encoding is not UTF8"),
-    ]
-    .into_iter()
-    .filter(|(column, _)| !row.get::<_, bool>(column))
-    .map(|(_, problem)| problem.into())
-    .collect();
-    let mut check_tables = |has_problem: fn(&Table) -> bool, problem: &str| {
-        let names =
-            tables.iter().filter(|table| has_problem(table)).map(|table| table.name.to_string());
-        let names: Vec<_> = names.take(MAX_LISTED_TABLE_COUNT).collect();
-        if !names.is_empty() {
-            problems.push(format!(
-                "{problem}, and are not in database.snapshot.empty_tables: {}",
-                names.join(", ")
-            ));
-        }
-    };
-    check_tables(
-        |table| !table.has_replica_identity,
-        "these tables have no primary key or replica identity",
-    );
-    check_tables(|table| table.is_unlogged, "these tables are unlogged");
-    // The follower would run it, and then also apply the rows that it wrote in production.
-    check_tables(
-        |table| table.has_replica_trigger,
-        "these tables have a trigger or rule that is enabled ALWAYS or REPLICA",
-    );
-    if problems.is_empty() {
-        return Ok(());
-    }
-    Err(SnapshotError::Refused(format!(
-        "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {}",
-        problems.join("\n  - ")
-    )))
-}
 
 /// Returns the position through which the slot `name` has been consumed, or `None` if it does not
 /// exist or the server has invalidated it.

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::SqlContext;
+use shadowtee_database::{SqlContext, quote_identifier};
 use tokio_postgres::{Client, Row};
 
 use self::types::TypeCatalog;
@@ -50,11 +50,6 @@ impl fmt::Display for QualifiedName {
     }
 }
 
-/// Returns `name` as an SQL identifier.
-pub fn quote_identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
-
 /// The tables of a database, except those of the system and of extensions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DatabaseSchema {
@@ -93,6 +88,13 @@ impl Table {
         self.name != self.root_name
     }
 
+    /// Whether it is a partition whose key can repeat in another partition.
+    pub(crate) fn has_partition_local_key(&self) -> bool {
+        let mut columns = self.columns.iter();
+        columns.clone().any(|column| column.is_replica_identity)
+            && columns.any(|column| column.selects_partition && !column.is_replica_identity)
+    }
+
     /// Iterates over the columns that `COPY` carries.
     pub fn list_stored_columns(&self) -> impl Iterator<Item = &Column> {
         self.columns.iter().filter(|column| !column.is_generated)
@@ -114,6 +116,8 @@ pub struct Column {
     pub is_serial: bool,
     /// Whether it is part of the table's partition key.
     pub is_partition_key: bool,
+    /// Whether it is part of the partition key of one of the table's ancestors.
+    pub(crate) selects_partition: bool,
     pub(crate) is_always_identity: bool,
     pub(crate) is_replica_identity: bool,
 }
@@ -221,6 +225,7 @@ fn convert_column(row: &Row, types: &TypeCatalog<'_>) -> Column {
         is_generated: row.get("is_generated"),
         is_serial: row.get("is_serial"),
         is_partition_key: row.get("is_partition_key"),
+        selects_partition: row.get("selects_partition"),
         is_always_identity: row.get("is_always_identity"),
         is_replica_identity: row.get("is_replica_identity"),
     }

@@ -9,6 +9,7 @@ use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use shadowtee_snapshot::Source;
 
 use super::{Check, Outcome};
+use crate::commands::snapshot::describe_follow_problems;
 
 pub async fn check_sandbox() -> anyhow::Result<String> {
     Sandbox::create(SandboxSpec::default()).await?;
@@ -40,6 +41,7 @@ pub async fn check_setup(config: &Config) -> Vec<Check> {
     ];
     if let Some(database) = &config.database {
         checks.push(Check::from_result("PostgreSQL", check_database(database).await));
+        checks.push(check_follower(config, database).await);
         checks.push(check_fuse());
     }
     checks
@@ -95,6 +97,16 @@ async fn check_database(config: &DatabaseConfig) -> anyhow::Result<String> {
         "production runs release {version}, and release {} is installed",
         programs.major_version
     ))
+}
+
+async fn check_follower(config: &Config, database: &DatabaseConfig) -> Check {
+    let (outcome, detail) = match describe_follow_problems(config).await {
+        Ok(None) => (Outcome::Ok, "production's changes can be followed".into()),
+        Ok(Some(problems)) => (Outcome::Warning, problems),
+        Err(_) if database.source_url.is_none() => (Outcome::Skipped, "no source_url".into()),
+        Err(error) => (Outcome::Failed, format!("{error:#}")),
+    };
+    Check::new("change log", outcome, detail)
 }
 
 fn check_fuse() -> Check {

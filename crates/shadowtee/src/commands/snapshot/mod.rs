@@ -10,8 +10,10 @@ use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
+use shadowtee_config::{Config, SnapshotMethod};
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_logging::{print_diagnostic, print_status};
+use shadowtee_masking::{Key, Masker, Policy};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -99,6 +101,30 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns what is lost because production cannot be followed and how to get it, or `None` if it
+/// can be. With `database.snapshot.method = "follow"`, that text is an error.
+pub async fn describe_follow_problems(config: &Config) -> anyhow::Result<Option<String>> {
+    let Some(database) = &config.database else { return Ok(None) };
+    let policy = Policy::load(&config.masking.policy_file)?;
+    let masker = Masker::new(&Key::load(&config.masking.key_file)?, &policy);
+    let mut problems = shadowtee_snapshot::list_follow_problems(database, &masker).await?;
+    if database.snapshot.method == Some(SnapshotMethod::Copy) {
+        problems.insert(0, "database.snapshot.method is \"copy\"".into());
+    }
+    if problems.is_empty() {
+        return Ok(None);
+    }
+    let list = problems.join("\n  - ");
+    anyhow::ensure!(
+        database.snapshot.method != Some(SnapshotMethod::Follow),
+        "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
+    );
+    Ok(Some(format!(
+        "Production's changes are not followed, so a request that depends on another session's or \
+         service's writes since the snapshot gets no conclusive verdict. To follow them, fix this:\n  - {list}"
+    )))
 }
 
 async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Result<()> {

@@ -30,9 +30,12 @@ pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
     shadowtee_masking::Key::load(&admin.config.masking.key_file)?;
     let mut generator = None;
     let run = async {
+        let generator = generator.insert(start_generator(admin).await?);
         let mut scheduler = Scheduler {
             admin,
-            generator: generator.insert(start_generator(admin).await?),
+            store: &store,
+            lacks_change_log: generator.has_diverged(),
+            generator,
             failed_at: None,
             loss_detector: LossDetector::new(store.clone()),
         };
@@ -87,7 +90,10 @@ async fn start_generator(admin: &Admin) -> anyhow::Result<Generator> {
 
 struct Scheduler<'a> {
     admin: &'a Admin,
+    store: &'a SnapshotStore,
     generator: &'a mut Generator,
+    /// The node has started without a change log to continue, and has not cut a generation yet.
+    lacks_change_log: bool,
     failed_at: Option<Instant>,
     loss_detector: LossDetector,
 }
@@ -107,9 +113,10 @@ impl Scheduler<'_> {
         let (status, generations) = self.generator.follow_during(read_cluster).await?;
         let config = &get_database_config(admin)?.snapshot;
         let retry_interval = config.get_min_interval().min(MAX_RETRY_INTERVAL);
-        if !status.is_capture_enabled
-            || self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < retry_interval)
-        {
+        let is_requested = self.store.is_cut_requested();
+        let is_resting =
+            self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < retry_interval);
+        if !is_requested && (!status.is_capture_enabled || is_resting) {
             return Ok(());
         }
         let workers = status.workers.iter().filter(|worker| worker.is_alive);
@@ -126,7 +133,9 @@ impl Scheduler<'_> {
             fingerprint,
             generations: &generations,
             partitions: workers.flat_map(|worker| &worker.heartbeat.partitions).collect(),
-            has_diverged: self.generator.has_diverged(),
+            has_diverged: self.generator.has_diverged()
+                || newest.is_some_and(|newest| self.generator.is_superseded_by(newest.timestamp)),
+            is_requested: is_requested || self.lacks_change_log,
             lost_generation: newest
                 .filter(|newest| self.loss_detector.is_lost(newest))
                 .map(|newest| newest.id),
@@ -135,6 +144,11 @@ impl Scheduler<'_> {
         tracing::info!("cutting a generation, because {reason}");
         let result = self.cut_generation().await;
         self.failed_at = result.is_err().then(Instant::now);
+        self.lacks_change_log &= result.is_err();
+        if is_requested {
+            self.store
+                .answer_cut_request(result.as_ref().err().map(|error| format!("{error:#}")))?;
+        }
         result.context("cannot cut a generation")
     }
 

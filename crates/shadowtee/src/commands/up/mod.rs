@@ -11,6 +11,7 @@ use serde_json::json;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::{ControllerError, Settings};
 use shadowtee_config::SnapshotMethod;
+use shadowtee_database::SnapshotStore;
 use shadowtee_logging::{print_diagnostic, print_status};
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +20,7 @@ use super::apply::{keep_kill_switch, load_settings};
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
+use super::snapshot::describe_follow_problems;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -109,16 +111,18 @@ async fn start_snapshots(
 ) -> anyhow::Result<()> {
     let Some(database) = &admin.config.database else { return Ok(()) };
     print_diagnostic!("Creating a masked snapshot");
-    let has_generation =
-        async || anyhow::Ok(!admin.controller.list_generations().await?.is_empty());
-    // Loading the follower reads every table, and gives a first generation with live tables.
-    if database.snapshot.method == SnapshotMethod::Follow && !has_generation().await? {
+    // Only the node's follower gives a generation with a change log.
+    if database.snapshot.method != Some(SnapshotMethod::Copy) && can_follow(admin).await? {
+        let store = SnapshotStore::new(&admin.config);
+        store.request_cut()?;
         nodes.spawn_snapshot_node(&admin.config)?;
         let wait_for_generation = async {
-            while !has_generation().await? {
+            while store.is_cut_requested() {
                 sleep(POLL_INTERVAL).await;
             }
-            Ok(())
+            store
+                .read_cut_error()?
+                .map_or(Ok(()), |error| bail!("cannot create a snapshot: {error}"))
         };
         return nodes.watch_during(wait_for_generation).await;
     }
@@ -127,6 +131,13 @@ async fn start_snapshots(
     let status = nodes.watch_during(create).await?;
     ensure!(status.success(), "`shadowtee snapshot create` ended with {status}");
     nodes.spawn_snapshot_node(&admin.config)
+}
+
+/// Prints why production cannot be followed, or fails with that if `follow` is the configured method.
+async fn can_follow(admin: &Admin) -> anyhow::Result<bool> {
+    let problems = describe_follow_problems(&admin.config).await?;
+    problems.iter().for_each(|problems| print_diagnostic!("{problems}"));
+    Ok(problems.is_none())
 }
 
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {

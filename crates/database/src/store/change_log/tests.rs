@@ -1,0 +1,138 @@
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use shadowtee_capture::{ColumnSchema, Fingerprint, GenerationId};
+use shadowtee_cluster::Generation;
+
+use super::*;
+
+fn create_transaction(time: u64, byte_count: usize) -> LoggedTransaction {
+    let column =
+        ColumnSchema { name: "note".into(), type_name: "text".into(), ..Default::default() };
+    let table =
+        TableSchema { schema: "public".into(), name: "items".into(), columns: vec![column; 2] };
+    let row = RowChange {
+        table: Arc::new(table),
+        operation: RowOperation::Update,
+        old_values: vec![Some("old".into()), None],
+        new_values: vec![Some("x".repeat(byte_count)), None],
+    };
+    let changes = vec![LoggedChange { row, unchanged_columns: vec![1] }];
+    LoggedTransaction { timestamp: Timestamp(time), time_error: Duration::from_micros(70), changes }
+}
+
+fn open_store(directory: &Path) -> SnapshotStore {
+    SnapshotStore { directory: directory.into(), credentials_directory: None }
+}
+
+fn open_reader(store: &SnapshotStore, time: u64) -> ChangeLogReader {
+    let generation = Generation {
+        id: GenerationId(1),
+        timestamp: Timestamp(time),
+        fingerprint: Fingerprint::default(),
+        directory: store.directory.join("name"),
+        server_address: None,
+        size_bytes: 0,
+    };
+    store.open_change_log_reader(&generation).unwrap()
+}
+
+fn append_transactions(writer: &mut ChangeLogWriter, times: &[u64], byte_count: usize) {
+    for &time in times {
+        writer.append_transaction(&create_transaction(time, byte_count)).unwrap();
+        writer.publish(Timestamp(time)).unwrap();
+    }
+}
+
+/// Returns the timestamps of the transactions, `complete_through` and `has_ended`.
+async fn read_to_end(reader: &mut ChangeLogReader) -> (Vec<u64>, u64, bool) {
+    let mut times = Vec::new();
+    loop {
+        let batch = reader.read_batch().await.unwrap();
+        if batch.transactions.is_empty() {
+            return (times, batch.complete_through.0, batch.has_ended);
+        }
+        times.extend(batch.transactions.iter().map(|transaction| transaction.timestamp.0));
+    }
+}
+
+#[tokio::test]
+async fn a_segment_of_format_1_is_a_log_that_has_ended() {
+    let store = open_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"));
+    for time in [10, 20] {
+        let mut reader = open_reader(&store, time);
+        assert_eq!(read_to_end(&mut reader).await, (vec![], 0, true));
+    }
+}
+
+#[tokio::test]
+async fn reads_a_segment_of_format_2() {
+    let store = open_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2"));
+    let transactions = vec![create_transaction(21, 3)];
+    let expected =
+        ChangeLogBatch { transactions, complete_through: Timestamp(21), has_ended: true };
+    assert_eq!(open_reader(&store, 10).read_batch().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn reads_across_chunks_and_segments_and_stops_at_a_torn_or_damaged_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let mut first = store.open_change_log_writer(Timestamp(10)).unwrap();
+    let mut reader = open_reader(&store, 10);
+    assert_eq!(read_to_end(&mut reader).await, (vec![], 0, false));
+    for (time, byte_count) in [(11, 10), (12, 3 << 20), (13, 10)] {
+        append_transactions(&mut first, &[time], byte_count);
+    }
+    let mut second = store.open_change_log_writer(Timestamp(20)).unwrap();
+    first.link_to(&second).unwrap();
+    append_transactions(&mut second, &[21, 22, 23], 10);
+
+    let path = directory.path().join("changes/20");
+    let (content, file) = (fs::read(&path).unwrap(), File::create(&path).unwrap());
+    file.write_all_at(&content[..content.len() - 20], 0).unwrap();
+    assert_eq!(read_to_end(&mut reader).await, (vec![11, 12, 13, 21, 22], 22, false));
+    file.write_all_at(&content, 0).unwrap();
+    assert_eq!(read_to_end(&mut reader).await, (vec![23], 23, false));
+
+    store.remove_changes_before(Timestamp(20)).unwrap();
+    assert_eq!(read_to_end(&mut open_reader(&store, 10)).await, (vec![], 0, true));
+    let mut values = content.iter().enumerate().filter(|(_, byte)| **byte == b'x');
+    file.write_all_at(b"y", values.nth(15).unwrap().0 as u64).unwrap();
+    assert_eq!(read_to_end(&mut open_reader(&store, 20)).await, (vec![21], 21, true));
+}
+
+#[tokio::test]
+async fn a_log_ends_with_its_writer_unless_that_has_paused() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
+    let mut reader = open_reader(&store, 10);
+    append_transactions(&mut writer, &[11], 1);
+    writer.pause().unwrap();
+    assert_eq!(read_to_end(&mut reader).await, (vec![11], 11, false));
+    let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
+    append_transactions(&mut writer, &[12], 1);
+    drop(writer);
+    assert_eq!(read_to_end(&mut reader).await, (vec![12], 12, true));
+
+    store.open_change_log_writer(Timestamp(20)).unwrap().pause().unwrap();
+    store.end_paused_changes().unwrap();
+    assert_eq!(read_to_end(&mut open_reader(&store, 20)).await, (vec![], 0, true));
+}
+
+#[tokio::test]
+async fn staged_parts_get_the_timestamp_of_their_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
+    writer.stage_changes(&create_transaction(0, 9).changes).unwrap();
+    writer.discard_staged_changes();
+    for byte_count in [1, 2] {
+        writer.stage_changes(&create_transaction(0, byte_count).changes).unwrap();
+    }
+    append_transactions(&mut writer, &[11], 3);
+    let batch = open_reader(&store, 10).read_batch().await.unwrap();
+    assert_eq!(batch.transactions, [1, 2, 3].map(|byte_count| create_transaction(11, byte_count)));
+}

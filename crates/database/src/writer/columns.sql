@@ -1,0 +1,33 @@
+-- The columns of the table $2 in the schema $1. A table without columns has one row of nulls.
+SELECT relkind = 'p' AS is_partitioned,
+       attname::text AS name,
+       format_type(atttypid, atttypmod) AS declared_type,
+       format_type(base.oid, -1) AS base_type,
+       attgenerated <> '' AS is_computed,
+       attidentity = 'a' AS is_always_identity,
+       base.oid <> 'boolean'::regtype
+           AND EXISTS (SELECT FROM pg_cast
+                       WHERE castsource = base.oid AND casttarget = 'text'::regtype
+                         AND castmethod = 'f') AS has_text_cast,
+       (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
+        FROM pg_index
+        CROSS JOIN unnest(indkey::int2[], indclass::oid[]) AS key (number, class)
+        JOIN pg_opclass ON pg_opclass.oid = key.class
+        JOIN pg_am ON pg_am.oid = opcmethod AND amname = 'btree'
+        JOIN pg_amop ON amopfamily = opcfamily AND amopstrategy = 3
+                    AND amoplefttype = opcintype AND amoprighttype = opcintype
+        JOIN pg_operator ON pg_operator.oid = amopopr
+        WHERE indrelid = class.oid AND key.number = attnum
+        ORDER BY indisprimary DESC, indisunique DESC LIMIT 1) AS equality_operator
+FROM pg_class class
+JOIN pg_namespace namespace ON namespace.oid = relnamespace
+LEFT JOIN pg_attribute ON attrelid = class.oid AND attnum > 0 AND NOT attisdropped
+LEFT JOIN LATERAL (
+    WITH RECURSIVE chain AS (
+        SELECT oid, typbasetype FROM pg_type WHERE oid = atttypid
+        UNION ALL
+        SELECT inner_type.oid, inner_type.typbasetype
+        FROM pg_type inner_type JOIN chain ON inner_type.oid = chain.typbasetype)
+    SELECT oid FROM chain WHERE typbasetype = 0) base ON true
+WHERE nspname = $1::text AND relname = $2::text AND relkind IN ('r', 'p')
+ORDER BY attnum

@@ -1,0 +1,170 @@
+//! Prepares the statements for groups of rows, and executes them as one pipeline.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use shadowtee_capture::{RowOperation, TableSchema};
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Row, Statement};
+
+use super::StatementError;
+use super::plan::{Group, Write};
+use super::sql::{Output, ROW_COUNT_MARKER, Shape, format_statement};
+use super::target::Target;
+use crate::SEARCH_PATH_STATEMENT;
+use crate::error::{Result, SqlContext};
+
+/// The caches are emptied at these sizes.
+const MAX_STATEMENT_COUNT: usize = 2000;
+const MAX_TARGET_COUNT: usize = 10_000;
+
+/// A superuser's session under the replica role.
+pub(super) struct Executor {
+    pub(super) client: Client,
+    output: Output,
+    pub(super) targets: Vec<Target>,
+    target_indexes: HashMap<Arc<TableSchema>, usize>,
+    /// By target, and by whether the statement takes arrays.
+    statements: HashMap<(usize, bool), HashMap<Shape, Statement>>,
+}
+
+/// A prepared statement and its parameters.
+pub(super) struct Execution<'a> {
+    group: &'a Group,
+    statement: Statement,
+    parameters: Vec<Box<dyn ToSql + Send + Sync + 'a>>,
+}
+
+impl Executor {
+    pub(super) async fn create(client: Client, output: Output) -> Result<Self> {
+        let script = format!("{}{SEARCH_PATH_STATEMENT}", include_str!("session.sql"));
+        client.batch_execute(&script).await.describe_sql("configure the session of a writer")?;
+        let (targets, target_indexes, statements) = Default::default();
+        Ok(Self { client, output, targets, target_indexes, statements })
+    }
+
+    /// Makes the next call read the catalog again.
+    pub(super) fn clear_caches(&mut self) {
+        (self.targets, self.target_indexes, self.statements) = Default::default();
+    }
+
+    /// Returns the index in `targets` of each of `tables`.
+    pub(super) async fn resolve_targets(
+        &mut self,
+        tables: Vec<&Arc<TableSchema>>,
+    ) -> Result<Vec<usize>, StatementError> {
+        let statement_count: usize = self.statements.values().map(HashMap::len).sum();
+        if statement_count > MAX_STATEMENT_COUNT || self.targets.len() > MAX_TARGET_COUNT {
+            self.clear_caches();
+        }
+        // Most rows share their schema's allocation, which is cheaper to hash than its content.
+        let (mut indexes_by_address, mut indexes) = (HashMap::new(), Vec::new());
+        for table in tables {
+            let address = Arc::as_ptr(table).addr();
+            let known_index =
+                indexes_by_address.get(&address).or_else(|| self.target_indexes.get(table));
+            let index = match known_index {
+                Some(&index) => index,
+                None => {
+                    let has_only_key = self.output == Output::Images;
+                    self.targets.push(Target::read(&self.client, table, has_only_key).await?);
+                    self.target_indexes.insert(table.clone(), self.targets.len() - 1);
+                    self.targets.len() - 1
+                }
+            };
+            indexes_by_address.insert(address, index);
+            indexes.push(index);
+        }
+        Ok(indexes)
+    }
+
+    /// Makes no round trip for shapes that it has seen.
+    pub(super) async fn prepare_groups<'a>(
+        &mut self,
+        groups: &'a [Group],
+        writes: &[Write<'a>],
+    ) -> Result<Vec<Execution<'a>>, StatementError> {
+        let mut executions = Vec::with_capacity(groups.len());
+        for group in groups {
+            let Group { target_index, shape, write_indexes } = group;
+            let rows = || write_indexes.iter().map(|&index| writes[index]);
+            if shape.operation == RowOperation::Truncate {
+                let tables = rows().map(|write| self.targets[write.target_index].format_rows());
+                let text = format!("TRUNCATE {}", tables.collect::<Vec<_>>().join(", "));
+                let statement = self.client.prepare(&text).await?;
+                executions.push(Execution { group, statement, parameters: Vec::new() });
+                continue;
+            }
+            let is_batch = write_indexes.len() > 1;
+            let statements = self.statements.entry((*target_index, is_batch)).or_default();
+            if !statements.contains_key(shape) {
+                let target = &self.targets[*target_index];
+                let text = format_statement(target, shape, is_batch, self.output)?;
+                statements.insert(shape.clone(), self.client.prepare(&text).await?);
+            }
+            let columns = (shape.assigned_columns.iter().map(|&index| (index, true)))
+                .chain(shape.matched_columns.iter().map(|&index| (index, false)));
+            let mut parameters = Vec::<Box<dyn ToSql + Send + Sync>>::new();
+            for (index, is_new) in columns {
+                let mut values = rows().map(|write| {
+                    let values = if is_new { write.new_values } else { write.old_values };
+                    values[index].as_deref()
+                });
+                parameters.push(match is_batch {
+                    true => Box::new(values.collect::<Vec<_>>()),
+                    false => Box::new(values.next().flatten()),
+                });
+            }
+            parameters.push(Box::new(write_indexes.len() as i32));
+            executions.push(Execution { group, statement: statements[shape].clone(), parameters });
+        }
+        Ok(executions)
+    }
+
+    /// Sends `prologue`, `executions` and `epilogue` without waiting, and returns the rows of each
+    /// execution or the first error.
+    pub(super) async fn execute_pipeline(
+        &self,
+        prologue: &str,
+        executions: &[Execution<'_>],
+        epilogue: &str,
+    ) -> Result<Vec<Vec<Row>>, StatementError> {
+        // Each request is sent when its future is first polled, which happens in this order.
+        let steps = (0..executions.len() + 2).map(async |index| {
+            match index.checked_sub(1).and_then(|index| executions.get(index)) {
+                Some(execution) => self.execute_statement(execution).await.map(Some),
+                None => {
+                    self.client.batch_execute(if index == 0 { prologue } else { epilogue }).await?;
+                    Ok(None)
+                }
+            }
+        });
+        join_all(steps).await.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    async fn execute_statement(
+        &self,
+        execution: &Execution<'_>,
+    ) -> Result<Vec<Row>, StatementError> {
+        let Execution { group, statement, parameters } = execution;
+        let parameters: Vec<_> = parameters.iter().map(|value| &**value as _).collect();
+        let to_error = |row_count| StatementError::RowCount {
+            operation: group.shape.operation,
+            table: self.targets[group.target_index].quoted_name.clone(),
+            expected_count: group.write_indexes.len(),
+            row_count,
+        };
+        let rows = self.client.query(statement, &parameters).await.map_err(|error| {
+            let message = error.as_db_error().map_or("", |error| error.message());
+            let count =
+                message.split_once(ROW_COUNT_MARKER).map(|parts| parts.1.trim_end_matches('"'));
+            count.and_then(|count| count.parse().ok()).map_or_else(|| error.into(), to_error)
+        })?;
+        let has_images = self.output == Output::Images && !parameters.is_empty();
+        if has_images && rows.len() != group.write_indexes.len() {
+            return Err(to_error(rows.len()));
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,173 @@
+//! Writes row changes to a database without repeating the effects of its triggers.
+//!
+//! The follower's [`SourceWriter`] and an overlay's [`RowWriter`] share the statements.
+
+mod executor;
+mod plan;
+mod source;
+mod sql;
+mod target;
+mod triggers;
+
+use std::sync::Arc;
+
+use shadowtee_capture::{RowChange, RowOperation};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use self::executor::Executor;
+use self::plan::{Assignment, Group, Write, plan_batches, plan_serially};
+pub use self::source::SourceWriter;
+use self::sql::Output;
+use self::triggers::{BEGIN_WITH_TRIGGERS, SUPPRESS_TRIGGERS, prepare_triggers};
+pub use self::triggers::{TriggerName, list_triggers};
+use crate::error::{Result, SqlContext};
+use crate::{ChangeLogDescription, LoggedTransaction, describe_sql_error};
+
+/// Why a change was not applied.
+#[derive(Debug, thiserror::Error)]
+pub enum StatementError {
+    /// The server refused it, or the connection failed.
+    #[error("a change was refused: {}", describe_sql_error(.0))]
+    Sql(#[from] tokio_postgres::Error),
+    /// The table does not have the rows that the changes were made to.
+    #[error("{operation:?} of {expected_count} rows of {table} affected {row_count}")]
+    RowCount {
+        /// What the statement did.
+        operation: RowOperation,
+        /// The quoted name of the table.
+        table: String,
+        /// How many changes the statement had.
+        expected_count: usize,
+        /// How many rows it affected.
+        row_count: usize,
+    },
+    /// The change does not fit the schema, or has no row images.
+    #[error("a change cannot be written: {0}")]
+    Incompatible(String),
+}
+
+impl StatementError {
+    /// Whether the statement only waited too long for a lock, and may succeed later.
+    pub fn is_lock_timeout(&self) -> bool {
+        matches!(self, Self::Sql(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE))
+    }
+}
+
+/// Writes rows to a shadow database. Its change stream omits them.
+///
+/// Each call is one transaction, and takes one round trip once its statements are prepared. A call
+/// that fails has no effect. One that is cancelled has its whole effect or none. A wait for a lock
+/// fails after 200 ms.
+pub struct RowWriter {
+    executor: Executor,
+    change_log: Option<Arc<ChangeLogDescription>>,
+    /// Whether any trigger fires for production's rows. Unknown until the first call.
+    has_triggers: Option<bool>,
+    /// A cancelled call may have left its transaction open.
+    is_interrupted: bool,
+}
+
+impl RowWriter {
+    pub(crate) async fn create(
+        client: Client,
+        change_log: Option<Arc<ChangeLogDescription>>,
+    ) -> Result<Self> {
+        let script = format!("{}{SUPPRESS_TRIGGERS}", include_str!("origin.sql"));
+        client.batch_execute(&script).await.describe_sql("create a replication origin")?;
+        let executor = Executor::create(client, Output::CheckedCount).await?;
+        Ok(Self { executor, change_log, has_triggers: None, is_interrupted: false })
+    }
+
+    /// Applies production's `transactions`. An update sets only the columns that it changed, and
+    /// columns that production lacks get their defaults. The only triggers that fire are those that
+    /// were added to this database before the writer's first call.
+    pub async fn apply_logged(
+        &mut self,
+        transactions: &[LoggedTransaction],
+    ) -> Result<(), StatementError> {
+        let changes = transactions.iter().flat_map(|transaction| &transaction.changes);
+        let rows = changes.map(|change| (&change.row, &change.unchanged_columns[..])).collect();
+        let writes = self.convert_rows(rows, false).await?;
+        // A trigger can read any row, so it needs production's order.
+        if self.has_triggers == Some(false) {
+            let groups = plan_batches(&writes, &self.executor.targets, Assignment::ChangedColumns);
+            match self.execute_transaction("BEGIN", &groups, &writes).await {
+                Err(error) if !error.is_lock_timeout() => {}
+                result => return result,
+            }
+        }
+        self.execute_serially(BEGIN_WITH_TRIGGERS, &writes).await
+    }
+
+    /// Undoes `rows`, which this database's change stream has reported, from the last to the first.
+    /// It fails if they include a `Truncate` or an `Omitted`.
+    pub async fn undo_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
+        let rows = rows.iter().rev().map(|row| (row, &[][..])).collect();
+        let writes = self.convert_rows(rows, true).await?;
+        self.execute_serially("BEGIN", &writes).await
+    }
+
+    /// Writes `rows` in order, without any trigger. An update sets only the columns whose old and
+    /// new values differ. A row's `table` may have only some of the columns, including a key.
+    pub async fn write_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
+        let writes =
+            self.convert_rows(rows.iter().map(|row| (row, &[][..])).collect(), false).await?;
+        self.execute_serially("BEGIN", &writes).await
+    }
+
+    /// Each of `rows` is a change and its unchanged columns.
+    async fn convert_rows<'a>(
+        &mut self,
+        rows: Vec<(&'a RowChange, &'a [u16])>,
+        is_reversed: bool,
+    ) -> Result<Vec<Write<'a>>, StatementError> {
+        let executor = &mut self.executor;
+        if self.is_interrupted {
+            executor.client.batch_execute("ROLLBACK").await?;
+            self.is_interrupted = false;
+        }
+        if self.has_triggers.is_none() {
+            let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
+            self.has_triggers = Some(prepare_triggers(&executor.client, triggers).await?);
+        }
+        let indexes =
+            executor.resolve_targets(rows.iter().map(|row| &row.0.table).collect()).await?;
+        let mut writes = Vec::with_capacity(rows.len());
+        for ((row, unchanged_columns), index) in rows.into_iter().zip(indexes) {
+            let write = Write::new(index, row, unchanged_columns);
+            let write = if is_reversed { write.reverse() } else { write };
+            write.validate(&executor.targets[index])?;
+            writes.extend(write.split_identity_change(&executor.targets[index]));
+        }
+        Ok(writes)
+    }
+
+    async fn execute_serially(
+        &mut self,
+        begin_statement: &str,
+        writes: &[Write<'_>],
+    ) -> Result<(), StatementError> {
+        let groups = plan_serially(writes, &self.executor.targets, Assignment::ChangedColumns);
+        let result = self.execute_transaction(begin_statement, &groups, writes).await;
+        // The service may have altered the table.
+        result.inspect_err(|_| self.executor.clear_caches())
+    }
+
+    async fn execute_transaction(
+        &mut self,
+        begin_statement: &str,
+        groups: &[Group],
+        writes: &[Write<'_>],
+    ) -> Result<(), StatementError> {
+        if groups.is_empty() {
+            return Ok(());
+        }
+        let executions = self.executor.prepare_groups(groups, writes).await?;
+        self.is_interrupted = true;
+        // After an error, the server takes COMMIT as ROLLBACK.
+        let result = self.executor.execute_pipeline(begin_statement, &executions, "COMMIT").await;
+        self.is_interrupted = false;
+        result.map(drop)
+    }
+}

@@ -1,0 +1,151 @@
+//! Builds the statement that writes any number of rows of one shape. Values are parameters.
+
+use shadowtee_capture::RowOperation;
+
+use super::StatementError;
+use super::target::Target;
+
+/// Precedes the row count in the error of a statement that has changed too few or too many rows.
+pub(super) const ROW_COUNT_MARKER: &str = "shadowtee_row_count=";
+
+/// What the text of a statement depends on, besides its table. Columns are indexes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Shape {
+    pub(super) operation: RowOperation,
+    /// The columns that get their new values. These are the first parameters.
+    pub(super) assigned_columns: Vec<usize>,
+    /// The columns whose old values select the row. These are the other parameters.
+    pub(super) matched_columns: Vec<usize>,
+    /// The columns that returned images have as NULL.
+    pub(super) omitted_columns: Vec<u16>,
+}
+
+/// What a statement returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Output {
+    /// Nothing. The server refuses a wrong row count, so a commit can be sent without waiting.
+    CheckedCount,
+    /// For each row: its position among the parameters from 1, the OID of its table or partition,
+    /// and its old and new values as arrays of text. Inserted rows are in order, without positions.
+    Images,
+}
+
+/// With `is_batch` each parameter is a `text[]` with one element for each row, and otherwise a
+/// `text`. The last parameter is the row count, an `integer`.
+pub(super) fn format_statement(
+    target: &Target,
+    shape: &Shape,
+    is_batch: bool,
+    output: Output,
+) -> Result<String, StatementError> {
+    let value_count = shape.assigned_columns.len() + shape.matched_columns.len();
+    let row_count = format!("${}::integer", value_count + 1);
+    let mut source_columns: Vec<_> = (1..=value_count)
+        .map(|number| match is_batch {
+            true => format!("unnest(${number}::text[]) AS value_{number}"),
+            false => format!("${number}::text AS value_{number}"),
+        })
+        .collect();
+    source_columns.push(match is_batch {
+        true => format!("generate_series(1, {row_count}) AS position"),
+        false => format!("{row_count} AS position"),
+    });
+    let source = format!("(SELECT {}) source", source_columns.join(", "));
+
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for (number, &index) in (1..).zip(&shape.assigned_columns) {
+        let column = target.get_column(index)?;
+        names.push(column.quoted_name.as_str());
+        values.push(format!("source.value_{number}::{}", column.base_type));
+    }
+    let (rows, no_image) = (target.format_rows(), || "'{}'::text[]".to_owned());
+    let image = format_image(target, shape, "target");
+    let (statement, position, old_image, new_image) = match shape.operation {
+        RowOperation::Insert => {
+            let names =
+                if names.is_empty() { String::new() } else { format!("({})", names.join(", ")) };
+            let statement = format!(
+                "INSERT INTO {} AS target {names} OVERRIDING SYSTEM VALUE SELECT {} FROM {source}",
+                target.quoted_name,
+                values.join(", ")
+            );
+            (statement, "0", no_image(), image)
+        }
+        RowOperation::Update => {
+            let assignments =
+                names.iter().zip(values).map(|(name, value)| format!("{name} = {value}"));
+            let statement = format!(
+                "UPDATE {rows} AS target SET {} FROM {source}{}",
+                assignments.collect::<Vec<_>>().join(", "),
+                format_lookup(target, shape, output == Output::Images)?
+            );
+            (statement, "source.position", "previous.image".into(), image)
+        }
+        _ => {
+            let lookup = format_lookup(target, shape, false)?;
+            let statement = format!("DELETE FROM {rows} AS target USING {source}{lookup}");
+            (statement, "source.position", image, no_image())
+        }
+    };
+    Ok(match output {
+        Output::Images => {
+            format!("{statement} RETURNING {position}, target.tableoid, {old_image}, {new_image}")
+        }
+        Output::CheckedCount => format!(
+            "WITH changed AS ({statement} RETURNING 1) \
+             SELECT ('{ROW_COUNT_MARKER}' || count(*))::integer FROM changed \
+             HAVING count(*) <> {row_count}"
+        ),
+    })
+}
+
+/// Returns the rest of a `FROM` list, and the condition that joins `target` to `source`. Without a
+/// unique key, it selects any one row that has all of the values.
+fn format_lookup(
+    target: &Target,
+    shape: &Shape,
+    needs_image: bool,
+) -> Result<String, StatementError> {
+    let format_condition = |alias: &str, has_only_key: bool| {
+        let mut condition = String::from("true");
+        for (number, &index) in (shape.assigned_columns.len() + 1..).zip(&shape.matched_columns) {
+            let column = target.get_column(index)?;
+            let (name, value) =
+                (format!("{alias}.{}", column.quoted_name), format!("source.value_{number}"));
+            if target.key.contains(&index) {
+                let operator = &column.equality_operator;
+                condition += &format!(" AND {name} {operator} {value}::{}", column.base_type);
+            } else if !has_only_key {
+                // Not every type has an equality operator.
+                let value = format!("{value}::{}::text", column.declared_type);
+                condition += &format!(" AND {name}::text IS NOT DISTINCT FROM {value}");
+            }
+        }
+        Ok::<_, StatementError>(condition)
+    };
+    if target.is_key_unique && !needs_image {
+        return Ok(format!(" WHERE {}", format_condition("target", true)?));
+    }
+    let image = if needs_image { format_image(target, shape, "stored") } else { "NULL".into() };
+    // The key lets the server skip the other partitions.
+    let partition_condition =
+        if target.is_partitioned { format_condition("target", true)? } else { "true".into() };
+    Ok(format!(
+        ", LATERAL (SELECT stored.tableoid AS table_oid, stored.ctid AS location, {image} AS image \
+                    FROM {} AS stored WHERE {} LIMIT 1) previous \
+         WHERE target.ctid = previous.location AND target.tableoid = previous.table_oid \
+           AND {partition_condition}",
+        target.format_rows(),
+        format_condition("stored", false)?,
+    ))
+}
+
+fn format_image(target: &Target, shape: &Shape, alias: &str) -> String {
+    let values = (0..).zip(&target.columns).map(|(index, column)| match column {
+        Some(column) if !shape.omitted_columns.contains(&index) => {
+            column.format_as_text(&format!("{alias}.{}", column.quoted_name))
+        }
+        _ => "NULL".into(),
+    });
+    format!("ARRAY[{}]::text[]", values.collect::<Vec<_>>().join(", "))
+}

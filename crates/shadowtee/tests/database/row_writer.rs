@@ -1,0 +1,129 @@
+//! A writer undoes and repeats a service's rows exactly, and the change stream omits it.
+
+use std::sync::Arc;
+
+use shadowtee_capture::{RowChange, TableSchema};
+use shadowtee_database::{ChangeStream, Programs, StatementError};
+
+use crate::fixture::*;
+
+/// Changes to the tables of `schema.sql`.
+pub const CHANGES: [&str; 10] = [
+    r#"INSERT INTO customers (name, email, aliases, home, profile, attributes, photo, stay)
+       VALUES ('Zebediah', 'Quixote@host', '{Zebediah,NULL,"a b"}', ('Quixote Way', 1, '{}'),
+               '{"z": null, "aa": [true]}', 'a => Quixote', 'Quixote', '[1,5]')"#,
+    "UPDATE customers SET name = name || 'x', home = NULL",
+    "UPDATE orders SET total = 7, is_gift = NOT is_gift, ratio = 0.1",
+    "INSERT INTO orders (customer_id, note, placed_at, token) SELECT 1, repeat('Quixote', n), '2026-01-02', uuid_nil() FROM generate_series(1, 3) n",
+    "UPDATE orders SET id = id + 100 WHERE note = 'Quixote'; DELETE FROM orders WHERE id = 3",
+    r#"INSERT INTO "Billing Dept"."Line ""Items""" VALUES ('2027-05-05', 'Zebediah', 77);
+       UPDATE "Billing Dept"."Line ""Items""" SET amount = -amount WHERE amount IN (2, 77);
+       DELETE FROM "Billing Dept"."Line ""Items""" WHERE amount IN (3, 51)"#,
+    "INSERT INTO login_events VALUES ('order', NULL), ('order', NULL); DELETE FROM ONLY events",
+    "INSERT INTO no_columns SELECT FROM generate_series(1, 2)",
+    "INSERT INTO odd_types VALUES ('a', 'Key', '192.0.2.1', '[]', B'101', true), ('a', 'Other', NULL, NULL, NULL, NULL);
+     UPDATE odd_types SET code = 'b' WHERE name = 'KEY'; DELETE FROM odd_types WHERE name = 'other'",
+    // Row by row, no value is in use twice.
+    "UPDATE seats SET number = 0 WHERE id = 1; UPDATE seats SET number = 1 WHERE id = 2;
+     UPDATE seats SET number = 2 WHERE id = 1; INSERT INTO seats VALUES (3, 0); DELETE FROM seats WHERE id = 3",
+];
+pub const SCHEMA: &str = concat!(
+    include_str!("schema.sql"),
+    "CREATE DOMAIN flag AS bool;
+     CREATE TABLE odd_types (code char(3), name citext PRIMARY KEY, host inet, detail json, bits bit(3), flag flag);
+     CREATE TABLE seats (id int PRIMARY KEY, number int UNIQUE);
+     INSERT INTO seats VALUES (1, 1), (2, 2);"
+);
+
+/// Returns the rows of every table, in order.
+pub async fn dump_tables(shadow: &Shadow) -> String {
+    let client = shadow.database.connect_as_admin().await.unwrap();
+    let query = "SELECT format('SELECT %L, t::text FROM ONLY %1$s t ORDER BY 2;', oid::regclass)
+                 FROM pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY 1";
+    query_text(&client, &query_text(&client, query).await).await
+}
+
+pub async fn read_rows(stream: &mut ChangeStream) -> Vec<RowChange> {
+    let transactions = stream.read_committed().await.unwrap().transactions;
+    transactions.into_iter().flat_map(|transaction| transaction.changes).collect()
+}
+
+async fn check_undo(programs: &Programs) {
+    let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut writer = shadow.database.open_row_writer().await.unwrap();
+    let original = dump_tables(&shadow).await;
+    let others = [
+        "UPDATE customers SET id = DEFAULT WHERE email = 'quixote@host'",
+        "UPDATE \"Billing Dept\".\"Line \"\"Items\"\"\" SET day = day + 400 WHERE amount = 1",
+        "DELETE FROM no_columns; UPDATE bookings SET room = room",
+    ];
+    for change in CHANGES.iter().chain(&others) {
+        shadow.query(change).await;
+    }
+    let (changed, rows) = (dump_tables(&shadow).await, read_rows(&mut stream).await);
+    assert_ne!(changed, original);
+    for _ in 0..2 {
+        writer.undo_rows(&rows).await.unwrap();
+        assert_eq!(dump_tables(&shadow).await, original);
+        writer.write_rows(&rows).await.unwrap();
+        assert_eq!(dump_tables(&shadow).await, changed);
+    }
+    assert_eq!(read_rows(&mut stream).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undoes_and_repeats_any_rows_on_the_system_release() {
+    check_undo(&find_system_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undoes_and_repeats_any_rows_on_the_newest_release() {
+    check_undo(&find_newest_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_call_has_no_effect_and_leaves_the_writer_usable() {
+    let script = "SET ROLE app; CREATE TABLE items (id int PRIMARY KEY, price int, note text);
+                  CREATE TABLE queue (id int); INSERT INTO items VALUES (1, 10, 'a'), (2, 20, 'b')";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    // Each writer has an origin, and the server has room for only ten.
+    for _ in 0..12 {
+        shadow.database.open_row_writer().await.unwrap();
+    }
+    let mut writer = shadow.database.open_row_writer().await.unwrap();
+    shadow.query("UPDATE items SET price = price + 1").await;
+    let updates = read_rows(&mut stream).await;
+    shadow.query("DELETE FROM items WHERE id = 1").await;
+    let deletion = read_rows(&mut stream).await;
+    shadow.query("TRUNCATE queue").await;
+    let truncation = read_rows(&mut stream).await;
+
+    let error = writer.undo_rows(&updates).await.unwrap_err();
+    assert!(matches!(error, StatementError::RowCount { row_count: 0, .. }), "{error}");
+    let error = writer.undo_rows(&[truncation, deletion.clone()].concat()).await.unwrap_err();
+    assert_contains(&error.to_string(), "\"queue\" lacks its row images");
+    let locker = shadow.connect().await;
+    locker.batch_execute("BEGIN; SELECT FROM items FOR UPDATE").await.unwrap();
+    let rows = [updates.clone(), deletion].concat();
+    assert!(writer.undo_rows(&rows).await.unwrap_err().is_lock_timeout());
+    locker.batch_execute("ROLLBACK").await.unwrap();
+    assert_eq!(shadow.query("TABLE items").await, "2|21|b");
+    writer.undo_rows(&rows).await.unwrap();
+
+    // Only the price is set, although the old note is not the stored one.
+    shadow.query("UPDATE items SET note = 'newer'").await;
+    writer.write_rows(&updates[..1]).await.unwrap();
+    let RowChange { table, operation, old_values, new_values } = &updates[1];
+    let subset = RowChange {
+        table: Arc::new(TableSchema { columns: table.columns[..2].into(), ..(**table).clone() }),
+        operation: *operation,
+        old_values: old_values[..2].into(),
+        new_values: new_values[..2].into(),
+    };
+    writer.write_rows(&[subset]).await.unwrap();
+    assert_eq!(shadow.query("TABLE items ORDER BY id").await, "1|11|newer\n2|21|newer");
+}

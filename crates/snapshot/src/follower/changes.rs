@@ -1,0 +1,141 @@
+//! Masks production's decoded changes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_database::LoggedChange;
+use shadowtee_database::decoding::{Field, RowMessage, TableName, Value};
+use shadowtee_masking::Masker;
+
+use crate::masking::ValueMasker;
+use crate::schema::{Column, DatabaseSchema, Table};
+
+struct FollowedTable {
+    table: Table,
+    /// Where its rows are written, and by which key.
+    target: Arc<TableSchema>,
+    /// One for each column, or `None` if the table's rows are not copied.
+    maskers: Option<Vec<ValueMasker>>,
+}
+
+/// Its errors say why the follower no longer matches production, and contain no value.
+pub(super) struct ChangeMasker {
+    /// By schema and name.
+    tables: HashMap<String, HashMap<String, FollowedTable>>,
+}
+
+impl ChangeMasker {
+    pub(super) fn new(schema: &DatabaseSchema, copied_tables: &[&Table], masker: &Masker) -> Self {
+        let mut tables = HashMap::<_, HashMap<_, _>>::new();
+        let all_tables = schema.tables.iter().map(|table| (table, false));
+        for (table, is_copied) in all_tables.chain(copied_tables.iter().map(|&table| (table, true)))
+        {
+            // Masking can move a row to another partition, so rows go through the root if they can.
+            let name = if table.has_partition_local_key() { &table.name } else { &table.root_name };
+            let columns = table.columns.iter().map(|column| ColumnSchema {
+                name: column.name.clone(),
+                is_key: column.is_replica_identity,
+                ..ColumnSchema::default()
+            });
+            let (schema, name) = (name.schema.clone(), name.name.clone());
+            let maskers =
+                table.columns.iter().map(|column| ValueMasker::new(masker, table, column));
+            let followed = FollowedTable {
+                table: table.clone(),
+                target: Arc::new(TableSchema { schema, name, columns: columns.collect() }),
+                maskers: is_copied.then(|| maskers.collect()),
+            };
+            tables
+                .entry(table.name.schema.clone())
+                .or_default()
+                .insert(table.name.name.clone(), followed);
+        }
+        Self { tables }
+    }
+
+    /// Ignores a relation that the follower does not have. If it is a new table and not a
+    /// materialized view or an extension's, the next schema check finds it.
+    pub(super) fn mask_row(
+        &mut self,
+        row: &RowMessage<'_>,
+    ) -> Result<Option<LoggedChange>, String> {
+        let tables = self.tables.get_mut(&*row.table.schema);
+        let Some(FollowedTable { table, target, maskers: Some(maskers) }) =
+            tables.and_then(|tables| tables.get_mut(&*row.table.name))
+        else {
+            return Ok(None);
+        };
+        let new_names = row.new_fields.iter().map(|field| &*field.name);
+        if row.operation != RowOperation::Delete
+            && !new_names.eq(table.columns.iter().map(|column| &*column.name))
+        {
+            return Err(format!("the columns of {} changed", table.name));
+        }
+        let has_key = table.columns.iter().any(|column| column.is_replica_identity);
+        let old_fields = row.old_fields.as_deref().unwrap_or(&row.new_fields);
+        let (mut old_values, mut new_values) =
+            (Vec::new(), Vec::with_capacity(row.new_fields.len()));
+        let mut unchanged_columns = Vec::new();
+        for (index, (column, masker)) in table.columns.iter().zip(maskers).enumerate() {
+            let mut mask = |value: &Value<'_>| match value {
+                // The follower computes it from the masked columns.
+                _ if column.is_generated => Ok(None),
+                Value::Null => Ok(None),
+                Value::Unchanged => Err(format!("a change of {} lacks a value", table.name)),
+                Value::Text(text) => mask_text(masker, text),
+            };
+            let is_identifying = column.is_replica_identity || !has_key;
+            if row.operation != RowOperation::Insert {
+                let is_needed = is_identifying || column.is_always_identity;
+                old_values.push(if is_needed {
+                    mask(find_value(old_fields, column))?
+                } else {
+                    None
+                });
+            }
+            match row.new_fields.get(index).map(|field| &field.value) {
+                Some(Value::Unchanged) if row.operation == RowOperation::Update => {
+                    // An overlay finds the row by the identifying columns, so the log needs those.
+                    new_values.push(old_values[index].clone());
+                    unchanged_columns.extend((!is_identifying).then_some(index as u16));
+                }
+                Some(value) => new_values.push(mask(value)?),
+                None => {}
+            }
+        }
+        let row =
+            RowChange { table: target.clone(), operation: row.operation, old_values, new_values };
+        Ok(Some(LoggedChange { row, unchanged_columns }))
+    }
+
+    /// Also returns the object IDs of the truncated tables.
+    pub(super) fn convert_truncation(
+        &self,
+        names: &[TableName<'_>],
+    ) -> Result<(Vec<LoggedChange>, Vec<u32>), String> {
+        let find = |name: &TableName<'_>| self.tables.get(&*name.schema)?.get(&*name.name);
+        let tables: Vec<_> = names.iter().filter_map(find).collect();
+        let has_root =
+            |table: &Table| tables.iter().any(|other| other.table.name == table.root_name);
+        // Masking can have moved a partition's rows to another one.
+        if let Some(followed) = tables.iter().find(|followed| !has_root(&followed.table)) {
+            return Err(format!("the partition {} was truncated", followed.table.name));
+        }
+        let roots = tables.iter().filter(|followed| !followed.table.is_partition());
+        let changes = roots.map(|root| LoggedChange {
+            row: RowChange::without_values(root.target.clone(), RowOperation::Truncate),
+            unchanged_columns: Vec::new(),
+        });
+        Ok((changes.collect(), tables.iter().map(|followed| followed.table.oid).collect()))
+    }
+}
+
+fn mask_text(masker: &mut ValueMasker, text: &str) -> Result<ColumnValue, String> {
+    let mut masked = String::with_capacity(text.len());
+    masker.mask_value(text, &mut masked).map(|()| Some(masked))
+}
+
+fn find_value<'a>(fields: &'a [Field<'a>], column: &Column) -> &'a Value<'a> {
+    fields.iter().find(|field| field.name == column.name).map_or(&Value::Null, |field| &field.value)
+}

@@ -1,0 +1,106 @@
+//! Checks that a follower is harmless to production, and that the WAL describes every change.
+
+use shadowtee_config::DatabaseConfig;
+use shadowtee_database::SqlContext;
+use shadowtee_database::replication::APPLICATION_NAME;
+use shadowtee_masking::Masker;
+
+use crate::Source;
+use crate::build::{SourceView, select_tables};
+use crate::error::Result;
+use crate::masking::ValueMasker;
+use crate::schema::{DatabaseSchema, Table};
+
+const MAX_LISTED_TABLE_COUNT: usize = 10;
+pub(super) const SYNCHRONOUS_STANDBY_PROBLEM: &str = "synchronous_standby_names has \"*\" or \
+    \"shadowtee\", so the follower could become a synchronous standby: list the standbys by name";
+/// Each column of `preconditions.sql`, and the problem if it is false.
+const SERVER_PROBLEMS: [(&str, &str); 5] = [
+    ("has_logical_wal", "wal_level is not logical"),
+    (
+        "limits_retained_wal",
+        "max_slot_wal_keep_size is not set, so a stalled slot could fill production's disk",
+    ),
+    ("may_replicate", "the role in database.source_url lacks REPLICATION"),
+    ("can_decode", "a standby can decode only from PostgreSQL 16"),
+    ("is_utf8", "the database's encoding is not UTF8"),
+];
+
+/// Returns every reason why production cannot be followed.
+pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> Result<Vec<String>> {
+    let view = SourceView::open(&Source::new(config)?, None).await?;
+    let schema = DatabaseSchema::read(&view.client).await?;
+    let tables = select_tables(config, &schema)?;
+    let row = view.client.query_one(include_str!("preconditions.sql"), &[]).await;
+    let row = row.describe_sql("check production's replication settings")?;
+    let problems = SERVER_PROBLEMS.into_iter().filter(|(column, _)| !row.get::<_, bool>(column));
+    let mut problems: Vec<String> = problems.map(|(_, problem)| problem.into()).collect();
+    if row
+        .get::<_, Option<&str>>("synchronous_standby_names")
+        .is_some_and(can_be_synchronous_standby)
+    {
+        problems.push(SYNCHRONOUS_STANDBY_PROBLEM.into());
+    }
+    let mut check_tables = |has_problem: &dyn Fn(&Table) -> bool, problem: &str| {
+        let names =
+            tables.iter().filter(|table| has_problem(table)).map(|table| table.name.to_string());
+        let names: Vec<_> = names.take(MAX_LISTED_TABLE_COUNT).collect();
+        if !names.is_empty() {
+            problems.push(format!(
+                "{problem}, and are not in database.snapshot.empty_tables: {}",
+                names.join(", ")
+            ));
+        }
+    };
+    check_tables(
+        &|table| !table.has_replica_identity,
+        "these tables have no primary key or replica identity",
+    );
+    check_tables(&|table| table.is_unlogged, "these tables are unlogged");
+    // The follower would run it, and then also apply the rows that it wrote in production.
+    check_tables(
+        &|table| table.has_replica_trigger,
+        "these tables have a trigger or rule that is enabled ALWAYS or REPLICA",
+    );
+    // The masked key is computed from columns that the WAL omits.
+    check_tables(
+        &|table| {
+            table.columns.iter().any(|column| column.is_replica_identity && column.is_generated)
+        },
+        "these tables have a generated column in their key",
+    );
+    // The WAL would not say to which partition masking has moved a row.
+    let has_masked_partition_key = |table: &Table| {
+        let columns = table.columns.iter().filter(|column| column.selects_partition);
+        columns.into_iter().any(|column| !ValueMasker::new(masker, table, column).is_identity())
+    };
+    check_tables(
+        &|table| table.has_partition_local_key() && has_masked_partition_key(table),
+        "these partitions have a key of their own and a partition key that the policy masks",
+    );
+    Ok(problems)
+}
+
+/// Whether `names`, a value of `synchronous_standby_names`, matches the follower.
+pub(super) fn can_be_synchronous_standby(names: &str) -> bool {
+    let mut names =
+        names.split(|character: char| character.is_whitespace() || "(),\"".contains(character));
+    names.any(|name| name == "*" || name.eq_ignore_ascii_case(APPLICATION_NAME))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_follower_in_each_syntax_of_synchronous_standby_names() {
+        for names in
+            ["*", "a,*", "ANY 1 (*)", "2 (a, \"*\")", "FIRST 1(ShadowTee)", "a,\"shadowtee\""]
+        {
+            assert!(can_be_synchronous_standby(names), "{names}");
+        }
+        for names in ["", "a, b", "ANY 1 (shadowtee_standby)", "\"shadowtee-2\""] {
+            assert!(!can_be_synchronous_standby(names), "{names}");
+        }
+    }
+}

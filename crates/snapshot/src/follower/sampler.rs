@@ -1,0 +1,223 @@
+//! Samples production's clock and WAL positions, and relates them to cluster time. It only reads.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use shadowtee_capture::Timestamp;
+use shadowtee_database::replication::Lsn;
+use shadowtee_database::{DatabaseError, SqlContext};
+use tokio::task::JoinHandle;
+use tokio_postgres::{Client, Statement};
+
+use super::preconditions::{SYNCHRONOUS_STANDBY_PROBLEM, can_be_synchronous_standby};
+use crate::error::{Result, SnapshotError};
+use crate::{SnapshotBuilder, Source};
+
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const CLUSTER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// A clock drifts by at most one part in this many, which is the limit of NTP's slewing.
+const DRIFT_DIVISOR: u32 = 2000;
+
+/// Bounds on a remote clock's time at one instant of the local monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClockBounds {
+    instant: Instant,
+    earliest: Timestamp,
+    latest: Timestamp,
+}
+
+impl ClockBounds {
+    /// The clock showed `time` between `started_at` and `ended_at`.
+    fn new(time: Timestamp, started_at: Instant, ended_at: Instant) -> Self {
+        Self { instant: ended_at, earliest: time, latest: time + (ended_at - started_at) }
+    }
+
+    /// Returns the bounds at `instant`, widened for drift.
+    fn shift_to(self, instant: Instant) -> Self {
+        let (forward, backward) = (instant - self.instant, self.instant - instant);
+        let drift = (forward + backward) / DRIFT_DIVISOR;
+        let [earliest, latest] = [self.earliest, self.latest].map(|time| time + forward - backward);
+        Self { instant, earliest: earliest - drift, latest: latest + drift }
+    }
+
+    /// Narrows the bounds with `reading`, or replaces them if the clock was stepped.
+    fn refine(self, reading: Self) -> Self {
+        let own = self.shift_to(reading.instant);
+        let (earliest, latest) =
+            (own.earliest.max(reading.earliest), own.latest.min(reading.latest));
+        if earliest <= latest { Self { earliest, latest, ..reading } } else { reading }
+    }
+
+    fn get_error(&self) -> Duration {
+        self.latest.duration_since(self.earliest) / 2
+    }
+}
+
+/// Every commit that was visible by the cluster time `timestamp` precedes `position`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WalBound {
+    pub(super) position: Lsn,
+    pub(super) timestamp: Timestamp,
+}
+
+/// What production answered once.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    /// Precedes the query.
+    pub(super) taken_at: Instant,
+    /// The end of the WAL that the server can decode.
+    pub(super) decodable: WalBound,
+    /// The end of the WAL that is written. It can stay unflushed while no transaction commits.
+    pub(super) written: Option<WalBound>,
+    cluster_clock: ClockBounds,
+    production_clock: ClockBounds,
+}
+
+impl Sample {
+    /// Converts `time`, a past time of production's clock, to cluster time. Also returns a bound on
+    /// the error.
+    pub(super) fn convert_time(&self, time: SystemTime) -> (Timestamp, Duration) {
+        let (cluster, production) = (self.cluster_clock, self.production_clock);
+        let [cluster_time, production_time] =
+            [cluster, production].map(|clock| clock.earliest + clock.get_error());
+        let offset = cluster_time.0.wrapping_sub(production_time.0) as i64;
+        let timestamp = Timestamp(Timestamp::from(time).0.saturating_add_signed(offset));
+        // After a step of production's clock, an earlier time could lie in the future.
+        let now = cluster.shift_to(Instant::now()).latest;
+        (timestamp.min(now), cluster.get_error() + production.get_error())
+    }
+}
+
+/// Samples in a task until it is dropped.
+pub(super) struct Sampler {
+    latest: Arc<Mutex<Sample>>,
+    task: JoinHandle<SnapshotError>,
+}
+
+impl Sampler {
+    pub(super) async fn start(builder: &SnapshotBuilder, source: &Source) -> Result<Self> {
+        let client = source.connect().await?;
+        let statement = client.prepare(include_str!("sample.sql")).await;
+        let statement = statement.describe_sql("read production's WAL position")?;
+        let cluster_clock = Mutex::new(read_cluster_clock(builder).await?);
+        let first = take_sample(&client, &statement, &cluster_clock, None).await?;
+        let latest = Arc::new(Mutex::new(first));
+        let (builder, shared) = (builder.clone(), latest.clone());
+        let task = tokio::spawn(async move {
+            let sample_production = async {
+                loop {
+                    tokio::time::sleep(SAMPLE_INTERVAL).await;
+                    let previous = Some(shared.lock().production_clock);
+                    match take_sample(&client, &statement, &cluster_clock, previous).await {
+                        Ok(sample) => *shared.lock() = sample,
+                        Err(error) => return error,
+                    }
+                }
+            };
+            // While the cluster is unreachable, the bounds only widen.
+            let sample_cluster = async {
+                loop {
+                    if let Ok(reading) = read_cluster_clock(&builder).await {
+                        let mut clock = cluster_clock.lock();
+                        *clock = clock.refine(reading);
+                    }
+                    tokio::time::sleep(CLUSTER_CLOCK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                error = sample_production => error,
+                error = sample_cluster => error,
+            }
+        });
+        Ok(Self { latest, task })
+    }
+
+    /// Returns the newest sample. After an error, the sampler must be dropped.
+    pub(super) async fn get_sample(&mut self) -> Result<Sample> {
+        if !self.task.is_finished() {
+            return Ok(*self.latest.lock());
+        }
+        let result = (&mut self.task).await;
+        Err(result.unwrap_or_else(|error| DatabaseError::Replication(error.to_string()).into()))
+    }
+}
+
+impl Drop for Sampler {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn read_cluster_clock(builder: &SnapshotBuilder) -> Result<ClockBounds> {
+    let started_at = Instant::now();
+    Ok(ClockBounds::new(builder.read_clock().await?, started_at, Instant::now()))
+}
+
+async fn take_sample(
+    client: &Client,
+    statement: &Statement,
+    cluster_clock: &Mutex<ClockBounds>,
+    previous_clock: Option<ClockBounds>,
+) -> Result<Sample> {
+    let taken_at = Instant::now();
+    let row =
+        client.query_one(statement, &[]).await.describe_sql("read production's WAL position")?;
+    let reading =
+        ClockBounds::new(row.get::<_, SystemTime>("time").into(), taken_at, Instant::now());
+    let is_standby: bool = row.get("is_standby");
+    if !is_standby && can_be_synchronous_standby(row.get("synchronous_standby_names")) {
+        return Err(SnapshotError::Diverged(SYNCHRONOUS_STANDBY_PROBLEM.into()));
+    }
+    let cluster_clock = cluster_clock.lock().shift_to(reading.instant);
+    let mut sample = Sample {
+        taken_at,
+        decodable: WalBound {
+            position: row.get::<_, &str>("decodable_position").parse()?,
+            timestamp: Timestamp(0),
+        },
+        written: None,
+        cluster_clock,
+        production_clock: previous_clock.map_or(reading, |clock| clock.refine(reading)),
+    };
+    // An asynchronous commit is visible before it is flushed, for at most this long.
+    let flush_delay =
+        Duration::from_millis(row.get::<_, i64>("max_flush_delay_milliseconds").unsigned_abs());
+    let written_timestamp = if is_standby {
+        let converted =
+            row.get::<_, Option<_>>("primary_time").map(|time| sample.convert_time(time));
+        converted.map(|(timestamp, error)| timestamp - error - flush_delay)
+    } else {
+        let timestamp = cluster_clock.shift_to(taken_at).earliest;
+        sample.decodable.timestamp = timestamp - flush_delay;
+        Some(timestamp)
+    };
+    let position = row.get::<_, Option<&str>>("written_position").map(str::parse).transpose()?;
+    sample.written = position
+        .zip(written_timestamp)
+        .map(|(position, timestamp)| WalBound { position, timestamp });
+    Ok(sample)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readings_narrow_the_bounds_until_the_clock_is_stepped() {
+        let start = Instant::now();
+        let read = |time: u64, started: u64, ended: u64| {
+            let [started_at, ended_at] =
+                [started, ended].map(|time| start + Duration::from_micros(time));
+            ClockBounds::new(Timestamp(time * 1000), started_at, ended_at)
+        };
+        // The clock is 5,000 µs ahead, and is read early in one round trip and late in the other.
+        let bounds = read(5010, 0, 1000).refine(read(6990, 1000, 2000));
+        assert_eq!((bounds.earliest, bounds.latest), (Timestamp(6_990_000), Timestamp(7_010_500)));
+        let bounds = bounds.refine(read(90_000, 3000, 3100));
+        assert_eq!(
+            (bounds.earliest, bounds.latest),
+            (Timestamp(90_000_000), Timestamp(90_100_000))
+        );
+    }
+}
