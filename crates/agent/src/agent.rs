@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId, Timestamp};
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
-use shadowtee_config::{Config, StorageConfig};
+use shadowtee_config::{Config, SessionKey, StorageConfig};
 use shadowtee_log::{ActiveDictionary, LogClient};
 use shadowtee_masking::{Key, KeyError, Policy};
 use shadowtee_rpc::{CredentialsError, Role, Transport};
@@ -21,6 +21,7 @@ use shadowtee_tee::{SWAP_REMEDY, ShedController, TeeListener, TeeReader, read_mo
 
 use crate::control::Control;
 use crate::encoder::Encoder;
+use crate::gateways::GatewayTracker;
 use crate::large::LargeCaptureThread;
 use crate::producer::{Append, AppendResult, Producer};
 use crate::report::Occasion;
@@ -80,6 +81,7 @@ pub struct Agent {
     storage: StorageConfig,
     log: LogClient,
     control: Control,
+    gateways: GatewayTracker,
     listener: TeeListener,
     producers: BTreeMap<ProducerId, Producer>,
     /// Tees whose state this agent cannot continue, and why.
@@ -114,13 +116,22 @@ impl Agent {
         let controller = ControllerClient::new(config, &control_transport);
         let time_source = LogClient::new(&control_transport, config);
         let max_clock_wait = config.storage.closing_lag / 4;
+        let (gateways, gateway_reporter) = GatewayTracker::new(config);
         Ok(Self {
             name: name.into(),
             key,
             storage: config.storage.clone(),
             log: LogClient::new(&create_transport()?, config).with_timeout(APPEND_TIMEOUT),
-            control: Control::start(name, controller, time_source, &directory, max_clock_wait)
-                .map_err(AgentError::ControlThread)?,
+            control: Control::start(
+                name,
+                controller,
+                gateway_reporter,
+                time_source,
+                &directory,
+                max_clock_wait,
+            )
+            .map_err(AgentError::ControlThread)?,
+            gateways,
             listener,
             producers: BTreeMap::new(),
             refused_tees: Vec::new(),
@@ -157,6 +168,11 @@ impl Agent {
         loop {
             self.apply_settings()?;
             self.accept_tees();
+            if let Some((_, settings)) = &self.settings
+                && let Some(SessionKey::Cookie(_)) = settings.capture.session_key
+            {
+                self.gateways.update_tees(self.producers.values().map(|producer| &producer.reader));
+            }
             let interval = self.drain_tees(large_thread);
             self.send_due_appends(is_stopping);
             if published_at.elapsed() >= HEARTBEAT_INTERVAL {

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::downtime::track_downtime;
+use crate::gateways::GatewayReporter;
 
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// The estimate is saved after each of this many measurements, and then after every this many.
@@ -43,6 +44,7 @@ impl Control {
     pub fn start(
         name: &str,
         controller: ControllerClient,
+        gateway_reporter: GatewayReporter,
         log: LogClient,
         directory: &Path,
         max_clock_wait: Duration,
@@ -69,6 +71,7 @@ impl Control {
                 );
                 tokio::select! {
                     _ = follow_settings => {}
+                    () = gateway_reporter.report_gateways(&controller) => {}
                     () = track_downtime(log.clone(), &running_path, &has_resumed_gateway) => {}
                     () = measure_clock(log, &clock_sender, &clock_path, max_clock_wait) => {}
                     () = clock_sender.closed() => {}

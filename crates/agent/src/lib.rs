@@ -8,6 +8,7 @@ mod agent;
 mod control;
 mod downtime;
 mod encoder;
+mod gateways;
 mod hardening;
 mod large;
 mod outbox;

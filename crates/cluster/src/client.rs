@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_capture::{GenerationId, ProducerId, RunId};
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
 
@@ -55,6 +55,16 @@ impl ControllerClient {
             HEARTBEAT_CALL_TIMEOUT,
         )
         .await
+    }
+
+    /// Reports an agent's tees that may be gateways. Returns whether any agent has recently
+    /// reported another one.
+    pub async fn report_gateways(
+        &self,
+        gateways: Vec<ProducerId>,
+    ) -> Result<bool, ControllerError> {
+        let method = protocol::REPORT_GATEWAYS;
+        self.call_within(method, gateways, HEARTBEAT_ATTEMPT_TIMEOUT, HEARTBEAT_CALL_TIMEOUT).await
     }
 
     /// Reports a worker's health and returns its plan.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_capture::{GenerationId, ProducerId, RunId};
 use shadowtee_rpc::Role::{Admin, Agent, Controller, Worker};
 use shadowtee_rpc::{CodecError, Message, Method, Role};
 
@@ -38,6 +38,9 @@ const fn declare<Request, Response>(
 /// See [`ControllerClient::send_agent_heartbeat`].
 pub const AGENT_HEARTBEAT: ControllerMethod<AgentHeartbeat, Option<VersionedSettings>> =
     declare("controller.agent_heartbeat", &[Agent]);
+/// See [`ControllerClient::report_gateways`].
+pub const REPORT_GATEWAYS: ControllerMethod<Vec<ProducerId>, bool> =
+    declare("controller.report_gateways", &[Agent]);
 /// See [`ControllerClient::send_worker_heartbeat`].
 pub const WORKER_HEARTBEAT: ControllerMethod<WorkerHeartbeat, WorkerPlan> =
     declare("controller.worker_heartbeat", &[Worker]);

@@ -35,6 +35,9 @@ pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     methods.add(protocol::REMOVE_GENERATION, Call::remove_generation);
     methods.add(protocol::START_RUN, Call::start_run);
     methods.add(protocol::CHANGE_RUN, Call::change_run);
+    methods.add(protocol::REPORT_GATEWAYS, |call, gateways| async move {
+        Ok(call.controller.registry.lock().record_gateways(&gateways, Instant::now()))
+    });
     methods.add(protocol::GET_SETTINGS, |call, ()| {
         call.read(|state| Some(state.settings.as_ref()?.settings.clone()))
     });

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Fingerprint, RunId, SlotRange};
+use shadowtee_capture::{Fingerprint, ProducerId, RunId, SlotRange};
 use shadowtee_cluster::{
     AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionFailure, PartitionPhase,
     WorkerHeartbeat, WorkerId,
@@ -32,6 +32,7 @@ impl<T> Received<T> {
 pub struct Registry {
     agents: BTreeMap<String, Received<AgentHeartbeat>>,
     workers: BTreeMap<String, Received<WorkerHeartbeat>>,
+    gateways: BTreeMap<ProducerId, Received<()>>,
     unclassified_fields: BTreeMap<Fingerprint, BTreeSet<String>>,
     failures: BTreeMap<(RunId, SlotRange), Received<PartitionFailure>>,
     /// The first and last times of the current unbroken series of worker heartbeats. Silence from
@@ -50,6 +51,12 @@ impl Registry {
             }
         }
         self.agents.insert(heartbeat.name.clone(), Received { at: now, content: heartbeat });
+    }
+
+    /// Records the `gateways` of one agent. Returns whether another gateway was reported recently.
+    pub fn record_gateways(&mut self, gateways: &[ProducerId], now: Instant) -> bool {
+        self.gateways.extend(gateways.iter().map(|&id| (id, Received { at: now, content: () })));
+        self.gateways.iter().any(|(id, report)| report.is_recent(now) && !gateways.contains(id))
     }
 
     pub fn list_unclassified_fields(&self, fingerprint: Fingerprint) -> Vec<String> {
@@ -86,6 +93,7 @@ impl Registry {
     /// Forgets expired nodes, and the failures of runs for which `is_running` is false.
     pub fn prune(&mut self, now: Instant, is_running: impl Fn(RunId) -> bool) {
         self.agents.retain(|_, agent| now - agent.at < EXPIRY_TIME);
+        self.gateways.retain(|_, report| report.is_recent(now));
         self.workers.retain(|_, worker| now - worker.at < EXPIRY_TIME);
         self.failures.retain(|&(run, _), _| is_running(run));
     }

@@ -80,7 +80,7 @@ impl Filter {
     }
 
     pub fn handle_response_headers(&mut self, stream: &EnvoyStream, has_ended: bool) {
-        if !self.copy.is_active() {
+        if !self.copy.needs_response_head() {
             return;
         }
         self.record_routed_request_head(stream);

@@ -107,7 +107,7 @@ where
     fn call(&mut self, request: Request<RequestBody>) -> Self::Future {
         let (mut head, body) = request.into_parts();
         let copy = self.layer.start_copy(&mut head);
-        let copy = SharedCopy(copy.is_active().then(|| Arc::new(Mutex::new(copy))));
+        let copy = SharedCopy(copy.needs_response_head().then(|| Arc::new(Mutex::new(copy))));
         let is_head = head.method == Method::HEAD;
         let remaining = get_content_length(&head.headers);
         let body =

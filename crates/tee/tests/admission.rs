@@ -190,6 +190,40 @@ fn a_request_that_creates_the_cookie_is_sampled_with_its_session() {
 }
 
 #[test]
+fn a_sole_gateway_samples_and_copies_a_session_whole_across_rotations_of_its_cookie() {
+    let config = CaptureConfig {
+        session_key: Some(SessionKey::Cookie("sid".into())),
+        sample_ratio: 0.5,
+        exclude_routes: vec!["/excluded".into()],
+        ..build_config()
+    };
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    reader.set_sole_gateway(true);
+    let mut sampled_count = 0;
+    for index in 0..100 {
+        let cookies = ["guest", "user", "admin"].map(|role| format!("sid={role}{index}"));
+        let [guest, user, admin] = cookies.each_ref().map(String::as_str);
+        for (target, headers) in [
+            ("/", &[("set-cookie", guest)][..]),
+            ("/", &[("cookie", guest), ("set-cookie", user)]),
+            ("/", &[("cookie", user), ("set-cookie", user)]),
+            ("/excluded", &[("cookie", user), ("set-cookie", admin)]),
+            ("/", &[("cookie", admin)]),
+        ] {
+            copy_exchange(&tee, Inbound, target, headers, b"");
+        }
+        let expected = SessionHash::from_key(format!("guest{index}").as_bytes());
+        let captures = drain_captures(&mut reader);
+        assert!(matches!(captures.len(), 0 | 4), "{} captures", captures.len());
+        assert!(captures.iter().all(
+            |capture| matches!(capture.origin, RawOrigin::Inbound { session, .. } if session == expected)
+        ));
+        sampled_count += captures.len() / 4;
+    }
+    assert!((30..70).contains(&sampled_count), "{sampled_count}");
+}
+
+#[test]
 fn a_drop_names_its_session_until_the_queue_is_full() {
     let (tee, reader) = TestAgent::start().start_tee(&build_config(), 64 << 10);
     let send = |customer, body: &[u8]| {

@@ -11,6 +11,7 @@ mod gateway;
 mod large;
 mod membership;
 mod reads;
+mod rotation;
 mod storage;
 mod swap;
 mod traffic;

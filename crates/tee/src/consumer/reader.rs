@@ -220,6 +220,12 @@ impl TeeReader {
         settings.config_hash.store(xxh3_64(&json), Release);
     }
 
+    /// Tells the tee whether it sees all of the cluster's inbound requests. If so, it continues
+    /// the sessions whose cookie a response replaces.
+    pub fn set_sole_gateway(&self, is_sole_gateway: bool) {
+        self.segment.header().settings.is_sole_gateway.store(is_sole_gateway.into(), Relaxed);
+    }
+
     /// Whether the tee has applied the last configuration that was sent.
     pub fn is_configured(&self) -> bool {
         let header = self.segment.header();

@@ -60,12 +60,17 @@ pub(crate) struct Settings {
     pub shard_count: AtomicU16,
     /// The share of each shard's sampled sessions to shed, in units of `1 / u16::MAX`.
     pub shed_ratios: [AtomicU16; SLOT_COUNT as usize],
+    /// Nonzero while no other tee in the cluster sees inbound requests.
+    pub is_sole_gateway: AtomicU8,
     /// The hash of `config[..config_length]`. It is stored last, and detects a partial write.
     pub config_hash: AtomicU64,
     pub config_length: AtomicU64,
     /// A `CaptureConfig` as JSON.
     pub config: [AtomicU8; MAX_CONFIG_BYTES],
 }
+
+// `is_sole_gateway` is in the padding of the first layout, which tees of release 0.1.0 still use.
+const _: () = assert!(std::mem::offset_of!(Settings, config_hash) == 8216);
 
 /// One published copy.
 #[repr(C)]

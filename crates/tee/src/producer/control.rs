@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, SystemTime};
 
-use shadowtee_config::CaptureConfig;
+use shadowtee_config::{CaptureConfig, SessionKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Rules;
@@ -100,6 +100,9 @@ impl Control {
             if is_blocked {
                 shared.rules.store(None);
                 return Err(format!("the ring could be swapped to disk; {SWAP_REMEDY}"));
+            }
+            if let Some(SessionKey::Cookie(_)) = config.session_key {
+                shared.rotations.get_or_init(Default::default);
             }
             shared.rules.store(Some(Arc::new(Rules::compile(&config, now)?)));
             shared.ring.segment.header().applied_config_hash.store(self.config_hash, Release);

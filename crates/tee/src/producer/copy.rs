@@ -25,6 +25,9 @@ pub struct ExchangeCopy {
     member: Option<Member>,
     writer: Option<Writer>,
     outcome: Option<CopyOutcome>,
+    /// The hash of the request's session cookie, if a sole gateway saw it. The response may replace
+    /// the cookie even if the exchange is not copied.
+    cookie: Option<(Arc<Shared>, SessionHash)>,
 }
 
 /// What became of an exchange at the tee.
@@ -89,7 +92,9 @@ impl ExchangeCopy {
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     {
-        let admission = catch_unwind(AssertUnwindSafe(|| Writer::create(shared, direction, head)))
+        let mut cookie = None;
+        let create_writer = || Writer::create(shared, direction, head, &mut cookie);
+        let admission = catch_unwind(AssertUnwindSafe(create_writer))
             .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
         let decision = match &admission {
             Ok(writer) if writer.is_provisional => Ok(()),
@@ -101,13 +106,17 @@ impl ExchangeCopy {
                 shared.count_decision(direction, Err(*skip))
             }
         };
+        let cookie = cookie.map(|cookie| (Arc::clone(shared), cookie));
         match decision.and(admission) {
-            Ok(writer) => {
-                Self { member: writer.get_context().map(Ok), writer: Some(writer), outcome: None }
-            }
+            Ok(writer) => Self {
+                member: writer.get_context().map(Ok),
+                writer: Some(writer),
+                outcome: None,
+                cookie,
+            },
             Err(skip) => {
                 let member = (direction == Direction::Inbound).then_some(Err(skip));
-                Self { member, writer: None, outcome: Some(skip.into()) }
+                Self { member, writer: None, outcome: Some(skip.into()), cookie }
             }
         }
     }
@@ -130,6 +139,13 @@ impl ExchangeCopy {
             }
             writer.write_fields(FrameKind::RequestHeader, head.headers)
         });
+    }
+
+    /// Whether the host must call [`Self::set_response_head`], also for an exchange that is not
+    /// being copied.
+    #[inline]
+    pub fn needs_response_head(&self) -> bool {
+        self.is_active() || self.cookie.is_some()
     }
 
     /// Whether the exchange is still being copied.
@@ -174,11 +190,18 @@ impl ExchangeCopy {
         status: u16,
         headers: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     ) {
+        let cookie = self.cookie.take();
+        let record_rotation = || {
+            let (shared, old_cookie) = cookie?;
+            let new_cookie = find_created_cookie(&shared, headers.clone())?;
+            Some(shared.get_rotations()?.record_rotation(old_cookie, new_cookie))
+        };
+        let continued_session = catch_unwind(AssertUnwindSafe(record_rotation)).ok().flatten();
         self.update(|writer| {
             writer.summary.responded_at = read_monotonic_clock().0;
             writer.summary.status = Ok(status);
             if writer.has_cookie_key {
-                writer.adopt_created_session(headers.clone());
+                writer.adopt_created_session(continued_session, headers.clone());
             }
             writer.settle_provisional()?;
             writer.write_fields(FrameKind::ResponseHeader, headers)
@@ -287,12 +310,23 @@ impl Drop for ExchangeCopy {
     }
 }
 
+/// Returns the hash of the session cookie that a response with `headers` sets.
+fn find_created_cookie<'a>(
+    shared: &Shared,
+    headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Option<SessionHash> {
+    let rules = shared.rules.load();
+    let key = rules.as_ref()?.session_key.as_ref()?;
+    headers.filter_map(|(name, value)| session::find_in_response(key, name, value)).last()
+}
+
 impl Writer {
-    /// Applies the rules. Counts nothing.
+    /// Applies the rules, and sets `cookie` as [`ExchangeCopy::cookie`] describes. Counts nothing.
     fn create<'a, H>(
         shared: &Arc<Shared>,
         direction: Direction,
         head: &RequestHead<'a, H>,
+        cookie: &mut Option<SessionHash>,
     ) -> Result<Self, Skip>
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
@@ -312,8 +346,11 @@ impl Writer {
         let origin = if direction == Direction::Outbound {
             rules.classify_call(head)?
         } else {
+            let mut session = rules.find_session(head.headers.clone());
+            if let Some(rotations) = shared.get_rotations().filter(|_| has_cookie_key) {
+                (*cookie, session) = (session, session.map(|key| rotations.get_session(key)));
+            }
             rules.check_route(head)?;
-            let session = rules.find_session(head.headers.clone());
             is_provisional = session.is_none() && has_cookie_key;
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
             if !is_provisional {
@@ -357,13 +394,15 @@ impl Writer {
     }
 
     /// Moves the request to the session whose cookie the response sets, if it sets one.
-    fn adopt_created_session<'a>(&mut self, headers: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-        let rules = self.shared.rules.load();
+    fn adopt_created_session<'a>(
+        &mut self,
+        continued_session: Option<SessionHash>,
+        headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    ) {
+        let find_session =
+            || Some(self.shared.get_session(find_created_cookie(&self.shared, headers)?));
         if let Origin::Inbound { session, .. } = &mut self.summary.origin
-            && let Some(key) = rules.as_ref().and_then(|rules| rules.session_key.as_ref())
-            && let Some(created) = headers
-                .filter_map(|(name, value)| session::find_in_response(key, name, value))
-                .last()
+            && let Some(created) = continued_session.or_else(find_session)
         {
             *session = created.0.to_le_bytes();
         }

@@ -5,6 +5,7 @@ mod baggage;
 mod control;
 mod copy;
 mod ring;
+mod rotation;
 mod session;
 mod tee;
 

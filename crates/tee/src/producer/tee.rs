@@ -2,9 +2,9 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use shadowtee_capture::{CaptureId, DropReason, ProducerId, Scheme, SessionHash, ShardMap};
@@ -14,6 +14,7 @@ use super::admission::Rules;
 use super::baggage::Skip;
 use super::control;
 use super::ring::Ring;
+use super::rotation::RotationTable;
 use crate::memory::{CHUNK_BYTES, Segment};
 use crate::{ExchangeCopy, TeeCounters, read_monotonic_clock};
 
@@ -76,6 +77,8 @@ pub(super) struct Shared {
     /// `None` until the agent has sent a configuration, and while that forbids a swappable ring.
     pub rules: ArcSwapOption<Rules>,
     pub is_disabled_locally: AtomicBool,
+    /// Allocated with the first configuration whose session key is a cookie.
+    pub rotations: OnceLock<RotationTable>,
     producer: ProducerId,
     next_sequence: AtomicU64,
 }
@@ -97,6 +100,7 @@ impl Tee {
             ring: Ring::new(segment),
             rules: ArcSwapOption::empty(),
             is_disabled_locally: AtomicBool::new(false),
+            rotations: OnceLock::new(),
             producer,
             next_sequence: AtomicU64::new(0),
         });
@@ -144,6 +148,19 @@ impl Tee {
 impl Shared {
     pub fn allocate_id(&self) -> CaptureId {
         CaptureId::new(self.producer, self.next_sequence.fetch_add(1, Relaxed))
+    }
+
+    /// Returns the table of replaced cookies if this tee is the cluster's sole gateway.
+    #[inline]
+    pub fn get_rotations(&self) -> Option<&RotationTable> {
+        let settings = &self.ring.segment.header().settings;
+        self.rotations.get().filter(|_| settings.is_sole_gateway.load(Relaxed) != 0)
+    }
+
+    /// Returns the session of a request whose session key has the hash `key`.
+    #[inline]
+    pub fn get_session(&self, key: SessionHash) -> SessionHash {
+        self.get_rotations().map_or(key, |rotations| rotations.get_session(key))
     }
 
     pub fn get_shed_ratio(&self, session: SessionHash) -> f64 {
