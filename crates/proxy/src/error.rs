@@ -79,6 +79,12 @@ pub(crate) enum ExchangeError {
 }
 
 impl ExchangeError {
+    /// A request that the upstream never processed counts as a failure to connect, so that it is
+    /// not replayed.
+    pub fn from_upstream(error: io::Error, is_unprocessed: bool) -> Self {
+        if is_unprocessed { Self::Connect(error) } else { Self::Upstream(error) }
+    }
+
     /// What the upstream did wrong, if anything.
     pub fn to_failure(&self) -> Option<Failure> {
         match self {

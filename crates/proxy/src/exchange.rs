@@ -9,14 +9,21 @@ use http::{Method, StatusCode};
 use shadowtee_tee::ExchangeCopy;
 
 use crate::error::ExchangeError;
-use crate::http1;
 use crate::message::{
-    BodySize, Frame, PumpError, Request, RequestSink, RequestSource, ResponseSink, ResponseSource,
-    pump_body,
+    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, ResponseSink,
+    ResponseSource, pump_body,
 };
+use crate::retry::RetryBuffer;
 use crate::route::{self, Origin};
 use crate::watchdog::Watchdog;
 use crate::worker::{Client, Worker};
+use crate::{http1, http2};
+
+/// A closed connection is noticed within a few writes.
+const MAX_HTTP1_RETRY_BYTES: usize = 512 << 10;
+/// An unprocessed stream takes at most its initial window, which is up to 1 MiB in common servers.
+const MAX_HTTP2_RETRY_BYTES: usize = 2 << 20;
+const MAX_HTTP2_ATTEMPT_COUNT: u32 = 16;
 
 pub(crate) enum Completion {
     Ended,
@@ -41,9 +48,15 @@ enum Download {
 
 struct Exchange<'a> {
     worker: &'a Worker,
+    client_id: u64,
     request: Request,
+    retry_buffer: RefCell<RetryBuffer>,
     copy: RefCell<ExchangeCopy>,
     upload: Cell<Upload>,
+    is_reading_request: Cell<bool>,
+    /// Whether the response has let the client keep its connection, so that the rest of the request
+    /// must be read even if the upstream rejects it.
+    expects_whole_request: Cell<bool>,
     watchdog: Watchdog,
 }
 
@@ -59,9 +72,13 @@ pub(crate) async fn forward_request(
     route::rewrite_request(client, &copy, &mut request);
     let exchange = Exchange {
         worker,
+        client_id: client.id,
         request,
+        retry_buffer: RefCell::default(),
         copy: RefCell::new(copy),
         upload: Cell::new(Upload::InProgress),
+        is_reading_request: Cell::new(true),
+        expects_whole_request: Cell::new(false),
         watchdog: Watchdog::new(worker.settings.config.stream_timeout),
     };
     let result = if exchange.needs_http2() {
@@ -82,13 +99,17 @@ impl Exchange<'_> {
         self.request.upgrade.is_none() && (self.worker.settings.config.upstream_http2 || is_grpc())
     }
 
-    /// A pooled connection can close just as a request is sent on it. A gateway then repeats a
-    /// request that is safe and has no body. A recorder repeats nothing.
-    fn is_repeatable(&self) -> bool {
+    /// Whether a gateway may repeat the request although the upstream may have processed it. A
+    /// recorder never does.
+    fn is_safe(&self) -> bool {
         self.worker.settings.is_gateway()
             && matches!(self.request.method, Method::GET | Method::HEAD | Method::OPTIONS)
             && self.request.body_size == BodySize::Empty
-            && self.upload.get() != Upload::HalfClosed
+    }
+
+    /// Whether the client still waits, has seen no response, and its request can be sent again.
+    fn can_retry(&self) -> bool {
+        self.retry_buffer.borrow().is_complete() && self.upload.get() != Upload::HalfClosed
     }
 
     async fn forward_over_http1(
@@ -99,6 +120,12 @@ impl Exchange<'_> {
     ) -> Result<Completion, ExchangeError> {
         let pool = &self.worker.pool;
         let mut pooled = pool.take_http1(origin);
+        if pooled.is_none() {
+            pooled = Box::pin(pool.take_http1_probe(origin, self.client_id, self.is_safe())).await;
+        }
+        if pooled.is_some() {
+            self.retry_buffer.replace(RetryBuffer::new(MAX_HTTP1_RETRY_BYTES));
+        }
         loop {
             let is_reused = pooled.is_some();
             let mut upstream = match pooled.take() {
@@ -107,7 +134,8 @@ impl Exchange<'_> {
                     Box::pin(pool.connect_http1(origin)).await.map_err(ExchangeError::Connect)?
                 }
             };
-            let http1::Connection { reader, writer } = &mut *upstream;
+            upstream.last_client_id = self.client_id;
+            let http1::Connection { reader, writer, .. } = &mut *upstream;
             reader.expect_response(self.request.method == Method::HEAD);
             writer.push_request(&self.request);
             match self.relay(source, sink, writer, reader).await {
@@ -118,10 +146,18 @@ impl Exchange<'_> {
                     }
                     return Ok(Completion::Ended);
                 }
-                Err(ExchangeError::Upstream(_))
-                    if is_reused && !reader.has_received_data() && self.is_repeatable() =>
+                Err(ExchangeError::Upstream(error))
+                    if is_reused
+                        && !reader.has_received_data()
+                        && self.upload.get() != Upload::HalfClosed =>
                 {
-                    self.upload.set(Upload::InProgress);
+                    if reader.count_requests() == 2 {
+                        pool.record_http1_close(origin);
+                    }
+                    let is_undelivered = reader.is_request_undelivered();
+                    if !(self.can_retry() && (is_undelivered || self.is_safe())) {
+                        return Err(ExchangeError::from_upstream(error, is_undelivered));
+                    }
                 }
                 Err(error) => return Err(error),
             }
@@ -134,11 +170,31 @@ impl Exchange<'_> {
         source: &mut impl RequestSource,
         sink: &mut impl ResponseSink,
     ) -> Result<Completion, ExchangeError> {
-        let upstream = self.worker.pool.get_http2(origin).await.map_err(ExchangeError::Connect)?;
-        let (mut request_stream, mut response_stream) =
-            upstream.send_request(&self.request, origin.scheme).map_err(ExchangeError::Connect)?;
-        self.relay(source, sink, &mut request_stream, &mut response_stream).await?;
-        Ok(Completion::Ended)
+        let pool = &self.worker.pool;
+        self.retry_buffer.replace(RetryBuffer::new(MAX_HTTP2_RETRY_BYTES));
+        let (mut attempt_count, mut may_repeat) = (0, self.is_safe());
+        loop {
+            attempt_count += 1;
+            let (upstream, is_reused) = match pool.find_http2(origin) {
+                Some(upstream) => (upstream, true),
+                None => (pool.connect_http2(origin).await.map_err(ExchangeError::Connect)?, false),
+            };
+            let (mut request_stream, mut response_stream) = upstream
+                .send_request(&self.request, origin.scheme)
+                .map_err(ExchangeError::Connect)?;
+            let error =
+                match self.relay(source, sink, &mut request_stream, &mut response_stream).await {
+                    Ok(_) => return Ok(Completion::Ended),
+                    Err(ExchangeError::Upstream(error)) if !sink.has_responded() => error,
+                    Err(error) => return Err(error),
+                };
+            let is_unprocessed = http2::is_unprocessed(&error);
+            let is_repeatable = is_unprocessed
+                || (is_reused && !upstream.is_open() && std::mem::take(&mut may_repeat));
+            if !(is_repeatable && self.can_retry() && attempt_count < MAX_HTTP2_ATTEMPT_COUNT) {
+                return Err(ExchangeError::from_upstream(error, is_unprocessed));
+            }
+        }
     }
 
     async fn relay(
@@ -148,6 +204,8 @@ impl Exchange<'_> {
         upstream_sink: &mut impl RequestSink,
         upstream_source: &mut impl ResponseSource,
     ) -> Result<Download, ExchangeError> {
+        self.upload.set(Upload::InProgress);
+        self.is_reading_request.set(true);
         let is_download_complete = Cell::new(false);
         let mut upload = pin!(async {
             self.upload_request(client_source, upstream_sink).await?;
@@ -164,9 +222,7 @@ impl Exchange<'_> {
             () = &mut expiry => return Err(ExchangeError::Timeout),
         };
         // An upstream that responds early and keeps the connection still gets the whole request.
-        if self.upload.get() == Upload::InProgress
-            && !matches!(download, Download::Ended { is_last: true })
-        {
+        if self.is_reading_request.get() && !matches!(download, Download::Ended { is_last: true }) {
             is_download_complete.set(true);
             tokio::select! {
                 biased;
@@ -183,16 +239,28 @@ impl Exchange<'_> {
         source: &mut impl RequestSource,
         sink: &mut impl RequestSink,
     ) -> io::Result<()> {
-        let result = pump_body(source, sink, |frame| self.observe_request(frame)).await;
+        let has_ended = self.retry_buffer.borrow().push_frames(sink);
+        let result = match has_ended {
+            true => sink.flush().await.map_err(PumpError::Sink),
+            false => pump_body(source, sink, |frame| self.observe_request(frame)).await,
+        };
         self.upload.set(match result {
             Ok(()) => Upload::Complete,
             Err(PumpError::Sink(_)) => Upload::Rejected,
             Err(PumpError::Source(error)) => return Err(error),
         });
+        if self.upload.get() == Upload::Rejected && self.expects_whole_request.get() {
+            let result = pump_body(source, &mut Discard, |frame| self.observe_request(frame)).await;
+            if let Err(PumpError::Source(error)) = result {
+                return Err(error);
+            }
+        }
+        self.is_reading_request.set(false);
         Ok(())
     }
 
     fn observe_request(&self, frame: &Frame<'_>) {
+        self.retry_buffer.borrow_mut().record_frame(frame);
         match frame {
             Frame::Data(bytes) => {
                 self.watchdog.record_activity();
@@ -229,6 +297,7 @@ impl Exchange<'_> {
         let response = loop {
             let response = source.read_response().await.map_err(ExchangeError::Upstream)?;
             self.watchdog.record_activity();
+            self.retry_buffer.take();
             if !response.status.is_informational() {
                 break response;
             }
@@ -249,6 +318,7 @@ impl Exchange<'_> {
             Upload::InProgress => response.is_last,
             upload => upload == Upload::Rejected,
         };
+        self.expects_whole_request.set(!is_request_cut);
         let is_last = is_request_cut || self.worker.is_draining.get();
         sink.push_response(&response, is_last).map_err(ExchangeError::Client)?;
         match pump_body(source, sink, |frame| self.observe_response(frame)).await {

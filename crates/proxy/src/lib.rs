@@ -9,6 +9,7 @@ mod http1;
 mod http2;
 mod listener;
 mod message;
+mod retry;
 mod route;
 mod server;
 mod socket;
@@ -19,6 +20,6 @@ mod watchdog;
 mod worker;
 
 pub use error::StartError;
-pub use http1::ClientConnection;
+pub use http1::{ClientConnection, IdleConnection, IdlePool};
 pub use route::BaseUrl;
 pub use server::{Mode, Proxy, ProxyOptions};

@@ -14,7 +14,7 @@ const SEPARATOR: &[u8] = b": ";
 const LINE_END: &[u8] = b"\r\n";
 
 /// End-to-end header fields with their order, case and repeats, stored as HTTP/1.1 lines.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Fields {
     lines: Vec<u8>,
     /// The length of each name and value.
@@ -145,6 +145,17 @@ pub(crate) trait BodySink {
     fn push_frame(&mut self, frame: Frame<'_>);
 
     async fn flush(&mut self) -> io::Result<()>;
+}
+
+/// A sink that ignores its frames.
+pub(crate) struct Discard;
+
+impl BodySink for Discard {
+    fn push_frame(&mut self, _: Frame<'_>) {}
+
+    async fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) trait RequestSource: BodySource {

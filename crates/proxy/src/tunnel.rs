@@ -82,7 +82,13 @@ async fn intercept(
         })?;
     }
     let (worker, address) = (client.worker.clone(), client.address);
-    let inner = Client { worker, address, scheme: origin.scheme, tunnel_origin: Some(origin) };
+    let inner = Client {
+        worker,
+        id: client.id,
+        address,
+        scheme: origin.scheme,
+        tunnel_origin: Some(origin),
+    };
     Box::pin(inner.serve_connection(socket, is_http2)).await;
     Ok(())
 }

@@ -4,23 +4,26 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shadowtee_capture::Scheme;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::route::Origin;
 use crate::server::Settings;
 use crate::socket::Socket;
-use crate::{http1, http2};
+use crate::{IdlePool, http1, http2};
 
-const MAX_IDLE_COUNT_PER_ORIGIN: usize = 1024;
+/// An origin without connections is kept for what is known about its persistence.
+const MAX_UNUSED_ORIGIN_COUNT: usize = 1024;
+/// Below the shortest common idle timeout, gunicorn's 2 s.
+const PROBE_DURATION: Duration = Duration::from_secs(1);
+/// How long after its response a probe must stay open to get a request that cannot be repeated.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 struct Connections {
-    /// A stack, so that the connections that a burst opened expire.
-    idle_http1: Vec<(Box<http1::Connection>, Instant)>,
+    http1: IdlePool<Box<http1::Connection>>,
     /// Each with the time at which it was last seen in use.
     http2: Vec<(http2::Connection, Instant)>,
 }
@@ -36,56 +39,79 @@ impl Pool {
     }
 
     pub fn take_http1(&self, origin: &Origin) -> Option<Box<http1::Connection>> {
-        let mut origins = self.origins.borrow_mut();
-        let idle = &mut origins.get_mut(origin)?.idle_http1;
-        std::iter::from_fn(|| idle.pop()).find_map(|(mut connection, idle_since)| {
-            (self.is_fresh(idle_since) && connection.reader.is_silent()).then_some(connection)
-        })
+        self.origins.borrow_mut().get_mut(origin)?.http1.take_connection(Instant::now())
+    }
+
+    /// Returns a connection that `origin` may be closing, for a request that is safe to repeat, or
+    /// for the client that used it last, which would race with the same close without a proxy.
+    pub async fn take_http1_probe(
+        &self,
+        origin: &Origin,
+        client_id: u64,
+        is_safe: bool,
+    ) -> Option<Box<http1::Connection>> {
+        let (mut connection, idle_since) = (self.origins.borrow_mut().get_mut(origin)?.http1)
+            .take_probe(|connection| is_safe || connection.last_client_id == client_id)?;
+        let deadline = (idle_since + CLOSE_TIMEOUT).into();
+        if !is_safe && timeout_at(deadline, connection.reader.receive()).await.is_ok() {
+            self.record_http1_close(origin);
+            return None;
+        }
+        Some(connection)
     }
 
     pub fn put_http1(&self, origin: &Origin, mut connection: Box<http1::Connection>) {
         connection.shrink_buffers();
-        let mut origins = self.origins.borrow_mut();
-        let connections = match origins.get_mut(origin) {
-            Some(connections) => connections,
-            None => origins.entry(origin.clone()).or_default(),
-        };
-        if connections.idle_http1.len() < MAX_IDLE_COUNT_PER_ORIGIN {
-            connections.idle_http1.push((connection, Instant::now()));
-        }
+        self.update_origin(origin, |it| it.http1.put_connection(connection, Instant::now()));
+    }
+
+    /// Records that `origin` closed a connection after its first response, without announcing it.
+    pub fn record_http1_close(&self, origin: &Origin) {
+        self.update_origin(origin, |connections| connections.http1.record_close());
     }
 
     pub async fn connect_http1(&self, origin: &Origin) -> io::Result<Box<http1::Connection>> {
         Ok(Box::new(http1::Connection::new(self.connect(origin, false).await?)))
     }
 
-    pub async fn get_http2(&self, origin: &Origin) -> io::Result<http2::Connection> {
-        if let Some(connections) = self.origins.borrow_mut().get_mut(origin)
-            && let Some((connection, last_used)) = (connections.http2.iter_mut())
-                .find(|(connection, _)| connection.has_capacity() && connection.is_open())
-        {
-            *last_used = Instant::now();
-            return Ok(connection.clone());
-        }
-        let connection = http2::Connection::handshake(self.connect(origin, true).await?).await?;
+    pub fn find_http2(&self, origin: &Origin) -> Option<http2::Connection> {
         let mut origins = self.origins.borrow_mut();
-        origins.entry(origin.clone()).or_default().http2.push((connection.clone(), Instant::now()));
+        let (connection, last_used) = (origins.get_mut(origin)?.http2.iter_mut())
+            .find(|(connection, _)| connection.has_capacity() && connection.is_open())?;
+        *last_used = Instant::now();
+        Some(connection.clone())
+    }
+
+    pub async fn connect_http2(&self, origin: &Origin) -> io::Result<http2::Connection> {
+        let connection = http2::Connection::handshake(self.connect(origin, true).await?).await?;
+        self.update_origin(origin, |it| it.http2.push((connection.clone(), Instant::now())));
         Ok(connection)
     }
 
     /// Closes the connections that have expired, or that their upstream has closed.
     pub fn evict_idle(&self) {
-        self.origins.borrow_mut().retain(|_, Connections { idle_http1, http2 }| {
-            idle_http1.retain_mut(|(connection, idle_since)| {
-                self.is_fresh(*idle_since) && connection.reader.is_silent()
-            });
+        let mut origins = self.origins.borrow_mut();
+        let keeps_unused_origins = origins.len() <= MAX_UNUSED_ORIGIN_COUNT;
+        origins.retain(|_, Connections { http1, http2 }| {
+            http1.evict_connections(Instant::now());
             http2.retain_mut(|(connection, last_used)| {
                 if connection.count_exchanges() > 0 {
                     *last_used = Instant::now();
                 }
                 self.is_fresh(*last_used) && connection.is_open()
             });
-            !idle_http1.is_empty() || !http2.is_empty()
+            keeps_unused_origins || !http1.is_empty() || !http2.is_empty()
+        });
+    }
+
+    fn update_origin(&self, origin: &Origin, update: impl FnOnce(&mut Connections)) {
+        let mut origins = self.origins.borrow_mut();
+        update(match origins.get_mut(origin) {
+            Some(connections) => connections,
+            None => origins.entry(origin.clone()).or_insert(Connections {
+                http1: IdlePool::new(self.settings.config.upstream_idle_timeout, PROBE_DURATION),
+                http2: Vec::new(),
+            }),
         });
     }
 

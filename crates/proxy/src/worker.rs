@@ -44,11 +44,14 @@ pub(crate) struct Worker {
     /// The state of `drain`, without its lock.
     pub is_draining: Cell<bool>,
     last_logged_at: Cell<Option<Instant>>,
+    client_count: Cell<u64>,
 }
 
 /// A client's connection.
 pub(crate) struct Client {
     pub worker: Rc<Worker>,
+    /// Unique within `worker`.
+    pub id: u64,
     pub address: IpAddr,
     pub scheme: Scheme,
     /// The target of the `CONNECT` that this connection runs inside.
@@ -68,6 +71,7 @@ pub(crate) fn spawn_worker(
             drain: CancellationToken::new(),
             is_draining: Cell::new(false),
             last_logged_at: Cell::new(None),
+            client_count: Cell::new(0),
         });
         let tasks = LocalSet::new();
         // Spawned, because the future given to `block_on` is polled after every batch of tasks.
@@ -107,7 +111,8 @@ impl Worker {
             Some(acceptor) => (Scheme::Https, Box::pin(accept_tls(acceptor, stream)).await?),
             None => (Scheme::Http, (Socket::new(stream), false)),
         };
-        let client = Client { worker: self, address, scheme, tunnel_origin: None };
+        let id = self.client_count.replace(self.client_count.get() + 1);
+        let client = Client { worker: self, id, address, scheme, tunnel_origin: None };
         client.serve_connection(socket, is_http2).await;
         Ok(())
     }
@@ -119,8 +124,7 @@ impl Worker {
         }
     }
 
-    /// Logs at most once a second, since a write to stderr can block. It logs nothing of the
-    /// request, which is unmasked.
+    /// Logs at most once a second. It logs nothing of the request, which is unmasked.
     pub fn log_upstream_error(&self, origin: &Origin, error: &dyn Display) {
         if self.last_logged_at.get().is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
             self.last_logged_at.set(Some(Instant::now()));

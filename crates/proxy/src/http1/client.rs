@@ -7,7 +7,7 @@ use shadowtee_capture::{Headers, Response};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use super::Reader;
+use super::{IdleConnection, Reader};
 use crate::message::{BodySize, BodySource, Fields, Frame, ResponseSource};
 use crate::socket::Socket;
 
@@ -30,9 +30,14 @@ impl ClientConnection {
         Self { reader: Reader::new(socket.clone()), socket, is_request_complete: true }
     }
 
+    /// Whether the last exchange is complete, and the server has not announced a close.
+    pub fn is_keep_alive(&self) -> bool {
+        self.is_request_complete && self.reader.is_reusable()
+    }
+
     /// Whether the last exchange is complete, and the server has not closed the connection.
     pub fn is_reusable(&mut self) -> bool {
-        self.is_request_complete && self.reader.is_reusable() && self.reader.is_silent()
+        self.is_keep_alive() && self.reader.is_silent()
     }
 
     /// Sends `request`, an encoded message, and returns the final response without hop-by-hop
@@ -52,6 +57,16 @@ impl ClientConnection {
         self.is_request_complete &= response.status != StatusCode::SWITCHING_PROTOCOLS;
         self.reader.shrink_buffer();
         Ok(response)
+    }
+}
+
+impl IdleConnection for Box<ClientConnection> {
+    fn is_silent(&mut self) -> bool {
+        self.is_reusable()
+    }
+
+    fn is_reused(&self) -> bool {
+        self.reader.count_requests() > 1
     }
 }
 

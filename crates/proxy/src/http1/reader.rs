@@ -52,6 +52,7 @@ pub(crate) struct Reader {
     is_head: bool,
     has_received_data: bool,
     is_keep_alive: bool,
+    request_count: u64,
 }
 
 impl Reader {
@@ -65,6 +66,7 @@ impl Reader {
             is_head: false,
             has_received_data: false,
             is_keep_alive: true,
+            request_count: 0,
         }
     }
 
@@ -137,6 +139,18 @@ impl Reader {
     /// Prepares for the response to a new request.
     pub fn expect_response(&mut self, is_head: bool) {
         (self.is_head, self.has_received_data) = (is_head, false);
+        self.request_count += 1;
+        self.socket.start_request();
+    }
+
+    /// The number of calls of [`Reader::expect_response`].
+    pub fn count_requests(&self) -> u64 {
+        self.request_count
+    }
+
+    /// Whether the server closed the connection before any byte of the request had reached it.
+    pub fn is_request_undelivered(&self) -> bool {
+        self.is_closed && !self.has_received_data && self.socket.is_request_unacknowledged()
     }
 
     /// Whether any byte has arrived since [`Reader::expect_response`].

@@ -52,7 +52,7 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
         if request.method == Method::CONNECT {
             return Box::pin(tunnel::serve_connect(client, connection, request)).await;
         }
-        let Connection { reader, writer } = &mut connection;
+        let Connection { reader, writer, .. } = &mut connection;
         match forward_request(&client, request, reader, writer).await {
             Ok(Completion::Ended) if reader.is_reusable() && writer.is_keep_alive() => {}
             Ok(Completion::Ended) => break None,

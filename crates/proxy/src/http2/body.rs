@@ -57,11 +57,12 @@ impl BodySource for Incoming {
         let _ = self.stream.flow_control().release_capacity(std::mem::take(&mut self.data).len());
         self.data = self.receive().await.map_err(io::Error::other)?.unwrap_or_default();
         self.remaining = self.remaining.map(|length| length.saturating_sub(self.data.len() as u64));
+        // Set before the next wait, which a retry may cancel.
+        self.is_data_taken = self.data.is_empty();
         // The last bytes wait for the end, so that a complete body is never seen before its copy.
         while self.remaining == Some(0) && !self.has_ended {
             self.receive().await.map_err(io::Error::other)?;
         }
-        self.is_data_taken = self.data.is_empty();
         Ok(())
     }
 }

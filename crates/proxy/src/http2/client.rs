@@ -75,6 +75,16 @@ impl Connection {
     }
 }
 
+/// Whether `error`, from [`ResponseSource::read_response`], guarantees that the upstream has not
+/// processed the stream (RFC 9113, section 8.7). `h2` fails a stream with the peer's GOAWAY only if
+/// the stream's ID is above that frame's last one.
+pub(crate) fn is_unprocessed(error: &io::Error) -> bool {
+    error.get_ref().and_then(|source| source.downcast_ref::<h2::Error>()).is_some_and(|error| {
+        error.is_remote()
+            && (error.is_go_away() || error.reason() == Some(h2::Reason::REFUSED_STREAM))
+    })
+}
+
 impl BodySink for RequestStream {
     fn push_frame(&mut self, frame: Frame<'_>) {
         self.0.push_frame(frame);

@@ -5,7 +5,7 @@ mod client;
 mod convert;
 mod server;
 
-pub(crate) use client::Connection;
+pub(crate) use client::{Connection, is_unprocessed};
 pub(crate) use server::serve_connection;
 
 /// Per connection, in both directions.

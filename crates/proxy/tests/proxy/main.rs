@@ -8,3 +8,4 @@ mod recorder;
 #[path = "../../../tee/tests/support/mod.rs"]
 mod support;
 mod transparency;
+mod upstream_closes;

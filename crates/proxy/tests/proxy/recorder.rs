@@ -203,6 +203,9 @@ fn https_is_recorded_with_a_trusted_ca_and_tunneled_without_one() {
     client.send(POST);
     let mut server = upstream.accept();
     server.expect(POST).send(OK);
+    // A second exchange shows the provider's proxy that other clients can reuse `server`.
+    client.expect(OK).send(POST);
+    server.expect(POST).send(OK);
     client.expect(OK);
     let request = reader.read_next().unwrap().exchange.request;
     assert_eq!((request.scheme, &request.body[..]), (Scheme::Https, &b"ping"[..]));

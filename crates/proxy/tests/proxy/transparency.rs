@@ -168,8 +168,10 @@ fn an_early_response_reaches_a_client_that_is_still_sending() {
 fn only_a_safe_request_is_repeated_when_a_pooled_connection_closes() {
     let (proxy, upstream) = RunningProxy::start_gateway();
     let (mut client, mut server) = proxy.open(&upstream, GET);
-    server.expect(GET).send(OK);
-    client.expect(OK).send(GET);
+    for _ in 0..2 {
+        server.expect(GET).send(OK);
+        client.expect(OK).send(GET);
+    }
     server.expect(GET);
     drop(server);
     let mut server = upstream.accept();

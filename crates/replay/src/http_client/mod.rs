@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Failure, Outcome};
-use shadowtee_proxy::ClientConnection;
+use shadowtee_proxy::{ClientConnection, IdleConnection, IdlePool};
 use tokio::net::TcpStream;
 
 pub(crate) use self::request::{InvalidRequest, WireRequest};
@@ -19,6 +19,8 @@ pub(crate) use self::request::{InvalidRequest, WireRequest};
 /// A request is never retried, so a connection must not be reused while the server may be closing
 /// it. Common servers keep an idle connection for 2 s or longer.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+/// A server that closes after each response does so within this time.
+const PROBE_DURATION: Duration = Duration::from_millis(500);
 
 pub(crate) type Connection = Box<ClientConnection>;
 
@@ -26,35 +28,39 @@ pub(crate) fn wrap_stream(stream: TcpStream) -> Connection {
     Box::new(ClientConnection::new(stream))
 }
 
-#[derive(Default)]
 pub(crate) struct ConnectionPool {
-    /// Each idle connection and when it was last used, most recent last.
-    idle: RefCell<Vec<(Connection, Instant)>>,
+    idle: RefCell<IdlePool<Connection>>,
+}
+
+impl Default for ConnectionPool {
+    fn default() -> Self {
+        Self { idle: RefCell::new(IdlePool::new(MAX_IDLE_TIME, PROBE_DURATION)) }
+    }
 }
 
 impl ConnectionPool {
-    /// Returns an idle connection that the server has not closed.
+    /// Returns an idle connection, if the server keeps connections open and has not closed this one.
     pub fn take_connection(&self, now: Instant) -> Option<Connection> {
-        let mut idle = self.idle.borrow_mut();
-        std::iter::from_fn(|| idle.pop()).find_map(|(mut connection, last_used_at)| {
-            let is_fresh = now.duration_since(last_used_at) <= MAX_IDLE_TIME;
-            (is_fresh && connection.is_reusable()).then_some(connection)
-        })
+        self.idle.borrow_mut().take_connection(now)
     }
 
     /// Sends `request` once and reads the whole response.
     pub async fn send_request(&self, mut connection: Connection, request: &WireRequest) -> Outcome {
+        let was_reused = connection.is_reused();
         let Ok(response) = connection.send_request(&request.bytes, request.is_head).await else {
+            if connection.is_reused() && !was_reused {
+                self.idle.borrow_mut().record_close();
+            }
             return Outcome::Failure(Failure::Reset);
         };
-        if connection.is_reusable() {
-            self.idle.borrow_mut().push((connection, Instant::now()));
+        if connection.is_keep_alive() {
+            self.idle.borrow_mut().put_connection(connection, Instant::now());
         }
         Outcome::Response(response)
     }
 
     /// Closes the connections that are too old to be reused.
     pub fn close_stale_connections(&self) {
-        self.idle.borrow_mut().retain(|(_, last_used_at)| last_used_at.elapsed() <= MAX_IDLE_TIME);
+        self.idle.borrow_mut().evict_connections(Instant::now());
     }
 }

@@ -1,3 +1,5 @@
+use std::io::Write;
+
 use shadowtee_capture::{CallContext, CaptureId, Headers, Request, Slot};
 
 use super::*;
@@ -34,21 +36,39 @@ fn sets_the_framing_and_the_baggage_and_rejects_injection() {
     }
 }
 
+/// Completes one exchange on a new connection, and returns the server's end of it.
+async fn complete_exchange(pool: &ConnectionPool) -> std::net::TcpStream {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut server = listener.accept().unwrap().0;
+    server.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
+    let request = WireRequest { bytes: b"POST / HTTP/1.1\r\n\r\n".into(), is_head: false };
+    assert!(pool.send_request(wrap_stream(stream), &request).await.response().is_some());
+    server
+}
+
 #[tokio::test]
 async fn a_connection_is_reused_only_while_it_is_open_and_fresh() {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (pool, start) = (ConnectionPool::default(), Instant::now());
-    let mut server_ends = Vec::new();
-    for _ in 0..3 {
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        server_ends.push(listener.accept().await.unwrap().0);
-        if server_ends.len() == 3 {
-            server_ends.pop();
-            stream.readable().await.unwrap();
-        }
-        pool.idle.borrow_mut().push((wrap_stream(stream), start));
-    }
+    let pool = ConnectionPool::default();
+    let _probe = complete_exchange(&pool).await;
+    pool.take_connection(Instant::now() + PROBE_DURATION);
+    let start = Instant::now();
+    let _server_ends = [complete_exchange(&pool).await, complete_exchange(&pool).await];
     assert!(pool.take_connection(start).is_some());
-    assert_eq!(pool.idle.borrow().len(), 1, "the closed connection was discarded");
-    assert!(pool.take_connection(start + MAX_IDLE_TIME * 2).is_none());
+    assert!(pool.take_connection(Instant::now() + MAX_IDLE_TIME).is_none());
+
+    drop(complete_exchange(&pool).await);
+    shadowtee_testing::wait_until_ok(async || {
+        let mut idle = pool.idle.borrow_mut();
+        idle.evict_connections(start);
+        idle.is_empty().then_some(()).ok_or("the closed connection is in the pool".into())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_connection_that_the_server_may_be_closing_is_not_reused() {
+    let (pool, start) = (ConnectionPool::default(), Instant::now());
+    let _server = complete_exchange(&pool).await;
+    assert!(pool.take_connection(start).is_none());
 }

@@ -1,0 +1,212 @@
+//! Upstreams that close connections which the proxy would reuse.
+
+use std::io::{Read, Write};
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::DropReason;
+use shadowtee_proxy::{Mode, ProxyOptions};
+use shadowtee_testing::{assert_contains, wait_until};
+
+use crate::harness::*;
+use crate::support::wait_for_capture;
+use crate::support::wire::{Upstream, Wire};
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+const REFUSED_STREAM: u32 = 7;
+const INTERNAL_ERROR: u32 = 2;
+/// HPACK for `:status: 204`.
+const NO_CONTENT: u8 = 0x89;
+
+/// An HTTP/2 server that a test drives frame by frame.
+struct Http2Server(Wire);
+
+impl Http2Server {
+    fn accept(upstream: &Upstream) -> Self {
+        let mut server = Self(upstream.accept());
+        server.0.read_until("SM\r\n\r\n");
+        server.send_frame(SETTINGS, 0, 0, b"");
+        server
+    }
+
+    fn send_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+        let prefix = [0, 0, payload.len() as u8, kind, flags];
+        self.0.0.write_all(&[&prefix[..], &stream_id.to_be_bytes(), payload].concat()).unwrap();
+    }
+
+    fn send_goaway(&mut self, last_stream_id: u32) {
+        self.send_frame(GOAWAY, 0, 0, &[last_stream_id.to_be_bytes(), [0; 4]].concat());
+    }
+
+    fn send_response(&mut self, stream_id: u32) {
+        self.send_frame(HEADERS, END_HEADERS | END_STREAM, stream_id, &[NO_CONTENT]);
+    }
+
+    /// Returns the type, the stream's ID and the payload.
+    fn read_frame(&mut self) -> (u8, u32, Vec<u8>) {
+        let mut prefix = [0; 9];
+        self.0.0.read_exact(&mut prefix).unwrap();
+        let mut payload = vec![0; usize::from(u16::from_be_bytes([prefix[1], prefix[2]]))];
+        self.0.0.read_exact(&mut payload).unwrap();
+        (prefix[3], u32::from_be_bytes(prefix[5..].try_into().unwrap()), payload)
+    }
+
+    /// Reads until a request's body is `expected_body`. Returns its stream's ID.
+    fn read_request(&mut self, expected_body: &str) -> u32 {
+        let mut body = Vec::new();
+        loop {
+            let (kind, stream_id, payload) = self.read_frame();
+            body.extend(payload.iter().filter(|_| kind == DATA));
+            if matches!(kind, DATA | HEADERS) && body.len() >= expected_body.len() {
+                assert_eq!(String::from_utf8(body).unwrap(), expected_body);
+                return stream_id;
+            }
+        }
+    }
+}
+
+fn use_http2(mut options: ProxyOptions) -> ProxyOptions {
+    options.config.upstream_http2 = true;
+    options
+}
+
+/// Sends `POST` on a new connection. Returns that, and the upstream's new connection unless the
+/// request arrived on `idle_server`.
+fn send_post(
+    proxy: &RunningProxy,
+    upstream: &Upstream,
+    idle_server: &Wire,
+) -> (Wire, Option<Wire>) {
+    idle_server.0.set_nonblocking(true).unwrap();
+    let mut client = proxy.connect();
+    client.send(POST);
+    let new_server = wait_until("the request", || {
+        let has_input = idle_server.0.peek(&mut [0]).is_ok_and(|count| count > 0);
+        let accepted = upstream.listener.accept().ok().map(|(server, _)| Some(Wire(server)));
+        accepted.or(has_input.then_some(None))
+    });
+    (client, new_server)
+}
+
+/// The upstream is about to close its first connection when another client's request arrives.
+#[test]
+fn a_post_avoids_a_connection_that_may_be_closing() {
+    for is_gateway in [true, false] {
+        let is_reused = wait_until("an attempt within the probe's duration", || {
+            let (upstream, started_at) = (Upstream::bind(), Instant::now());
+            let proxy = RunningProxy::start(match is_gateway {
+                true => build_gateway(&upstream.url()),
+                false => build_options(Mode::Recorder(upstream.url().parse().unwrap())),
+            });
+            let (mut client, mut server) = proxy.open(&upstream, POST);
+            server.read_until("ping");
+            server.send(OK);
+            client.expect(OK);
+            let is_reused = send_post(&proxy, &upstream, &server).1.is_none();
+            (started_at.elapsed() < Duration::from_secs(1)).then_some(is_reused)
+        });
+        assert!(!is_reused, "is_gateway is {is_gateway}");
+    }
+}
+
+#[test]
+fn clients_share_the_connections_of_a_persistent_upstream() {
+    let (proxy, upstream) = RunningProxy::start_gateway();
+    let (mut client, mut server) = proxy.open(&upstream, POST);
+    server.expect(POST).send(OK);
+    client.expect(OK).send(POST);
+    server.expect(POST).send(OK);
+    client.expect(OK);
+    assert!(send_post(&proxy, &upstream, &server).1.is_none());
+}
+
+#[test]
+fn a_stream_above_goaway_is_sent_again_with_its_whole_body() {
+    let upstream = Upstream::bind();
+    let (proxy, mut reader) =
+        RunningProxy::start_with_tee(use_http2(build_gateway(&upstream.url())));
+    let mut accepted_client = proxy.connect();
+    accepted_client.send(POST);
+    let mut old_server = Http2Server::accept(&upstream);
+    let accepted_id = old_server.read_request("ping");
+    let mut refused_client = proxy.connect();
+    refused_client.send(POST.strip_suffix("ng").unwrap());
+    old_server.read_request("pi");
+    old_server.send_goaway(accepted_id);
+
+    let mut new_server = Http2Server::accept(&upstream);
+    let refused_id = new_server.read_request("pi");
+    refused_client.send("ng");
+    new_server.read_request("ng");
+    new_server.send_frame(RST_STREAM, 0, refused_id, &REFUSED_STREAM.to_be_bytes());
+    let stream_id = new_server.read_request("ping");
+    new_server.send_response(stream_id);
+    refused_client.expect("HTTP/1.1 204");
+    assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
+
+    // The upstream may have processed the stream that GOAWAY accepted.
+    drop(old_server);
+    assert_contains(&accepted_client.read_to_close(), "HTTP/1.1 502");
+    assert_eq!(reader.read_counters().inbound.copied, 2);
+}
+
+#[test]
+fn only_a_safe_request_is_repeated_after_another_http2_failure() {
+    let upstream = Upstream::bind();
+    let proxy = RunningProxy::start(use_http2(build_gateway(&upstream.url())));
+    let mut client = proxy.connect();
+    client.send(POST);
+    let mut server = Http2Server::accept(&upstream);
+    let stream_id = server.read_request("ping");
+    server.send_frame(RST_STREAM, 0, stream_id, &INTERNAL_ERROR.to_be_bytes());
+    assert_contains(&client.read_to_close(), "HTTP/1.1 502");
+
+    let mut client = proxy.connect();
+    client.send(GET);
+    server.read_request("");
+    drop(server);
+    let mut server = Http2Server::accept(&upstream);
+    let stream_id = server.read_request("");
+    server.send_response(stream_id);
+    client.expect("HTTP/1.1 204");
+}
+
+#[test]
+fn a_request_that_is_always_refused_fails_and_is_not_saved() {
+    let upstream = Upstream::bind();
+    let (proxy, mut reader) =
+        RunningProxy::start_with_tee(use_http2(build_gateway(&upstream.url())));
+    let mut client = proxy.connect();
+    client.send(POST);
+    let mut server = Http2Server::accept(&upstream);
+    for _ in 0..16 {
+        let stream_id = server.read_request("ping");
+        server.send_frame(RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
+    }
+    assert_contains(&client.read_to_close(), "HTTP/1.1 502");
+    assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
+    assert!(reader.read_next().is_none());
+}
+
+/// nginx answers without reading a body that it does not need, and then resets the stream.
+#[test]
+fn a_client_keeps_its_connection_when_the_upstream_stops_reading_after_its_response() {
+    let upstream = Upstream::bind();
+    let proxy = RunningProxy::start(use_http2(build_gateway(&upstream.url())));
+    let mut client = proxy.connect();
+    client.send("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1000002\r\n\r\npi");
+    let mut server = Http2Server::accept(&upstream);
+    let stream_id = server.read_request("pi");
+    server.send_response(stream_id);
+    assert_eq!(client.read_head(), "HTTP/1.1 204 No Content\r\n\r\n");
+    server.send_frame(RST_STREAM, 0, stream_id, &[0; 4]);
+    client.send(&"a".repeat(1_000_000)).send(GET);
+    while server.read_frame().0 != HEADERS {}
+    server.send_response(stream_id + 2);
+    client.expect("HTTP/1.1 204");
+}

@@ -1,0 +1,52 @@
+# Upstreams that close connections
+
+## Problem
+
+The gateway gave 502s that a direct client did not get, and the worker reported false mismatches.
+
+- uWSGI's `--http-socket` closes after each response without `Connection: close`. A request on the pooled
+  connection raced with that close.
+- nginx sends GOAWAY after 1,000 requests. The streams above its last ID were failed, and saved as resets although
+  production never received them.
+
+## Options for HTTP/1.1
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Repeat any request whose reused connection closes silently | A server that crashes after executing a POST looks the same. |
+| Repeat when the close is a reset, which Linux sends for unread input | A close with `SO_LINGER` 0 sends one too. |
+| Repeat only when TCP shows that the request was never received | Sound, and kept. But it misses a request that arrives just before `close`, and a reset acknowledges nothing, so only a FIN counts. |
+| Stop pooling after the first observed close | The first close is often observed as a failed request, on every thread. |
+| Hold every new connection for 1 s before reusing it | Idle connections pin the threads of a server such as uWSGI's `--http11-socket`. |
+| **One probe connection until the server is known to be persistent** | Chosen. |
+
+A safe request, or the client that used the probe last, may try it at once: the first can be repeated, and the second
+would race in the same way without a proxy. So a normal server is recognized at the second request. If there are only
+POSTs from new connections, each gets its own upstream connection for the first second. The worker repeats nothing, so
+it waits for its probe, 500 ms.
+
+The guess was that a client's own probe would almost never fail. It gave one 502 in ten cold starts, so such a
+request now waits until the probe has stayed open for 20 ms, once for each thread.
+
+## Measurements
+
+uWSGI 2.0.31 with four threads and eight clients, and nginx 1.31.1 over HTTP/2 with 32 clients, on a loaded machine.
+The servers logged every request. None was executed twice.
+
+| Load | Failed before | Failed after |
+|---|---|---|
+| uWSGI, 10 cold starts of 2,000 POSTs, a connection for each | 33 | 0 |
+| The same with persistent clients | 172 | 0 |
+| nginx, 32,000 GETs and POSTs | 6 | 0 |
+| nginx, 16,000 GETs and POSTs of 200 kB | 3,274 | 0 |
+
+The last row was another bug. nginx answered without reading the body, and reset the stream. The gateway had
+already told the client to keep its connection, and then closed it. It now reads the rest of the request.
+
+## What remains
+
+A request that cannot be repeated still fails if it reaches a persistent server between the decision to close, for
+example on an idle timeout, and the `close` itself. So does one to a server that stays silent for more than 1 s after
+every response and then closes.
