@@ -79,3 +79,19 @@ changes. Such a segment is now deleted, and its retained part is backfilled.
 
 The same search found a follower that waited forever for a corrupt, unapplied entry that its peers had purged. It now
 aborts too, and gets a checkpoint after recovery. All three findings were stalls after corruption; no seed lost an entry.
+
+## A group with one voter
+
+One flipped bit in a lone controller's open segment emptied the run list and undid the kill switch. Recovery took it for a
+torn write, cut the segment there, and "rejoined" a group with no peers.
+
+| Option | Assessment |
+|---|---|
+| Refuse if an intact record follows the bad one | Misses the last record and any truncation, and a torn batch can have intact later pages. |
+| Refuse if the marker in `/dev/shm` is ahead | Misses everything after a reboot or in a container. Kept for directories of release 0.1. |
+| Write the end index without fsync | After a power loss it trails by up to the writeback interval. |
+| **Sync the end index to a second file before acknowledging** | Chosen. One more fsync per batch, only while the group has one voter. |
+
+Only the chosen one was built. The check reads before recovery writes, so a refused start leaves the files for repair. Whether
+the group has one voter comes from its membership and not from the configuration, which already lists three controllers before
+`controller reconfigure` has added two.

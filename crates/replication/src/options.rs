@@ -42,7 +42,8 @@ pub struct GroupOptions {
     pub scrub_interval: Duration,
     /// Skips waiting for unreachable voters after a reboot. It restores service when one replica is
     /// lost for good and another has rebooted. It is off because it loses acknowledged entries if
-    /// this disk is old or damaged; see `journal/rejoin.md`.
+    /// this disk is old or damaged; see `journal/rejoin.md`. It also lets a group's only voter start
+    /// without the entries that it has lost.
     pub should_trust_disk: bool,
 }
 

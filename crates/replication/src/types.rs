@@ -122,6 +122,10 @@ impl Membership {
         self.voter_sets.iter().any(|voters| voters.contains(&node_id))
     }
 
+    pub fn has_one_voter(&self) -> bool {
+        self.members.keys().filter(|id| self.is_voter(**id)).count() == 1
+    }
+
     /// Returns whether the voters for which `is_included` holds form a quorum.
     pub fn has_quorum(&self, is_included: impl Fn(u64) -> bool) -> bool {
         self.voter_sets

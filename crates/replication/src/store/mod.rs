@@ -6,6 +6,7 @@ mod envelope;
 mod marker;
 mod recovery;
 mod segment;
+mod sole_copy;
 mod tail;
 mod writer;
 

@@ -2,7 +2,7 @@
 //!
 //! Recovery does not try to tell a torn write from corruption. It keeps the intact entries that
 //! follow the checkpoint without a gap; if that loses anything acknowledged, the marker disagrees
-//! or is absent, and the replica rejoins.
+//! or is absent, and the replica rejoins. A group's only voter cannot, and refuses to start.
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,12 +13,13 @@ use parking_lot::Mutex;
 use super::archive::Archive;
 use super::envelope::{Stored, read_value, write_value};
 use super::marker::{Marker, Position};
+use super::sole_copy::{self, AcknowledgedEnd, find_lost_entry};
 use super::tail::Tail;
 use super::writer::Writer;
 use super::{Checkpoint, Store};
 use crate::GroupOptions;
 use crate::disk::{Directory, Disk, File};
-use crate::types::{LogOutline, Vote};
+use crate::types::{LogOutline, Vote, get_end_index};
 
 const VOTE_FILE_NAME: &str = "vote";
 const RETENTION_FILE_NAME: &str = "first-index";
@@ -33,6 +34,14 @@ pub(super) struct Recovered {
 pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::Result<Recovered> {
     let directory = disk.open_directory(&options.name)?;
     let (checkpoint, mut corruption_count) = Checkpoint::read(&*directory)?;
+    let mut marker = Marker::new(disk.open_volatile_directory(), &options.name);
+    let marked_position = marker.read_position();
+    if !options.should_trust_disk {
+        check_sole_copy(&*directory, options, &checkpoint, marked_position)?;
+    }
+    let (file, end_index) =
+        open_value_file(&*directory, sole_copy::FILE_NAME, &mut corruption_count)?;
+    let acknowledged_end = AcknowledgedEnd { file, end_index };
     let (vote_file, mut vote): (_, Vote) =
         open_value_file(&*directory, VOTE_FILE_NAME, &mut corruption_count)?;
     let (retention_file, first_index): (_, u64) =
@@ -41,8 +50,6 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
 
     let outline = verify_entries(&archive, checkpoint.outline.clone());
     let position = Position { term: vote.term, last_id: outline.last_id };
-    let mut marker = Marker::new(disk.open_volatile_directory(), &options.name);
-    let marked_position = marker.read_position();
     let is_current = marked_position
         .is_some_and(|marked| position.term >= marked.term && position.last_id >= marked.last_id);
     if !is_current {
@@ -59,12 +66,10 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
 
     let end_index = outline.end_index();
     if archive.list_segments().last().is_some_and(|range| range.end > end_index) {
-        let message = format!("the entry at index {end_index} is corrupt or missing");
-        if options.initial_members.len() == 1 {
-            let message = format!("{message} and there is no other replica; restore a backup");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        if options.initial_members.len() == 1 && !options.should_trust_disk {
+            return Err(build_loss_error(end_index));
         }
-        tracing::error!("{message}; the entries from there on will be copied from a peer");
+        tracing::error!(end_index, "discarding the entries that follow a corrupt or missing one");
         corruption_count += 1;
     }
     let open_segment = archive.truncate(end_index, open_segment)?;
@@ -93,8 +98,38 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
         startup_corruption_count: corruption_count,
     });
     let backlog = VecDeque::new();
-    let writer = Writer { store, open_segment, vote_file, marker, position, backlog };
+    let writer = Writer { store, open_segment, vote_file, marker, acknowledged_end, position, backlog };
     Ok(Recovered { writer, is_current })
+}
+
+/// Fails, before any file is changed, if this replica was its group's only voter and lacks an
+/// acknowledged entry that is still retained.
+fn check_sole_copy(
+    directory: &dyn Directory,
+    options: &GroupOptions,
+    checkpoint: &Checkpoint,
+    marked_position: Option<Position>,
+) -> io::Result<()> {
+    // A directory without `sole_copy::FILE_NAME` is empty, or comes from release 0.1.
+    let is_sole_member = options.initial_members.len() == 1 && !directory.list_files()?.is_empty();
+    let marked_end_index = marked_position.map_or(0, |position| get_end_index(position.last_id));
+    let stored_end_index = AcknowledgedEnd::read(directory)?;
+    let Some(end_index) = stored_end_index.unwrap_or(is_sole_member.then_some(marked_end_index))
+    else {
+        return Ok(());
+    };
+    let checkpoint_end_index = checkpoint.outline.end_index();
+    let first_index: u64 = read_value(directory, RETENTION_FILE_NAME)?.into_valid().unwrap_or(0);
+    let range = first_index.min(checkpoint_end_index)..end_index.max(checkpoint_end_index);
+    find_lost_entry(directory, range)?.map_or(Ok(()), |index| Err(build_loss_error(index)))
+}
+
+fn build_loss_error(index: u64) -> io::Error {
+    let message = format!(
+        "the committed entry at index {index} is corrupt or missing, and there is no other replica; \
+         restore a backup, or accept the loss by starting this node with --trust-disk"
+    );
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
 /// Extends `outline` with the intact entries that follow it.

@@ -10,6 +10,7 @@ use super::Store;
 use super::envelope::write_value;
 use super::marker::{Marker, Position};
 use super::segment::{SegmentBuilder, get_record_bytes};
+use super::sole_copy::AcknowledgedEnd;
 use crate::disk::{File, is_out_of_space, run_job};
 use crate::types::{Entry, LogId, Vote, get_end_index};
 
@@ -38,6 +39,7 @@ pub(super) struct Writer {
     pub open_segment: Option<SegmentBuilder>,
     pub vote_file: Arc<dyn File>,
     pub marker: Marker,
+    pub acknowledged_end: AcknowledgedEnd,
     pub position: Position,
     pub backlog: VecDeque<Request>,
 }
@@ -86,9 +88,17 @@ impl Writer {
                 Operation::EnableMarker => self.marker.enable(self.position),
                 Operation::Barrier => {}
             }
-            self.marker.update(self.position);
+            self.publish_position()?;
             self.backlog.drain(..request_count).for_each(|(_, on_durable)| on_durable());
         }
+    }
+
+    /// Records `position` where recovery can compare it with the segments.
+    fn publish_position(&mut self) -> io::Result<()> {
+        self.marker.update(self.position);
+        let is_sole_voter = (self.store.tail.lock().outline.membership())
+            .is_some_and(|(_, membership)| membership.has_one_voter());
+        self.acknowledged_end.update(is_sole_voter.then(|| get_end_index(self.position.last_id)))
     }
 
     /// Writes and syncs the appends at the front of the backlog, and returns how many they are.
@@ -133,7 +143,7 @@ impl Writer {
 
     fn truncate_after(&mut self, last_id: Option<LogId>) -> io::Result<()> {
         self.position.last_id = last_id;
-        self.marker.update(self.position);
+        self.publish_position()?;
         let end_index = get_end_index(last_id);
         let archive = &self.store.archive;
         let get_stored_end = || archive.list_segments().last().map_or(0, |range| range.end);

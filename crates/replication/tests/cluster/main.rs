@@ -3,6 +3,7 @@
 mod harness;
 #[path = "../support/history.rs"]
 mod history;
+mod sole_replica;
 
 use std::fs;
 use std::path::Path;

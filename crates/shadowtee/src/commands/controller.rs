@@ -29,8 +29,8 @@ pub struct Arguments {
     /// The node's [controller.NAME] section.
     #[arg(long, required = true)]
     name: Option<String>,
-    /// Rejoins after a reboot without waiting for a controller that is lost for good. If this node's
-    /// disk is old or damaged, the latest changes of settings and runs can be lost.
+    /// Starts without waiting for a controller that is lost for good, or as the only one despite
+    /// corruption. If this node's disk is old or damaged, settings and runs can be lost.
     #[arg(long)]
     trust_disk: bool,
     #[command(subcommand)]

@@ -17,8 +17,8 @@ pub struct Arguments {
     /// The node's [log.NAME] section.
     #[arg(long)]
     name: String,
-    /// Rejoins after a reboot without waiting for a replica that is lost for good. If this node's
-    /// disk is old or damaged, saved captures can be lost.
+    /// Starts without waiting for a replica that is lost for good, or as the only replica despite
+    /// corruption. If this node's disk is old or damaged, saved captures can be lost.
     #[arg(long)]
     trust_disk: bool,
 }
