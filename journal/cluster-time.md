@@ -85,3 +85,30 @@ paused or loses its quorum without being replaced, and frequent elections would 
 altogether. Instead each tick credits at most 250 ms of *available time*, and a timestamp closes after
 one lag of that. This is one rule for every kind of outage, and it always makes progress. Fencing is
 measured against the closed timestamp, so an outage of the log writes off no gateway either.
+
+That rule did not cover one agent's outage. Now a shard closes no further than half a lag before the oldest `complete_through`
+of its producers, for at most `max_closing_delay`. Stopping at `complete_through` itself would lose a response whose body was in
+transfer, and a whole lag would delay closing without any fault. A longer `closing_lag` would delay every verdict, always.
+
+| At 480 requests/s on two hosts, one run each | Dropped before | After |
+|---|---|---|
+| One host is cut off for 20 s | 2,408 of 31,304 | 0 |
+| One agent is paused for 15 s | 1,252 of 28,920 | 0 |
+
+## A reboot of every log host
+
+The new timeline refused what the agents had queued: 7,748 of 28,850 copies for 15 s of downtime. Converting queued timestamps
+needs the offset between the timelines, which each agent knows only within its own error, and a rewrite of masked records. Accepting
+two timelines at once has no order between them. Instead the log asks nobody and listens: an agent whose estimate is stale
+offers it, in three calls, to each node that has no clock. The timeline continues, as after any handover, and none was dropped.
+An offer is refused if it is before the last tick or more than an hour ahead of the wall clocks, since retention follows it.
+
+## Without shard 0
+
+After 250 s without shard 0, every agent's bound passed 50 ms: 23,540 of 165,720 copies were dropped in an outage of 300 s.
+A clock for each shard would remove the dependency, since only a session's requests need an order. It was not built, because runs
+and snapshots need one time across shards. Now the leader of the lowest shard that has one takes over after about 6 s. None was dropped.
+
+It cannot know that shard 0's leader is dead and not cut off. So agents look for a second reference every fifth measurement, and
+widen their bound to cover both. A margin of 3 ms in the handover covers the drift until then. That case has a unit test, and has
+not been run on a partitioned network.

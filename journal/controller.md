@@ -57,3 +57,17 @@ acknowledged index stays valid: it was reported only 10,000 entries later, which
 minutes, and a dead controller never. The leader also cannot see a follower's backfill. So `status` now
 asks every node, and then the members that the answers name, because the controller's own file may
 predate a replacement. A paused node delays it by 2 s.
+
+## One list of problems
+
+`status` knew only silent nodes and failed partitions. A snapshot node in a crash loop had no heartbeat at all, a sandbox that
+never started stayed `starting`, and `up` printed `Ready` before any sandbox existed. A report from each component covers only the
+failures that someone thought of. So the controller also watches the outcome: cursors that have work and do not move, and counters in
+which everything is dropped. The heartbeats then only supply the cause. `up` keeps running when its run has a problem, because its
+gateways may serve users.
+
+## The kill switch
+
+`apply` read the settings, merged the kill switch and wrote them back, so a concurrent `apply --disable` could be undone. So could
+`apply --sample-ratio`. A compare-and-swap on the version would need a retry loop in each client. The command now carries the change,
+and the state machine merges it.

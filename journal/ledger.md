@@ -45,6 +45,35 @@ looser. Now the agent applies its renewal at once. The ledger loses nothing by t
 outage, its count of `no_lease` drops was lost too, so the same requests are uncounted either way. And every
 append carries the newest report, so no saved record is outside a committed lease.
 
+## Requests that were in no counter
+
+A gateway that started and ended without an agent served 600 requests, the ledger had none of them, and `ledger` exited
+with 0. The same held for requests past the lease of a host that was cut off and then lost.
+
+| Option | Assessment |
+|---|---|
+| Map the counters from a file | Exact after `kill -9`. But writeback write-protects the page, and the request thread's fault can wait for the file system's journal. |
+| Map them from `/dev/shm` | Exact and never waits, but containers do not share it, and a reboot clears it. |
+| Enforce only committed leases again | Drops copies in every outage over 20 s, and the count of those drops dies with the host too. |
+| **The tee's background thread writes a file every 50 ms, and at its exit** | Chosen. Exact after a normal exit. A kill adds a bound. |
+
+Only the chosen one was built. The file was first put beside the socket. That was wrong: only the agent may write there,
+since whoever can replace the socket receives unmasked traffic. It now has its own directory.
+
+A host that is destroyed takes the file with it, and the log cannot know when it stopped serving. So each shard measures
+every producer's rate. The bound grows to cover the time until a successor appears, and without one `ledger` fails once that
+rate would have used up the lease. Failing for every lost host was rejected, since the lease does bound a short silence.
+
+The same rate gives the estimate. With two hosts at 240 requests/s each, a lost host cost 28 copies. The bound was 16,260, which
+the gate had taken for traffic, and the estimate 122. It is a whole flush interval, twice the expected loss, on purpose.
+
+## Which run a drop belongs to
+
+A run counted the drops that were *counted* until one closing lag after its end. After a pause of the log, 846 were
+counted later. Each sample of the controller's drop history now also has the earliest time at which its new drops can have
+happened: the previous `complete_through` of the producers whose counts changed. Timestamps on the drops themselves would be
+exact, but the tee has only counters. A test that pauses an agent across a run's end got none of 20 drops before.
+
 ## Growth
 
 The first version kept every producer forever. At one deployment a day on 300 gateways, that is 110,000

@@ -28,6 +28,11 @@ That missed a restart. The new agent runs while it waits for its settings and cl
 after an outage of 11 s at 30 requests/s it shed sessions for 23 s. The age was also capped, so an old backlog that
 was draining did not seem to fall. Now only a rise while the agent drains counts.
 
+It also missed the end of an outage. A dead shard's queue is no pressure, so when the shard answered again the pressure
+jumped from 0 to 0.8, which looked like a rise. After 90 s without the log at 4,000 requests/s, the agent shed 19,109 and 27,049 copies
+over 15.8 and 18.1 s in two runs. Now a shard's return restarts the comparison, and below a pressure of 0.1 the share recovers
+ten times as fast. Steady overload holds the pressure above 0.3, so that cannot oscillate. With both changes none was shed.
+
 ## One threshold for each shard
 
 The controller above also took the slowest shard's queueing delay as pressure. On 24 saturated log nodes the

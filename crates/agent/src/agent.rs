@@ -17,10 +17,13 @@ use shadowtee_config::{Config, SessionKey, StorageConfig};
 use shadowtee_log::{ActiveDictionary, LogClient};
 use shadowtee_masking::{Key, KeyError, Policy};
 use shadowtee_rpc::{CredentialsError, Role, Transport};
-use shadowtee_tee::{SWAP_REMEDY, ShedController, TeeListener, TeeReader, read_monotonic_clock};
+use shadowtee_tee::{
+    CounterFile, SWAP_REMEDY, ShedController, TeeListener, TeeReader, read_monotonic_clock,
+};
 
 use crate::control::Control;
 use crate::encoder::Encoder;
+use crate::exited_tees::report_exit;
 use crate::gateways::GatewayTracker;
 use crate::large::LargeCaptureThread;
 use crate::producer::{Append, AppendResult, Producer};
@@ -38,7 +41,9 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// After this long, an append is rebuilt with the newest report.
-const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each report of an exited tee keeps a file open.
+const MAX_EXIT_REPORT_COUNT: usize = 64;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An agent cannot start or continue.
@@ -72,6 +77,7 @@ pub enum AgentError {
 enum Event {
     Append(ProducerId, AppendResult),
     Dictionary(Option<Bytes>, Timestamp),
+    ExitReported,
 }
 
 /// One host's agent.
@@ -83,6 +89,9 @@ pub struct Agent {
     control: Control,
     gateways: GatewayTracker,
     listener: TeeListener,
+    socket_path: PathBuf,
+    /// The reports of exited tees that are in `events`.
+    exit_report_count: usize,
     producers: BTreeMap<ProducerId, Producer>,
     /// Tees whose state this agent cannot continue, and why.
     refused_tees: Vec<(TeeReader, String)>,
@@ -92,6 +101,8 @@ pub struct Agent {
     /// The dictionary that is in use or being fetched.
     dictionary_id: Option<DictionaryId>,
     shed_controller: ShedController,
+    /// The sum over the producers at the last drain.
+    answering_shard_count: usize,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
     poll_interval: Duration,
     flushed_at: Instant,
@@ -133,6 +144,8 @@ impl Agent {
             .map_err(AgentError::ControlThread)?,
             gateways,
             listener,
+            socket_path: config.get_agent_socket(name),
+            exit_report_count: 0,
             producers: BTreeMap::new(),
             refused_tees: Vec::new(),
             settings: None,
@@ -140,6 +153,7 @@ impl Agent {
             policy_error: None,
             dictionary_id: None,
             shed_controller: ShedController::default(),
+            answering_shard_count: 0,
             events: FuturesUnordered::new(),
             poll_interval: MIN_POLL_INTERVAL,
             flushed_at: Instant::now(),
@@ -178,6 +192,7 @@ impl Agent {
             if published_at.elapsed() >= HEARTBEAT_INTERVAL {
                 published_at = Instant::now();
                 self.publish_heartbeat();
+                self.report_exited_tees();
             }
             if is_stopping
                 && !interval.is_zero()
@@ -264,6 +279,25 @@ impl Agent {
         }
     }
 
+    fn report_exited_tees(&mut self) {
+        let files = CounterFile::list(&self.socket_path).into_iter().filter_map(CounterFile::claim);
+        let files: Vec<_> = files.take(MAX_EXIT_REPORT_COUNT - self.exit_report_count).collect();
+        // A tee that connected before it exited has left its shared memory in the socket.
+        self.accept_tees();
+        for file in files {
+            if !self.producers.contains_key(&file.record.producer) {
+                let report = report_exit(
+                    self.log.clone(),
+                    self.name.clone(),
+                    self.socket_path.clone(),
+                    file,
+                );
+                self.events.push(report.map(|()| Event::ExitReported).boxed());
+                self.exit_report_count += 1;
+            }
+        }
+    }
+
     /// Drains each tee once, and returns how long to wait before the next time.
     fn drain_tees(&mut self, large_thread: &LargeCaptureThread) -> Duration {
         let clock = *self.control.clock.borrow();
@@ -283,6 +317,12 @@ impl Agent {
             }
         }
         let now = Instant::now();
+        // The backlog of an outage starts to count as pressure when its shard answers again.
+        let counts = self.producers.values().map(|producer| producer.count_answering_shards(now));
+        let previous_count = std::mem::replace(&mut self.answering_shard_count, counts.sum());
+        if self.answering_shard_count > previous_count {
+            self.shed_controller.forget_pressure();
+        }
         let pressures = self.producers.values().map(|producer| producer.get_pressure(now));
         let keep_ratio = self.shed_controller.update(now, pressures.fold(0.0, f64::max));
         self.producers.values().for_each(|producer| producer.set_keep_ratio(keep_ratio));
@@ -313,7 +353,9 @@ impl Agent {
             (false, false) => Occasion::Poll,
         };
         let fingerprint = self.get_fingerprint();
-        self.producers.retain(|_, producer| !producer.is_complete());
+        for (id, _) in self.producers.extract_if(.., |_, producer| producer.is_complete()) {
+            CounterFile::remove(&self.socket_path, id);
+        }
         for producer in self.producers.values_mut() {
             producer.update_report(&self.name, fingerprint, now, occasion);
             let shards = self.log.shard_map().shards();
@@ -331,11 +373,16 @@ impl Agent {
                 }
                 let Some(producer) = self.producers.get_mut(&id) else { return };
                 let (now, has_succeeded) = (Instant::now(), result.reply.is_ok());
+                let was_reset = producer.was_reset();
                 producer.finish_append(result, now);
+                if producer.was_reset() && !was_reset {
+                    CounterFile::remove(&self.socket_path, id);
+                }
                 if has_succeeded && let Some(append) = producer.start_append(shard, now, false) {
                     self.events.push(send_append(&self.log, append));
                 }
             }
+            Event::ExitReported => self.exit_report_count -= 1,
             Event::Dictionary(dictionary, expires_at) => match (&mut self.encoder, dictionary) {
                 (Some(encoder), Some(dictionary)) => encoder.set_dictionary(dictionary, expires_at),
                 _ => self.dictionary_id = None,
@@ -368,7 +415,7 @@ impl Agent {
             )
         }));
         if !self.is_clock_synchronized() {
-            problems.push("its clock is not synchronized with the leader of log shard 0".into());
+            problems.push("its clock is not synchronized with the log".into());
         }
         problems
             .extend(self.producers.values().find_map(Producer::get_append_error).map(Into::into));
@@ -385,7 +432,9 @@ impl Agent {
         let fields =
             self.encoder.as_ref().map(|encoder| encoder.masker().get_unclassified_fields());
         let fields = fields.unwrap_or_default();
+        let incarnation = self.control.heartbeat.borrow().incarnation;
         self.control.heartbeat.send_replace(AgentHeartbeat {
+            incarnation,
             name: self.name.clone(),
             settings_version: self.settings.as_ref().map_or(0, |(version, _)| *version),
             fingerprint: self.get_fingerprint(),

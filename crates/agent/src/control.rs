@@ -13,14 +13,10 @@ use shadowtee_log::{ClockEstimate, LogClient};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::clock::follow_cluster_time;
 use crate::downtime::track_downtime;
 use crate::gateways::GatewayReporter;
 
-const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// The estimate is saved after each of this many measurements, and then after every this many.
-const CLOCK_SAVE_INTERVAL: u64 = 5;
-const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
-const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Unchanged unclassified fields are sent again after this many heartbeats.
 const FIELD_REPEAT_INTERVAL: u64 = 60;
 /// A restarted agent waits this long for the controller before it uses its cached settings.
@@ -52,8 +48,11 @@ impl Control {
         let (cache_path, clock_path) = (directory.join("settings.json"), directory.join("clock"));
         let (settings_sender, settings) = watch::channel(None);
         let (clock_sender, clock) = watch::channel(None);
-        let (heartbeat, heartbeat_receiver) =
-            watch::channel(AgentHeartbeat { name: name.into(), ..AgentHeartbeat::default() });
+        let (heartbeat, heartbeat_receiver) = watch::channel(AgentHeartbeat {
+            name: name.into(),
+            incarnation: rand::random(),
+            ..AgentHeartbeat::default()
+        });
         let (running_path, has_resumed_gateway) = (directory.join("running"), Arc::default());
         let control = Self {
             settings,
@@ -61,7 +60,6 @@ impl Control {
             heartbeat,
             has_resumed_gateway: Arc::clone(&has_resumed_gateway),
         };
-        let log = log.with_timeout(CLOCK_TIMEOUT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("control".into()).spawn(move || {
             runtime.block_on(async {
@@ -73,41 +71,12 @@ impl Control {
                     _ = follow_settings => {}
                     () = gateway_reporter.report_gateways(&controller) => {}
                     () = track_downtime(log.clone(), &running_path, &has_resumed_gateway) => {}
-                    () = measure_clock(log, &clock_sender, &clock_path, max_clock_wait) => {}
+                    () = follow_cluster_time(&log, &clock_sender, &clock_path, max_clock_wait) => {}
                     () = clock_sender.closed() => {}
                 }
             });
         })?;
         Ok(control)
-    }
-}
-
-/// A restarted agent continues from the estimate in `path`, so that the captures which waited in
-/// the rings are stamped like those before them.
-async fn measure_clock(
-    log: LogClient,
-    clock: &watch::Sender<Option<ClockEstimate>>,
-    path: &Path,
-    max_first_duration: Duration,
-) {
-    let (mut estimate, mut success_count) = (ClockEstimate::load(path), 0_u64);
-    loop {
-        let result = log.measure_clock(estimate, max_first_duration).await;
-        estimate = result.as_ref().ok().copied().or(estimate);
-        clock.send_replace(estimate);
-        match result {
-            Ok(estimate) => {
-                if success_count < CLOCK_SAVE_INTERVAL || success_count % CLOCK_SAVE_INTERVAL == 0 {
-                    estimate.save(path).await;
-                }
-                success_count += 1;
-                sleep(CLOCK_INTERVAL).await;
-            }
-            Err(error) => {
-                tracing::debug!(%error, "cannot measure the clock");
-                sleep(CLOCK_RETRY_DELAY).await;
-            }
-        }
     }
 }
 

@@ -12,6 +12,8 @@ use shadowtee_capture::ShardId;
 use shadowtee_log::{AppendHeader, LogClient};
 use tokio::time::sleep;
 
+use crate::agent::APPEND_TIMEOUT;
+
 /// A running tee connects within 50 ms.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -20,6 +22,7 @@ const TOUCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Reports the time since `path` was last modified, unless a gateway was running throughout, and
 /// then keeps `path` current. Never returns.
 pub(crate) async fn track_downtime(log: LogClient, path: &Path, has_resumed_gateway: &AtomicBool) {
+    let log = log.with_timeout(APPEND_TIMEOUT);
     if let Ok(stopped_at) = path.metadata().and_then(|metadata| metadata.modified()) {
         sleep(RECONNECTION_TIMEOUT).await;
         if !has_resumed_gateway.load(Relaxed) {

@@ -5,9 +5,11 @@
 //! for every request exactly once.
 
 mod agent;
+mod clock;
 mod control;
 mod downtime;
 mod encoder;
+mod exited_tees;
 mod gateways;
 mod hardening;
 mod large;

@@ -111,6 +111,11 @@ impl Producer {
         self.outbox.state.get_producer_id(self.reader.producer())
     }
 
+    /// Whether the tee's counters include requests that belong to a log that was removed.
+    pub fn was_reset(&self) -> bool {
+        self.outbox.state.was_reset()
+    }
+
     /// Masks and queues some captures in one commit. Returns whether more are waiting.
     pub fn drain(
         &mut self,
@@ -325,6 +330,10 @@ impl Producer {
         } else if let Some(version) = result.report_version {
             sender.reported_version = version;
         }
+    }
+
+    pub fn count_answering_shards(&self, now: Instant) -> usize {
+        self.senders.iter().filter(|sender| sender.shedder.is_shard_up(now)).count()
     }
 
     /// Returns how close the ring or the queues' shared memory is to losing copies, which begins at 1.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, DropReason, MonotonicTime, ProducerId, Timestamp};
-use shadowtee_log::{ClockEstimate, ProducerReport, SessionGap};
+use shadowtee_log::{ClockEstimate, MIN_LEASE_SIZE, ProducerReport, SessionGap};
 use shadowtee_tee::{Cursor, TeeCounters};
 
 use crate::encoder::EncodeError;
@@ -13,13 +13,11 @@ use crate::encoder::EncodeError;
 const MAX_ROUTE_COUNT: usize = 64;
 const MAX_ROUTE_BYTES: usize = 200;
 const OTHER_ROUTES: &str = "(other)";
-/// Changed counters are reported with the first flush after this long.
+/// Changed counters are reported with the first flush after this long, and drops with the next one.
 const REPORT_INTERVAL: Duration = Duration::from_millis(900);
 /// A lease covers this long at the current rate. It bounds `gateway_lost`, and how long a tee keeps
 /// copying without its agent.
 const LEASE_DURATION: Duration = Duration::from_secs(20);
-/// Covers a burst from idle until the next renewal.
-const MIN_LEASE_SIZE: u64 = 16_384;
 /// A rate is measured over at least this long.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -88,6 +86,10 @@ impl Accounts {
             baseline,
             ..Self::default()
         };
+    }
+
+    pub fn was_reset(&self) -> bool {
+        self.reset_count > 0
     }
 
     /// Returns the identity under which the log knows `tee`.
@@ -203,7 +205,7 @@ impl Reporter {
         let is_flush = occasion != Occasion::Poll;
         let is_change_due = occasion == Occasion::Shutdown
             || current.is_final
-            || (is_flush && elapsed >= REPORT_INTERVAL);
+            || (is_flush && (elapsed >= REPORT_INTERVAL || current.dropped != self.latest.dropped));
         let is_first = self.latest.version == 0;
         let is_due = is_first
             || is_lease_low

@@ -73,7 +73,7 @@ define_reasons! {
         LogFull = "log_full",
         /// The capture reached the log after its timestamp had closed.
         Late = "late",
-        /// The gateway's host was lost. This count is an upper bound.
+        /// The gateway's host, or its tee together with its agent, was lost.
         GatewayLost = "gateway_lost",
         /// Retention purged the capture before it was replayed.
         RetentionExpired = "retention_expired",

@@ -81,15 +81,32 @@ impl ControllerClient {
         .await
     }
 
+    /// Reports the snapshot node's health.
+    pub async fn send_snapshot_heartbeat(
+        &self,
+        heartbeat: SnapshotHeartbeat,
+    ) -> Result<(), ControllerError> {
+        self.call_within(
+            protocol::SNAPSHOT_HEARTBEAT,
+            heartbeat,
+            HEARTBEAT_ATTEMPT_TIMEOUT,
+            HEARTBEAT_CALL_TIMEOUT,
+        )
+        .await
+    }
+
     /// Returns the active settings, or `None` before the first `shadowtee apply`.
     pub async fn get_settings(&self) -> Result<Option<Settings>, ControllerError> {
         self.call(protocol::GET_SETTINGS, ()).await
     }
 
-    /// Activates `settings`, and returns their version once every shard accepts their fingerprint.
+    /// Applies `change`, and returns the active settings once every shard accepts their fingerprint.
     /// A new fingerprint is refused while a run needs the old one.
-    pub async fn apply_settings(&self, settings: Settings) -> Result<u64, ControllerError> {
-        self.call(protocol::APPLY_SETTINGS, settings).await
+    pub async fn change_settings(
+        &self,
+        change: SettingsChange,
+    ) -> Result<VersionedSettings, ControllerError> {
+        self.call(protocol::CHANGE_SETTINGS, change).await
     }
 
     /// Registers a complete snapshot. Refused unless it has the active fingerprint.

@@ -17,6 +17,9 @@ pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct AgentHeartbeat {
     /// The node's name.
     pub name: String,
+    /// Chosen at random when the process starts.
+    #[serde(default)]
+    pub incarnation: u64,
     /// The version of the settings that the agent has applied, or 0.
     pub settings_version: u64,
     /// The fingerprint that the agent computed from those settings and its key.
@@ -29,6 +32,33 @@ pub struct AgentHeartbeat {
     /// change, and now and then for a new leader.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unclassified_fields: Vec<String>,
+}
+
+/// The snapshot node's report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotHeartbeat {
+    /// Chosen at random when the process starts.
+    pub incarnation: u64,
+    /// What the process is doing.
+    pub state: SnapshotState,
+}
+
+/// The stage of a snapshot node's process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotState {
+    /// It is running.
+    Running {
+        /// Why its last step failed.
+        problem: Option<String>,
+    },
+    /// It is exiting because of an error.
+    Failed {
+        /// The error.
+        error: String,
+    },
+    /// It is exiting because it was told to.
+    Stopped,
 }
 
 /// Settings that are newer than an agent's.

@@ -18,5 +18,5 @@ pub use heartbeat::*;
 pub use replicas::*;
 pub use report::{ReportLedger, RunReport};
 pub use run::*;
-pub use settings::{ActivePolicy, Settings};
+pub use settings::{ActivePolicy, Settings, SettingsChange};
 pub use status::*;

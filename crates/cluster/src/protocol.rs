@@ -44,12 +44,15 @@ pub const REPORT_GATEWAYS: ControllerMethod<Vec<ProducerId>, bool> =
 /// See [`ControllerClient::send_worker_heartbeat`].
 pub const WORKER_HEARTBEAT: ControllerMethod<WorkerHeartbeat, WorkerPlan> =
     declare("controller.worker_heartbeat", &[Worker]);
+/// See [`ControllerClient::send_snapshot_heartbeat`].
+pub const SNAPSHOT_HEARTBEAT: ControllerMethod<SnapshotHeartbeat, ()> =
+    declare("controller.snapshot_heartbeat", &[Admin]);
 /// See [`ControllerClient::get_settings`].
 pub const GET_SETTINGS: ControllerMethod<(), Option<Settings>> =
     declare("controller.get_settings", &[Admin, Worker]);
-/// See [`ControllerClient::apply_settings`].
-pub const APPLY_SETTINGS: ControllerMethod<Settings, u64> =
-    declare("controller.apply_settings", &[Admin]);
+/// See [`ControllerClient::change_settings`].
+pub const CHANGE_SETTINGS: ControllerMethod<SettingsChange, VersionedSettings> =
+    declare("controller.change_settings", &[Admin]);
 /// See [`ControllerClient::add_generation`].
 pub const ADD_GENERATION: ControllerMethod<Generation, GenerationId> =
     declare("controller.add_generation", &[Admin]);

@@ -27,6 +27,9 @@ pub struct RunReport {
     /// The fields that agents have seen under the run's policy, and that no rule selects.
     #[serde(default)]
     pub unclassified_fields: Vec<String>,
+    /// While the run is running, the cluster's problems except those of other runs.
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 impl RunReport {
@@ -40,7 +43,7 @@ impl RunReport {
 /// The two ledgers joined for one run: `copied = compared + dropped + pending + in_flight`.
 ///
 /// A request that was dropped before saving has no timestamp. It belongs to the run if it was
-/// counted between the run's start and one closing lag after its end.
+/// counted after the run's start, and its agent had not reported past the run's end before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportLedger {
     /// `saved`, `in_flight`, and the requests dropped before saving.
@@ -53,8 +56,11 @@ pub struct ReportLedger {
     pub pending: u64,
     /// Copied and not yet saved. Zero once the run's range has closed.
     pub in_flight: u64,
-    /// Dropped before or after saving.
+    /// Dropped before or after saving. `gateway_lost` is an estimate.
     pub dropped: DropCounts,
+    /// The upper bound on `gateway_lost`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_lost_bound: Option<u64>,
 }
 
 impl ReportLedger {
@@ -69,6 +75,7 @@ impl ReportLedger {
             pending: run.pending,
             in_flight,
             dropped,
+            gateway_lost_bound: None,
         }
     }
 

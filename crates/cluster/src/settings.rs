@@ -21,3 +21,39 @@ pub struct Settings {
     /// What the tees copy.
     pub capture: CaptureConfig,
 }
+
+/// A change that the controller applies to the settings that are active when it commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SettingsChange {
+    /// Replaces the settings. It can turn the kill switch on, but not off.
+    Replace(Box<Settings>),
+    /// Sets only the given keys of `[capture]`.
+    Adjust {
+        /// False turns the kill switch on.
+        enabled: Option<bool>,
+        /// The share of sessions to copy.
+        sample_ratio: Option<f64>,
+    },
+}
+
+impl SettingsChange {
+    /// Returns the settings that follow `active`.
+    pub fn apply_to(&self, active: Option<&Settings>) -> Result<Settings, String> {
+        match self {
+            Self::Replace(settings) => {
+                let mut settings = Settings::clone(settings);
+                settings.capture.enabled &= active.is_none_or(|active| active.capture.enabled);
+                Ok(settings)
+            }
+            Self::Adjust { enabled, sample_ratio } => {
+                let mut settings = (active.cloned())
+                    .ok_or("no settings are active yet: use `shadowtee apply` without options")?;
+                let capture = &mut settings.capture;
+                capture.enabled = enabled.unwrap_or(capture.enabled);
+                capture.sample_ratio = sample_ratio.unwrap_or(capture.sample_ratio);
+                Ok(settings)
+            }
+        }
+    }
+}

@@ -37,7 +37,7 @@ pub struct ClusterStatus {
     pub masking_drops: BTreeMap<String, DropCounts>,
     /// Everything that is wrong, one sentence each, starting with the node or shard concerned.
     pub problems: Vec<String>,
-    /// The `problems` that concern a node or a shard, and not one run.
+    /// The `problems` that concern an agent, a worker, a controller or the log.
     pub node_problems: Vec<String>,
 }
 

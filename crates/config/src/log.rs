@@ -44,6 +44,10 @@ pub struct StorageConfig {
     /// transfer plus a leader election and a retry.
     #[serde(with = "humantime_serde")]
     pub closing_lag: Duration,
+    /// How much longer than `closing_lag` a shard waits for an agent that is silent or behind. Verdicts
+    /// wait as long. A value above `producer_timeout` acts like that.
+    #[serde(with = "humantime_serde")]
+    pub max_closing_delay: Duration,
     /// Captures older than this are purged.
     #[serde(with = "humantime_serde")]
     pub retention_age: Duration,
@@ -87,6 +91,7 @@ impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             closing_lag: Duration::from_secs(10),
+            max_closing_delay: Duration::from_secs(30),
             retention_age: Duration::from_hours(8 * 24),
             retention_bytes: ByteSize::gib(100),
             producer_timeout: Duration::from_secs(30),

@@ -2,12 +2,15 @@
 //!
 //! It is on no per-request path. Agents, workers and the log keep working while it is down.
 
+mod drop_times;
 mod health;
 mod methods;
 mod placement;
+mod progress;
 mod reconcile;
 mod registry;
 mod report;
+mod restarts;
 mod state;
 
 use std::sync::Arc;
@@ -23,6 +26,8 @@ use shadowtee_replication::{Group, GroupOptions, Node};
 use shadowtee_rpc::{Router, Status, Transport};
 use tokio::sync::Notify;
 
+use crate::drop_times::DropTimes;
+use crate::progress::ProgressMonitor;
 use crate::registry::Registry;
 use crate::state::{Command, State};
 
@@ -47,6 +52,9 @@ struct Controller {
     log: LogClient,
     transport: Transport,
     registry: Mutex<Registry>,
+    /// Locked after `registry`.
+    progress: Mutex<ProgressMonitor>,
+    drop_times: Mutex<DropTimes>,
     /// Wakes the reconciler after a change of the metadata.
     changed: Notify,
 }
@@ -76,6 +84,8 @@ pub async fn run(
         group,
         transport: transport.clone(),
         registry: Mutex::default(),
+        progress: Mutex::default(),
+        drop_times: Mutex::default(),
         changed: Notify::new(),
     });
 

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use shadowtee_capture::{GenerationId, RunId};
 use shadowtee_cluster::protocol::{self, ControllerMethod, Json};
 use shadowtee_cluster::{
-    AgentHeartbeat, AuditEntry, Generation, Run, RunChange, RunRequest, Settings,
-    VersionedSettings, WorkerHeartbeat, WorkerPlan,
+    AgentHeartbeat, AuditEntry, Generation, Run, RunChange, RunRequest, SettingsChange,
+    SnapshotHeartbeat, VersionedSettings, WorkerHeartbeat, WorkerPlan,
 };
 use shadowtee_rpc::{Caller, Router, Status};
 
@@ -17,7 +17,7 @@ use crate::Controller;
 use crate::report::find_earliest_cursor;
 use crate::state::{Command, NewRun, State};
 
-/// How long `apply_settings` waits for every shard before it asks the caller to retry.
+/// How long `change_settings` waits for every shard before it asks the caller to retry.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One call on the leader.
@@ -30,7 +30,8 @@ pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     let mut methods = Methods { router, controller };
     methods.add(protocol::AGENT_HEARTBEAT, Call::handle_agent_heartbeat);
     methods.add(protocol::WORKER_HEARTBEAT, Call::handle_worker_heartbeat);
-    methods.add(protocol::APPLY_SETTINGS, Call::apply_settings);
+    methods.add(protocol::SNAPSHOT_HEARTBEAT, Call::handle_snapshot_heartbeat);
+    methods.add(protocol::CHANGE_SETTINGS, Call::change_settings);
     methods.add(protocol::ADD_GENERATION, Call::add_generation);
     methods.add(protocol::REMOVE_GENERATION, Call::remove_generation);
     methods.add(protocol::START_RUN, Call::start_run);
@@ -134,49 +135,46 @@ impl Call {
         self.controller.read_state(build_plan).await
     }
 
-    async fn apply_settings(self, settings: Settings) -> Result<u64, Status> {
+    async fn handle_snapshot_heartbeat(self, heartbeat: SnapshotHeartbeat) -> Result<(), Status> {
+        self.controller.registry.lock().record_snapshot_node(heartbeat, Instant::now());
+        Ok(())
+    }
+
+    async fn change_settings(self, change: SettingsChange) -> Result<VersionedSettings, Status> {
         let controller = &self.controller;
-        let version = match controller.read_state(|state| state.settings.clone()).await? {
-            Some(active) if active.settings == settings => active.version,
-            active => {
-                // The kill switch must work while the log is down, so only a new fingerprint reads it.
-                let fingerprint = settings.policy.fingerprint;
-                let has_fingerprint =
-                    active.is_some_and(|active| active.settings.policy.fingerprint == fingerprint);
-                let shards = if has_fingerprint {
-                    Vec::new()
-                } else {
-                    controller.read_every_shard().await?
-                };
-                let closed_timestamp =
-                    shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
-                let log_version = shards
-                    .iter()
-                    .filter_map(|shard| Some(shard.active_fingerprint?.version))
-                    .max()
-                    .unwrap_or(0);
-                let action = format!(
-                    "applied fingerprint {fingerprint}, enabled = {}, sample_ratio = {}",
-                    settings.capture.enabled, settings.capture.sample_ratio
-                );
-                self.propose_audited(
-                    action,
-                    Command::ApplySettings { settings, closed_timestamp, log_version },
-                )
-                .await?
-            }
-        };
+        let active = controller.read_state(|state| state.settings.clone()).await?;
+        let active = active.map(|active| active.settings);
+        // The state machine applies `change` again, to the settings that are active by then.
+        let expected = change.apply_to(active.as_ref()).map_err(Status::Rejected)?;
+        if active.as_ref() != Some(&expected) {
+            // The kill switch must work while the log is down, so only a new fingerprint reads it.
+            let fingerprint = expected.policy.fingerprint;
+            let shards = match active.is_some_and(|it| it.policy.fingerprint == fingerprint) {
+                true => Vec::new(),
+                false => controller.read_every_shard().await?,
+            };
+            let closed_timestamp =
+                shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
+            let versions =
+                shards.iter().filter_map(|shard| Some(shard.active_fingerprint?.version));
+            let log_version = versions.max().unwrap_or(0);
+            let action = format!(
+                "applied fingerprint {fingerprint}, enabled = {}, sample_ratio = {}",
+                expected.capture.enabled, expected.capture.sample_ratio
+            );
+            let command = Command::ChangeSettings { change, closed_timestamp, log_version };
+            self.propose_audited(action, command).await?;
+        }
 
         let mut applied = controller.group.watch_applied_end_index();
         let confirmation = async {
             while !controller.group.read_state(State::is_policy_confirmed) {
                 applied.changed().await.ok()?;
             }
-            Some(version)
+            controller.group.read_state(|state| state.settings.clone())
         };
-        let confirmed_version =
-            tokio::time::timeout(ACTIVATION_TIMEOUT, confirmation).await.ok().flatten();
-        confirmed_version.ok_or_else(|| {
+        let confirmed = tokio::time::timeout(ACTIVATION_TIMEOUT, confirmation).await.ok().flatten();
+        confirmed.ok_or_else(|| {
             Status::Unavailable("not every shard has activated the fingerprint yet".into())
         })
     }

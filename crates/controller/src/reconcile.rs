@@ -6,11 +6,12 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use shadowtee_capture::{DropCounts, Epoch, Timestamp};
+use shadowtee_capture::{Epoch, SlotRange, Timestamp};
 use shadowtee_cluster::{Assignment, Run, WorkerId};
-use shadowtee_log::{PartitionId, PartitionState, ShardStatus, sum_ledgers};
+use shadowtee_log::{Ledger, PartitionId, PartitionState, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
+use crate::drop_times::DropTimes;
 use crate::placement::{PlacedPartition, plan_moves};
 use crate::registry::Registry;
 use crate::state::Command;
@@ -28,6 +29,7 @@ impl Controller {
                 self.reconcile().await;
             } else {
                 *self.registry.lock() = Registry::default();
+                (*self.progress.lock(), *self.drop_times.lock()) = Default::default();
             }
             self.group.purge_before(self.group.find_retention_index(RETAINED_LOG_BYTES));
             drop(tokio::time::timeout(INTERVAL, self.changed.notified()).await);
@@ -37,11 +39,13 @@ impl Controller {
     async fn reconcile(&self) {
         let shards: Vec<_> = self.read_shards().await.into_iter().flatten().collect();
         let has_every_shard = shards.len() == usize::from(self.log.shard_map().shard_count);
+        let ledger = has_every_shard.then(|| sum_ledgers(&shards));
+        self.record_progress(&shards, ledger.as_ref());
         let results = tokio::join!(
             self.activate_fingerprint(&shards, has_every_shard),
             self.synchronize_runs(&shards),
             self.assign_partitions(&shards),
-            self.record_drops(&shards, has_every_shard),
+            self.record_drops(ledger.as_ref()),
         );
         for error in <[_; 4]>::from(results).into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "reconciliation failed and will be repeated");
@@ -166,22 +170,39 @@ impl Controller {
         self.propose(Command::AssignPartition { previous, epoch, owner }).await.map(drop)
     }
 
-    async fn record_drops(
-        &self,
-        shards: &[ShardStatus],
-        has_every_shard: bool,
-    ) -> Result<(), Status> {
-        let drops: DropCounts = sum_ledgers(shards).cluster.dropped;
-        if has_every_shard
-            && drops != self.group.read_state(|state| state.drop_history.get_at(Timestamp::MAX))
-        {
+    fn record_progress(&self, shards: &[ShardStatus], ledger: Option<&Ledger>) {
+        self.group.read_state(|state| {
+            let runs: Vec<_> = state.runs.values().filter(|run| run.is_running()).collect();
+            let (registry, now) = (self.registry.lock(), Instant::now());
+            let is_replaying = |run: &Run, slots: SlotRange| {
+                run.partitions.iter().filter(|partition| partition.slots == slots).any(
+                    |partition| {
+                        let assignment = Assignment { run: run.id, slots, epoch: partition.epoch };
+                        partition.owner.iter().any(|owner| registry.is_replaying(owner, assignment))
+                    },
+                )
+            };
+            let (mut progress, closing_lag) =
+                (self.progress.lock(), self.config.storage.closing_lag);
+            progress.record_cursors(shards, &runs, closing_lag, is_replaying, now);
+            ledger.into_iter().for_each(|ledger| progress.record_ledger(ledger, &runs, now));
+        });
+    }
+
+    async fn record_drops(&self, ledger: Option<&Ledger>) -> Result<(), Status> {
+        let Some(ledger) = ledger else { return Ok(()) };
+        let drops = ledger.estimate_drops();
+        if drops != self.group.read_state(|state| state.drop_history.get_at(Timestamp::MAX)) {
             let timestamp = self.get_cluster_time().await?;
+            let closing_lag = self.config.storage.closing_lag;
+            let earliest = self.drop_times.lock().find_earliest(ledger, closing_lag);
             // Unlike `propose`, this does not wake the loop, which would spin while drops continue.
             self.group
-                .propose(Command::RecordDrops { timestamp, drops }.encode())
+                .propose(Command::RecordDrops { timestamp, drops, earliest }.encode())
                 .await?
                 .map_err(Status::Rejected)?;
         }
+        *self.drop_times.lock() = DropTimes::from_ledger(ledger);
         Ok(())
     }
 }

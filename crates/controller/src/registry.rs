@@ -1,5 +1,5 @@
-//! The agents and workers that report to this leader. Nothing here is replicated, and the caller
-//! supplies the time.
+//! The nodes that report to this leader. Nothing here is replicated, and the caller supplies the
+//! time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -7,14 +7,19 @@ use std::time::{Duration, Instant};
 use shadowtee_capture::{Fingerprint, ProducerId, RunId, SlotRange};
 use shadowtee_cluster::{
     AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionFailure, PartitionPhase,
-    WorkerHeartbeat, WorkerId,
+    SnapshotHeartbeat, SnapshotState, WorkerHeartbeat, WorkerId,
 };
+
+use crate::restarts::Restarts;
 
 /// The delay before a failed partition starts again. It doubles with each consecutive failure.
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(500);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
 /// A node that has been silent for this long is no longer listed.
 const EXPIRY_TIME: Duration = Duration::from_hours(1);
+/// The error with which the snapshot node exited is shown for this long, even if it runs again.
+const SNAPSHOT_ERROR_LIFETIME: Duration = Duration::from_secs(30);
+const SNAPSHOT_NODE_NAME: &str = "snapshot node";
 const MAX_UNCLASSIFIED_FIELD_COUNT: usize = 1024;
 
 struct Received<T> {
@@ -33,6 +38,12 @@ pub struct Registry {
     agents: BTreeMap<String, Received<AgentHeartbeat>>,
     workers: BTreeMap<String, Received<WorkerHeartbeat>>,
     gateways: BTreeMap<ProducerId, Received<()>>,
+    snapshot_node: Option<Received<SnapshotHeartbeat>>,
+    snapshot_error: Option<Received<String>>,
+    /// By `ROLE NAME`.
+    restarts: BTreeMap<String, Received<Restarts>>,
+    /// The reason of each partition's last failure, even if it has replayed since.
+    last_failures: BTreeMap<(RunId, SlotRange), String>,
     unclassified_fields: BTreeMap<Fingerprint, BTreeSet<String>>,
     failures: BTreeMap<(RunId, SlotRange), Received<PartitionFailure>>,
     /// The first and last times of the current unbroken series of worker heartbeats. Silence from
@@ -50,6 +61,7 @@ impl Registry {
                 }
             }
         }
+        self.record_incarnation(format!("agent {}", heartbeat.name), heartbeat.incarnation, now);
         self.agents.insert(heartbeat.name.clone(), Received { at: now, content: heartbeat });
     }
 
@@ -57,6 +69,67 @@ impl Registry {
     pub fn record_gateways(&mut self, gateways: &[ProducerId], now: Instant) -> bool {
         self.gateways.extend(gateways.iter().map(|&id| (id, Received { at: now, content: () })));
         self.gateways.iter().any(|(id, report)| report.is_recent(now) && !gateways.contains(id))
+    }
+
+    fn record_incarnation(&mut self, node: String, incarnation: u64, now: Instant) {
+        let restarts = self.restarts.entry(node);
+        let restarts =
+            restarts.or_insert(Received { at: now, content: Restarts::new(incarnation) });
+        restarts.at = now;
+        restarts.content.record_heartbeat(incarnation, now);
+    }
+
+    pub fn record_snapshot_node(&mut self, heartbeat: SnapshotHeartbeat, now: Instant) {
+        // A periodic heartbeat may arrive after the last one of its process.
+        if self.snapshot_node.as_ref().is_some_and(|Received { content: last, .. }| {
+            last.incarnation == heartbeat.incarnation
+                && !matches!(last.state, SnapshotState::Running { .. })
+        }) {
+            return;
+        }
+        self.record_incarnation(SNAPSHOT_NODE_NAME.into(), heartbeat.incarnation, now);
+        match &heartbeat.state {
+            SnapshotState::Running { .. } => {}
+            SnapshotState::Failed { error } => {
+                self.snapshot_error = Some(Received { at: now, content: error.clone() });
+            }
+            SnapshotState::Stopped => {
+                self.restarts.remove(SNAPSHOT_NODE_NAME);
+                self.snapshot_error = None;
+            }
+        }
+        self.snapshot_node = Some(Received { at: now, content: heartbeat });
+    }
+
+    /// Returns the snapshot node's problems. Its absence is one if `is_needed`, or unless it was
+    /// stopped.
+    pub fn list_snapshot_problems(&self, is_needed: bool, now: Instant) -> Vec<String> {
+        let node =
+            self.snapshot_node.as_ref().map(|node| (&node.content.state, node.is_recent(now)));
+        let has_failed = matches!(node, Some((SnapshotState::Failed { .. }, _)));
+        let error = (self.snapshot_error.as_ref())
+            .filter(|error| has_failed || now - error.at < SNAPSHOT_ERROR_LIFETIME)
+            .map(|error| format!("it exited with an error: {}", error.content));
+        let problem = match node {
+            Some((SnapshotState::Running { problem }, true)) => problem.clone(),
+            Some((SnapshotState::Running { .. }, false)) => Some("no heartbeat".into()),
+            Some((SnapshotState::Failed { .. }, _)) => None,
+            Some((SnapshotState::Stopped, _)) | None => is_needed.then(|| {
+                "a run needs it, but it is not running: use `shadowtee snapshot serve`".into()
+            }),
+        };
+        let problems = error.into_iter().chain(problem);
+        problems.map(|problem| format!("{SNAPSHOT_NODE_NAME}: {problem}")).collect()
+    }
+
+    pub fn list_restart_problems(&self, now: Instant) -> impl Iterator<Item = String> {
+        self.restarts.iter().filter_map(move |(node, restarts)| {
+            Some(format!("{node}: {}", restarts.content.describe_loop(now)?))
+        })
+    }
+
+    pub fn get_last_failure(&self, run: RunId, slots: SlotRange) -> Option<&str> {
+        self.last_failures.get(&(run, slots)).map(String::as_str)
     }
 
     pub fn list_unclassified_fields(&self, fingerprint: Fingerprint) -> Vec<String> {
@@ -67,6 +140,8 @@ impl Registry {
         let unbroken_period =
             self.listening_period.filter(|&(_, last)| now - last < HEARTBEAT_TIMEOUT / 2);
         self.listening_period = Some((unbroken_period.map_or(now, |(first, _)| first), now));
+        let WorkerId { name, incarnation } = &heartbeat.worker;
+        self.record_incarnation(format!("worker {name}"), *incarnation, now);
         for status in &heartbeat.partitions {
             let assignment = status.assignment;
             let key = (assignment.run, assignment.slots);
@@ -79,6 +154,7 @@ impl Registry {
                     let content =
                         PartitionFailure { assignment, attempt_count, reason: reason.clone() };
                     self.failures.insert(key, Received { at: now, content });
+                    self.last_failures.insert(key, reason.clone());
                 }
                 PartitionPhase::Replaying | PartitionPhase::Finished if is_newer => {
                     drop(self.failures.remove(&key))
@@ -95,7 +171,10 @@ impl Registry {
         self.agents.retain(|_, agent| now - agent.at < EXPIRY_TIME);
         self.gateways.retain(|_, report| report.is_recent(now));
         self.workers.retain(|_, worker| now - worker.at < EXPIRY_TIME);
+        self.restarts.retain(|_, restarts| now - restarts.at < EXPIRY_TIME);
+        self.snapshot_node.take_if(|node| now - node.at >= EXPIRY_TIME);
         self.failures.retain(|&(run, _), _| is_running(run));
+        self.last_failures.retain(|&(run, _), _| is_running(run));
     }
 
     /// Returns the workers that can take a partition.

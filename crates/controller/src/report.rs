@@ -1,8 +1,8 @@
 //! Assembles a run's report from the shards.
 
-use shadowtee_capture::{RunId, Timestamp};
+use shadowtee_capture::{DropReason, RunId, Timestamp};
 use shadowtee_cluster::{ReportLedger, Run, RunReport};
-use shadowtee_log::{ShardStatus, sum_ledgers};
+use shadowtee_log::{Ledger, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
 use crate::{Controller, convert_log_error};
@@ -11,26 +11,35 @@ impl Controller {
     pub(crate) async fn get_report(&self, id: Option<RunId>) -> Result<RunReport, Status> {
         let run = self.get_run(id).await?;
         let shards = self.read_every_shard().await?;
-        let summary = self.log.get_run_summary(run.id).await.map_err(convert_log_error)?;
+        let find_problems = async {
+            if !run.is_running() {
+                return Ok(Vec::new());
+            }
+            let shards = std::future::ready(shards.iter().cloned().map(Ok).collect());
+            Ok::<_, Status>(self.collect_status(shards, Some(run.id)).await?.problems)
+        };
+        let (summary, problems) = tokio::join!(self.log.get_run_summary(run.id), find_problems);
+        let (summary, problems) = (summary.map_err(convert_log_error)?, problems?);
         let mut ledgers = sum_ledgers(&shards);
 
         let created_at = shards.iter().map(|shard| shard.health.now).max().unwrap_or_default();
-        let closed_at = run
-            .end
-            .map(|end| end + self.config.storage.closing_lag)
-            .filter(|&time| time <= created_at);
-        let dropped_before_saving = self.group.read_state(|state| {
-            let history = &state.drop_history;
-            let drops = closed_at
-                .map_or_else(|| ledgers.cluster.dropped.clone(), |time| history.get_at(time));
-            history.count_since(run.start, &drops)
+        let closed_end = run.end.filter(|&end| shards.iter().all(|it| it.health.closed >= end));
+        let closing_lag = self.config.storage.closing_lag;
+        let dropped_before_saving = self.group.read_state(|state| match closed_end {
+            Some(end) => state.drop_history.count_between(run.start, end, closing_lag),
+            None => state.drop_history.count_since(run.start, &ledgers.estimate_drops()),
         });
-        let in_flight = if closed_at.is_some() { 0 } else { ledgers.cluster.in_flight };
+        let in_flight = if closed_end.is_some() { 0 } else { ledgers.cluster.in_flight };
         let run_ledger = ledgers.runs.remove(&run.id).unwrap_or_default();
+        let mut ledger = ReportLedger::new(&run_ledger, &dropped_before_saving, in_flight);
+        let estimate = ledger.dropped.get(DropReason::GatewayLost);
+        ledger.gateway_lost_bound =
+            Some(sum_lost_bounds(&run, &ledgers).max(estimate)).filter(|&bound| bound > 0);
         Ok(RunReport {
             created_at,
             replayed_until: find_earliest_cursor(&run, &shards),
-            ledger: ReportLedger::new(&run_ledger, &dropped_before_saving, in_flight),
+            ledger,
+            problems,
             cluster_ledger: ledgers.cluster,
             unclassified_fields: self
                 .registry
@@ -40,6 +49,13 @@ impl Controller {
             summary,
         })
     }
+}
+
+/// Sums `gateway_lost` over the producers that fell silent within the range of `run`.
+fn sum_lost_bounds(run: &Run, ledger: &Ledger) -> u64 {
+    let range = run.start..=run.end.unwrap_or(Timestamp::MAX);
+    let producers = ledger.producers.values().filter(|it| range.contains(&it.complete_through));
+    producers.map(|producer| producer.ledger.dropped.get(DropReason::GatewayLost)).sum()
 }
 
 /// Returns the time through which every capture of `run` is settled.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
 use crate::protocol::{AppendHeader, EncodedCommit, Management};
-use crate::{ActiveDictionary, PartitionId, RetiredProducers, TimeRange};
+use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRange};
 
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
 /// From version 2, a commit's summary has a version of its own.
@@ -27,6 +27,7 @@ pub(crate) enum Command {
     /// Removes the dictionaries that expired at or before this timestamp.
     PurgeDictionaries(Timestamp),
     Retire(Box<RetiredProducers>),
+    ReportExit(Box<ExitReport>),
 }
 
 /// Advances a shard's time.

@@ -6,19 +6,25 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
     DropCounts, DropReason, Fingerprint, IneligibleReason, ProducerId, RunId, Timestamp,
 };
 
-use crate::{ProducerReport, ProducerStatus, RunStatus, ShardStatus};
+use crate::{ProducerActivity, ProducerReport, ProducerStatus, RunStatus, ShardStatus};
+
+/// How long an agent holds a copy before it sends it, at most.
+const UNSENT_DURATION: Duration = Duration::from_millis(500);
 
 /// Both ledgers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     /// The sum over all producers.
     pub cluster: ClusterLedger,
+    /// The likely number of requests for which `cluster` has the bound `gateway_lost`.
+    pub gateway_lost_estimate: u64,
     /// Each producer's part of `cluster`, until about an hour after its exit.
     pub producers: BTreeMap<ProducerId, ProducerLedger>,
     /// Each run.
@@ -68,6 +74,13 @@ pub struct ProducerLedger {
     pub state: ProducerState,
     /// Its terms.
     pub ledger: ClusterLedger,
+    /// The likely number of requests for which `ledger` has the bound `gateway_lost`.
+    pub gateway_lost_estimate: u64,
+    /// Whether it is lost, has no successor, and would have exceeded its lease by now at its last
+    /// request rate. If it was only cut off, `ledger` then lacks requests.
+    pub is_past_lease: bool,
+    /// Its requests until this time have reached every shard, or are counted as dropped.
+    pub complete_through: Timestamp,
 }
 
 /// The sum of the finished producers that the shards no longer list.
@@ -104,6 +117,18 @@ pub struct RunLedger {
     pub dropped: DropCounts,
     /// Counted by the shards, after each partition's cursor.
     pub pending: u64,
+}
+
+impl Ledger {
+    /// Returns the drops before saving, with the estimate of `gateway_lost` and not its bound.
+    pub fn estimate_drops(&self) -> DropCounts {
+        let mut drops = DropCounts::default();
+        for (reason, count) in self.cluster.dropped.iter() {
+            let is_bound = reason == DropReason::GatewayLost;
+            drops.add(reason, if is_bound { self.gateway_lost_estimate } else { count });
+        }
+        drops
+    }
 }
 
 impl ClusterLedger {
@@ -171,12 +196,19 @@ impl RunLedger {
 pub fn sum_ledgers<'a>(shards: impl IntoIterator<Item = &'a ShardStatus>) -> Ledger {
     let mut ledger = Ledger::default();
     let mut views: BTreeMap<ProducerId, BTreeMap<usize, &ProducerStatus>> = BTreeMap::new();
+    let mut silences = BTreeMap::<ProducerId, Silence>::new();
     let (mut shard_count, mut retired) = (0, &RetiredProducers::default());
     for status in shards {
         shard_count += 1;
         retired = std::cmp::max_by_key(retired, &status.retired, |retired| retired.step);
         for (&producer, view) in &status.producers {
             views.entry(producer).or_default().insert(status.shard.0.into(), view);
+            let activity = status.activity.get(&producer).copied().unwrap_or_default();
+            let duration =
+                activity.replaced_at.unwrap_or(status.health.now).duration_since(view.last_seen);
+            let silence = Silence { last_seen: view.last_seen, duration, activity };
+            let latest = silences.entry(producer).or_insert(silence);
+            *latest = std::cmp::max_by_key(*latest, silence, |silence| silence.last_seen);
         }
         for (&run, run_status) in &status.runs {
             ledger.runs.entry(run).or_default().add(run_status);
@@ -185,17 +217,32 @@ pub fn sum_ledgers<'a>(shards: impl IntoIterator<Item = &'a ShardStatus>) -> Led
     ledger.cluster = retired.ledger.clone();
     views.retain(|producer, _| !retired.latest.contains(producer));
     for (producer, views) in views {
-        let producer_ledger = sum_producer(&views, shard_count);
+        let producer_ledger = sum_producer(&views, silences[&producer], shard_count);
+        ledger.gateway_lost_estimate += producer_ledger.gateway_lost_estimate;
         ledger.cluster.merge(&producer_ledger.ledger);
         ledger.producers.insert(producer, producer_ledger);
     }
     ledger
 }
 
+/// The time from a producer's last append until its successor's first, or until now.
+#[derive(Clone, Copy)]
+struct Silence {
+    last_seen: Timestamp,
+    duration: Duration,
+    activity: ProducerActivity,
+}
+
 /// Sums one producer. `views` is keyed by shard index and is not empty.
-fn sum_producer(views: &BTreeMap<usize, &ProducerStatus>, shard_count: usize) -> ProducerLedger {
+fn sum_producer(
+    views: &BTreeMap<usize, &ProducerStatus>,
+    Silence { duration, activity, .. }: Silence,
+    shard_count: usize,
+) -> ProducerLedger {
     let reports = views.values().map(|view| &view.report);
-    let report = reports.max_by_key(|report| report.version).expect("views is not empty");
+    let report = reports.max_by_key(|report| (report.is_final, report.version));
+    let report = report.expect("views is not empty");
+    let (mut gateway_lost_estimate, mut is_past_lease) = (0, false);
     let mut ledger = build_reported_terms(report, views);
     for view in views.values() {
         ledger.saved += view.inbound.saved;
@@ -208,11 +255,20 @@ fn sum_producer(views: &BTreeMap<usize, &ProducerStatus>, shard_count: usize) ->
         ProducerState::Finished
     } else if has_every_shard && views.values().all(|view| view.is_fenced) {
         let leased_count = ledger.copied.saturating_sub(report.dropped.get(DropReason::NoLease));
-        let unreported_count = report.lease_limit.saturating_sub(leased_count);
+        let mut unreported_count = report.lease_limit.saturating_sub(leased_count);
+        // A host that was cut off has renewed its lease without the log.
+        let possible_count = activity.estimate_requests(duration);
+        match activity.replaced_at {
+            Some(_) => unreported_count = unreported_count.max(possible_count),
+            None => is_past_lease = possible_count > unreported_count,
+        }
+        gateway_lost_estimate =
+            ledger.in_flight + activity.estimate_requests(UNSENT_DURATION).min(unreported_count);
         ledger.copied += unreported_count;
         let lost_count = unreported_count + std::mem::take(&mut ledger.in_flight);
         ledger.dropped.add(DropReason::GatewayLost, lost_count);
-        ProducerState::Lost
+        let is_exact = report.is_from_exit() && lost_count == 0;
+        if is_exact { ProducerState::Finished } else { ProducerState::Lost }
     } else {
         ProducerState::Active
     };
@@ -222,6 +278,13 @@ fn sum_producer(views: &BTreeMap<usize, &ProducerStatus>, shard_count: usize) ->
         fingerprint: report.fingerprint,
         state,
         ledger,
+        gateway_lost_estimate,
+        is_past_lease,
+        complete_through: views
+            .values()
+            .map(|view| view.complete_through)
+            .min()
+            .unwrap_or_default(),
     }
 }
 

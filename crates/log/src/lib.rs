@@ -20,14 +20,18 @@ mod status;
 mod tests;
 
 pub use crate::batch::{encode_gap, encode_record};
-pub use crate::client::{Chunk, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage};
+pub use crate::client::{
+    Chunk, FallbackReference, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage,
+};
 pub use crate::clock::ClockEstimate;
 pub use crate::gap::{RangeSet, SessionGap, ShardGaps};
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RetiredProducers, RunLedger,
     sum_ledgers,
 };
-pub use crate::producer::{ProducerReport, ProducerStatus, ReceivedCounts};
+pub use crate::producer::{
+    ExitReport, MIN_LEASE_SIZE, ProducerActivity, ProducerReport, ProducerStatus, ReceivedCounts,
+};
 pub use crate::protocol::{ActiveDictionary, AppendHeader, AppendReply, Stamp, VerdictPageToken};
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,

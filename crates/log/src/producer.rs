@@ -1,9 +1,17 @@
 //! What a producer reports, and what a shard counts about it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Fingerprint, IneligibleReason, Timestamp};
+use shadowtee_capture::{DropCounts, Fingerprint, IneligibleReason, ProducerId, Timestamp};
+
+/// The smallest lease. It covers a burst from idle until the next renewal.
+pub const MIN_LEASE_SIZE: u64 = 16_384;
+/// A shard adds this to a report's version when it applies an [`ExitReport`].
+pub(crate) const EXIT_VERSION: u64 = 1 << 62;
+/// A request rate is measured over at least this long.
+const MIN_RATE_INTERVAL: Duration = Duration::from_millis(800);
 
 /// A producer's cumulative counters at one instant. Unless noted, they count inbound requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +50,63 @@ impl ProducerReport {
     /// Whether the tee has seen only outbound calls.
     pub fn is_from_recorder(&self) -> bool {
         self.copied == 0 && self.calls_copied > 0
+    }
+
+    pub(crate) fn is_from_exit(&self) -> bool {
+        self.version >= EXIT_VERSION
+    }
+}
+
+/// The last counters of a tee that exited while no agent held its shared memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExitReport {
+    /// The tee process.
+    pub producer: ProducerId,
+    /// The name of the agent that found the counters.
+    pub node_name: String,
+    /// The tee's name.
+    pub tee_name: String,
+    /// The time since the tee started.
+    pub tee_age: Duration,
+    /// The eligible requests that the tee saw.
+    pub copied: u64,
+    /// The requests that the tee dropped.
+    pub dropped: DropCounts,
+    /// The requests that were not eligible.
+    pub ineligible: BTreeMap<IneligibleReason, u64>,
+    /// The outbound calls that the tee saw.
+    pub calls_copied: u64,
+    /// The outbound calls that the tee dropped.
+    pub calls_dropped: DropCounts,
+    /// False if the tee was killed, so that the counters may lack its last requests.
+    pub is_exact: bool,
+}
+
+/// What a shard has measured about a producer, for estimating the requests that it never reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerActivity {
+    /// The eligible requests per second, until its latest report.
+    pub request_rate: u64,
+    /// The time and the `copied` count at which the next measurement starts.
+    sample: Option<(Timestamp, u64)>,
+    /// When a later tee with the same agent and name first reported.
+    pub replaced_at: Option<Timestamp>,
+}
+
+impl ProducerActivity {
+    pub(crate) fn record_report(&mut self, now: Timestamp, copied: u64) {
+        self.replaced_at = None;
+        let (sampled_at, sampled_count) = *self.sample.get_or_insert((now, copied));
+        let elapsed = now.duration_since(sampled_at);
+        if elapsed >= MIN_RATE_INTERVAL {
+            let count = u128::from(copied.saturating_sub(sampled_count));
+            self.request_rate = (count * 1000).div_ceil(elapsed.as_millis()) as u64;
+            self.sample = Some((now, copied));
+        }
+    }
+
+    pub(crate) fn estimate_requests(&self, duration: Duration) -> u64 {
+        (u128::from(self.request_rate) * duration.as_millis() / 1000) as u64
     }
 }
 

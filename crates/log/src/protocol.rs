@@ -13,7 +13,7 @@ use shadowtee_verdict::RunSummary;
 
 use crate::clock::Handover;
 use crate::{
-    ActiveFingerprint, CommitOutcome, PartitionId, PartitionState, ProducerReport,
+    ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerReport,
     RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
 };
 
@@ -30,12 +30,20 @@ pub(crate) const GET_TIME: Method<(), TimeSample> =
 /// Answered by the leader of shard 0, whose clock defines cluster time.
 pub(crate) const GET_REFERENCE_TIME: Method<(), TimeSample> =
     Method::new("log.get_reference_time", &Role::ALL).idempotent();
+/// Returns `None` unless the shard's leader defines cluster time in place of shard 0's.
+pub(crate) const GET_FALLBACK_TIME: ShardMethod<(), Option<TimeSample>> =
+    Method::new("log.get_fallback_time", &Role::ALL).idempotent();
+/// Returns the node's monotonic clock in nanoseconds, or `None` if it has cluster time.
+pub(crate) const OFFER_TIME: Method<Option<TimeOffer>, Option<u64>> =
+    Method::new("log.offer_time", &[Role::Agent]).idempotent();
 /// Returns the node's wall clock, which matters only for the start of a timeline.
 pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
     Method::new("log.get_wall_time", &[Role::Log]).idempotent();
 /// The only payload is the batch.
 pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
     Method::new("log.append", &[Role::Agent]).idempotent();
+pub(crate) const REPORT_EXIT: ShardMethod<ExitReport, ()> =
+    Method::new("log.report_exit", &[Role::Agent]).idempotent();
 pub(crate) const GET_DICTIONARY: ShardMethod<DictionaryId, Option<Bytes>> =
     Method::new("log.get_dictionary", &[Role::Agent, Role::Worker, Role::Controller, Role::Admin])
         .idempotent();
@@ -141,6 +149,15 @@ pub(crate) struct TimeSample {
     pub monotonic_time: u64,
     /// The bound on the distance of `time` from the reference's, in nanoseconds.
     pub error: u64,
+}
+
+/// An agent's estimate of cluster time at one reading of a log node's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimeOffer {
+    /// Its error leaves out the agent's drift since `measured_at`.
+    pub sample: TimeSample,
+    /// When the agent last measured a reference.
+    pub measured_at: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

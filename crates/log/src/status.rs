@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, ProducerId, RunId, ShardId, Timestamp};
 
-use crate::{ProducerStatus, RetiredProducers, RunStatus};
+use crate::{ProducerActivity, ProducerStatus, RetiredProducers, RunStatus};
 
 /// One shard's state, read from its leader. [`sum_ledgers`](crate::sum_ledgers) adds the shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub struct ShardStatus {
     pub active_fingerprint: Option<ActiveFingerprint>,
     /// The terms of the cluster's ledger.
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
+    /// The request rates of `producers`.
+    pub activity: BTreeMap<ProducerId, ProducerActivity>,
     /// The terms of the producers that are no longer listed.
     pub retired: RetiredProducers,
     /// The terms of each run's ledger.

@@ -33,6 +33,8 @@ pub(crate) struct ReportInput<'a> {
 pub struct Report {
     /// What was replayed against what.
     pub run: RunDescription,
+    /// What is wrong with the cluster or with this run, while it is running.
+    pub problems: Vec<String>,
     /// What became of each copied request.
     pub ledger: ReportLedger,
     /// The verdicts.
@@ -188,6 +190,7 @@ impl Report {
         let routes = list_routes(&policy, summary);
         let mut report = Self {
             run: describe_run(run, summary),
+            problems: results.problems.clone(),
             ledger: ledger.clone(),
             verdicts: summary.verdicts,
             inconclusive_reasons: summary.count_inconclusive_reasons(),

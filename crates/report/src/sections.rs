@@ -90,6 +90,7 @@ fn add_section<'a>(blocks: &mut Vec<Block<'a>>, title: &str, content: Vec<Block<
 pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block<'_>> {
     let mut blocks = Vec::new();
     add_section(&mut blocks, &format!("Run {}", report.run.id), vec![build_identity(report)]);
+    add_section(&mut blocks, "Problems", vec![Block::List(report.problems.clone())]);
     add_section(&mut blocks, "Ledger", vec![build_ledger(report)]);
     add_section(&mut blocks, "Verdicts", vec![build_verdicts(report)]);
     let causes = report.differences.iter().enumerate();
@@ -172,7 +173,14 @@ fn build_ledger(report: &Report) -> Block<'_> {
     let drops = ledger.dropped.iter().map(|(reason, count)| {
         vec![format!("  {reason}"), format_count(count), reason.description().into()]
     });
-    build_table(&[], terms.into_iter().chain(drops))
+    let bound = ledger.gateway_lost_bound.map(|bound| {
+        vec![
+            "lost at most".into(),
+            format_count(bound),
+            "The bound on the estimate gateway_lost.".into(),
+        ]
+    });
+    build_table(&[], terms.into_iter().chain(drops).chain(bound))
 }
 
 fn build_verdicts(report: &Report) -> Block<'_> {

@@ -38,6 +38,7 @@ fn build_results(match_count: u64) -> RunReport {
         cluster_ledger: Default::default(),
         summary: RunSummary::default(),
         unclassified_fields: Vec::new(),
+        problems: Vec::new(),
     };
     for route in [CHECKOUT, "GET /orders/{id}"] {
         (0..match_count)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
 
+use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, DropReason, IneligibleReason};
 
 use crate::Direction;
@@ -15,7 +16,7 @@ const _: () = assert!(DropReason::ALL.len() <= MAX_REASON_COUNT);
 const _: () = assert!(IneligibleReason::ALL.len() <= MAX_REASON_COUNT);
 
 /// Cumulative counts since a tee started.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TeeCounters {
     /// Users' requests.
     pub inbound: TrafficCounters,
@@ -24,7 +25,7 @@ pub struct TeeCounters {
 }
 
 /// Cumulative counts for one [`Direction`]. `copied - read - dropped` are in flight.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficCounters {
     /// Eligible exchanges, including those that were dropped.
     pub copied: u64,

@@ -9,6 +9,7 @@
 
 mod clock;
 mod consumer;
+mod counter_file;
 mod counters;
 mod dropped;
 mod frame;
@@ -21,6 +22,7 @@ pub mod tower;
 
 pub use clock::read_monotonic_clock;
 pub use consumer::{Cursor, TeeListener, TeeReader};
+pub use counter_file::{CounterFile, CounterRecord};
 pub use counters::{TeeCounters, TrafficCounters};
 pub use dropped::DroppedRequest;
 pub use frame::is_hop_by_hop;

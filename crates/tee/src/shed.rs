@@ -7,6 +7,9 @@ const ONSET_PRESSURE: f64 = 0.3;
 /// No session is kept from this pressure on.
 const FULL_PRESSURE: f64 = 0.9;
 const RECOVERY_PER_SECOND: f64 = 0.05;
+/// Below this pressure the backlog is gone. Steady overload keeps it above [`ONSET_PRESSURE`].
+const IDLE_PRESSURE: f64 = 0.1;
+const IDLE_RECOVERY_PER_SECOND: f64 = 0.5;
 const DECISION_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer interval between updates means that the agent was not running.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,7 +18,7 @@ const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 ///
 /// The share is proportional to the room that is left, so under steady overload it settles where
 /// intake equals capacity. It falls at once, but only while the backlog grows: a backlog that is
-/// draining, as after a pause, sheds nothing. It recovers slowly.
+/// draining, as after a pause, sheds nothing. It recovers slowly while a backlog remains.
 #[derive(Clone, Debug)]
 pub struct ShedController {
     keep_ratio: f64,
@@ -47,8 +50,9 @@ impl ShedController {
             let room = (FULL_PRESSURE - pressure) / (FULL_PRESSURE - ONSET_PRESSURE);
             let target = room.clamp(0.0, 1.0);
             if target > self.keep_ratio {
-                let step = RECOVERY_PER_SECOND * elapsed.as_secs_f64();
-                self.keep_ratio = target.min(self.keep_ratio + step);
+                let is_idle = pressure < IDLE_PRESSURE;
+                let rate = if is_idle { IDLE_RECOVERY_PER_SECOND } else { RECOVERY_PER_SECOND };
+                self.keep_ratio = target.min(self.keep_ratio + rate * elapsed.as_secs_f64());
             } else if elapsed <= MAX_UPDATE_INTERVAL && pressure >= previous_pressure {
                 self.keep_ratio = target;
             }
@@ -84,6 +88,16 @@ mod tests {
         assert!(ratios.iter().all(|&ratio| ratio > 0.33));
         assert!(ratios[120] < 0.5, "{}", ratios[120]);
         assert_eq!(ratios[299], 1.0);
+    }
+
+    #[test]
+    fn recovers_within_2_seconds_of_an_empty_queue_without_oscillating() {
+        for overload_ratio in [1.5, 3.0, 8.0] {
+            let loads = std::iter::repeat_n(overload_ratio, 100).chain([0.2; 100]);
+            // The queue holds at most 4 s, and drains at nearly the full capacity.
+            let ratios = simulate_queue(0.0, loads);
+            assert!(ratios[100..].is_sorted() && ratios[155] == 1.0, "{ratios:?}");
+        }
     }
 
     #[test]

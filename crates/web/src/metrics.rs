@@ -29,10 +29,12 @@ pub fn build_router() -> Router<Arc<Backend>> {
 
 /// Answers 200 if `shadowtee status` would find no problem.
 async fn get_health(State(backend): State<Arc<Backend>>) -> (StatusCode, String) {
-    match backend.controller.get_status().await.map(|status| status.problems.len()) {
-        Ok(0) => (StatusCode::OK, "ok\n".into()),
-        Ok(count) => {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("{count} problems: see `shadowtee status`\n"))
+    match backend.controller.get_status().await.map(|status| status.problems) {
+        Ok(problems) if problems.is_empty() => (StatusCode::OK, "ok\n".into()),
+        Ok(problems) => {
+            // Further lines are a service's output, which needs a token.
+            let lines = problems.iter().filter_map(|problem| problem.lines().next());
+            (StatusCode::SERVICE_UNAVAILABLE, lines.flat_map(|line| [line, "\n"]).collect())
         }
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
     }

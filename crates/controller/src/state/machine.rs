@@ -7,7 +7,8 @@ use shadowtee_replication::{RestoreError, StateMachine};
 
 use super::{Command, Reply, State};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds commands, and fields that have defaults.
+const FORMAT_VERSION: u8 = 2;
 
 fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = vec![FORMAT_VERSION];
@@ -18,9 +19,9 @@ fn encode(value: &impl Serialize) -> Bytes {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, RestoreError> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, json)) => Ok(serde_json::from_slice(json)?),
+        Some((1..=FORMAT_VERSION, json)) => Ok(serde_json::from_slice(json)?),
         _ => Err(format!(
-            "unsupported controller format version {:?}; this release reads version {FORMAT_VERSION}",
+            "unsupported controller format version {:?}; this release reads up to version {FORMAT_VERSION}",
             bytes.first()
         )
         .into()),
@@ -36,8 +37,9 @@ impl Command {
 impl StateMachine for State {
     type Reply = Reply;
 
-    fn apply(&mut self, _index: u64, command: Bytes) -> Reply {
-        self.execute(decode(&command).map_err(|error| error.to_string())?)
+    fn apply(&mut self, index: u64, command: Bytes) -> Reply {
+        // Skipping a committed command would lose it, and make this replica diverge.
+        self.execute(decode(&command).unwrap_or_else(|error| panic!("entry {index}: {error}")))
     }
 
     fn snapshot(&self) -> Bytes {

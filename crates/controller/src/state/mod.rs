@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, Timestamp};
 use shadowtee_cluster::{
-    Assignment, AuditEntry, Generation, Run, RunChange, Settings, VersionedSettings, WorkerId,
+    Assignment, AuditEntry, Generation, Run, RunChange, Settings, SettingsChange,
+    VersionedSettings, WorkerId,
 };
 
 use self::drop_history::DropHistory;
@@ -47,6 +48,12 @@ pub struct State {
 pub enum Command {
     /// Before the command was proposed, `closed_timestamp` was closed on every shard, and
     /// `log_version` was the highest settings version on any.
+    ChangeSettings {
+        change: SettingsChange,
+        closed_timestamp: Timestamp,
+        log_version: u64,
+    },
+    /// What format 1 has instead of `ChangeSettings`.
     ApplySettings {
         settings: Settings,
         closed_timestamp: Timestamp,
@@ -81,10 +88,12 @@ pub enum Command {
     },
     /// Adds the entry to the audit log if the command succeeds.
     Audited(AuditEntry, Box<Command>),
-    /// The cluster's cumulative drops before saving.
+    /// The cluster's cumulative drops before saving. The new ones happened after `earliest`.
     RecordDrops {
         timestamp: Timestamp,
         drops: DropCounts,
+        #[serde(default)]
+        earliest: Option<Timestamp>,
     },
 }
 
@@ -96,6 +105,14 @@ impl State {
         match command {
             Command::ApplySettings { settings, closed_timestamp, log_version } => {
                 return self.apply_settings(settings, closed_timestamp, log_version);
+            }
+            Command::ChangeSettings { change, closed_timestamp, log_version } => {
+                let active = self.settings.as_ref().map(|active| &active.settings);
+                return self.apply_settings(
+                    change.apply_to(active)?,
+                    closed_timestamp,
+                    log_version,
+                );
             }
             Command::Audited(entry, command) => {
                 let id = self.execute(*command)?;
@@ -116,7 +133,9 @@ impl State {
                 self.assign_partition(previous, epoch, owner)?
             }
             Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
-            Command::RecordDrops { timestamp, drops } => self.drop_history.record(timestamp, drops),
+            Command::RecordDrops { timestamp, drops, earliest } => {
+                self.drop_history.record(timestamp, drops, earliest)
+            }
         }
         Ok(0)
     }

@@ -158,11 +158,55 @@ fn drop_history_counts_only_the_drops_of_a_range() {
     for (hour, count) in [(1, 5), (3, 12), (5, 40)] {
         let mut drops = DropCounts::default();
         drops.add(DropReason::Late, count);
-        apply(&mut state, Command::RecordDrops { timestamp: at_hour(hour), drops }).unwrap();
+        let command = json!({ "record_drops": { "timestamp": at_hour(hour), "drops": drops } });
+        apply(&mut state, serde_json::from_value(command).unwrap()).unwrap();
     }
     let history = &state.drop_history;
     assert_eq!(history.count_since(at_hour(2), &history.get_at(at_hour(4))).total(), 7);
     assert_eq!(history.count_since(at_hour(0), &history.get_at(at_hour(9))).total(), 40);
+    assert_eq!(history.count_between(at_hour(2), at_hour(4), Duration::ZERO).total(), 7);
+    assert_eq!(history.count_between(at_hour(2), at_hour(4), Duration::from_hours(1)).total(), 35);
+}
+
+#[test]
+fn drop_history_of_format_1_is_restored() {
+    let history: DropHistory =
+        serde_json::from_value(json!([[at_hour(1), { "late": 5 }]])).unwrap();
+    assert_eq!(history.count_between(at_hour(0), at_hour(1), Duration::ZERO).total(), 5);
+}
+
+#[test]
+fn drops_belong_to_the_range_in_which_they_happened() {
+    let mut state = State::default();
+    for (hour, earliest_hour, count) in [(3, 2, 5), (6, 5, 105), (8, 3, 951)] {
+        let (mut drops, earliest) = (DropCounts::default(), Some(at_hour(earliest_hour)));
+        drops.add(DropReason::Late, count);
+        apply(&mut state, Command::RecordDrops { timestamp: at_hour(hour), drops, earliest })
+            .unwrap();
+    }
+    let drops = state.drop_history.count_between(at_hour(1), at_hour(4), Duration::ZERO);
+    assert_eq!(drops.total(), 5 + 846);
+}
+
+#[test]
+fn only_an_explicit_change_turns_the_kill_switch_off() {
+    let mut state = build_state_with_live_run();
+    // Built while copying is enabled, as by an `apply` that races with `apply --disable`.
+    let mut settings = state.settings.clone().unwrap().settings;
+    settings.capture.sample_ratio = 0.25;
+    let adjust = |enabled, sample_ratio| SettingsChange::Adjust { enabled, sample_ratio };
+    for (change, expected) in [
+        (adjust(Some(false), None), (false, 1.0)),
+        (SettingsChange::Replace(Box::new(settings)), (false, 0.25)),
+        (adjust(None, Some(0.5)), (false, 0.5)),
+        (adjust(Some(true), None), (true, 0.5)),
+    ] {
+        let (closed_timestamp, log_version) = Default::default();
+        apply(&mut state, Command::ChangeSettings { change, closed_timestamp, log_version })
+            .unwrap();
+        let capture = &state.settings.as_ref().unwrap().settings.capture;
+        assert_eq!((capture.enabled, capture.sample_ratio), expected);
+    }
 }
 
 #[test]
@@ -178,6 +222,6 @@ fn restores_a_checkpoint_of_format_1() {
 
 #[test]
 fn newer_format_is_refused() {
-    let error = State::default().restore(b"\x02{}"[..].into()).unwrap_err();
-    assert!(error.to_string().contains("version Some(2)"));
+    let error = State::default().restore(b"\x03{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(3)"));
 }

@@ -1,6 +1,5 @@
-//! What an agent needs: appends, dictionaries and the clock.
+//! What an agent needs: appends, exit reports and dictionaries.
 
-use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -10,11 +9,10 @@ use shadowtee_rpc::WithPayloads;
 use tokio::time::{Instant, sleep};
 
 use super::{LogClient, LogError};
-use crate::clock::{SamplingRound, read_monotonic_clock};
-use crate::{AppendHeader, AppendReply, ClockEstimate, protocol};
+use crate::{AppendHeader, AppendReply, ExitReport, protocol};
 
 /// A paused leader costs an append or a clock sample this long, which is about one election.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limits the resends to a leader that accepts an empty append but refuses records.
 const RESEND_DELAY: Duration = Duration::from_millis(100);
 /// An attempt gets additional time for its bytes at this rate per second.
@@ -74,29 +72,13 @@ impl LogClient {
         }
     }
 
+    /// Settles, on `shard`, a producer whose tee exited without an agent. It can be repeated.
+    pub async fn report_exit(&self, shard: ShardId, report: ExitReport) -> Result<(), LogError> {
+        self.call(shard, protocol::REPORT_EXIT, report).await
+    }
+
     /// Returns the compression dictionary `id`, if the log has it.
     pub async fn get_dictionary(&self, id: DictionaryId) -> Result<Option<Bytes>, LogError> {
         self.call(ShardId(0), protocol::GET_DICTIONARY, id).await
-    }
-
-    /// Measures this host's offset to cluster time, and refines `previous` with it. Without
-    /// `previous`, it may sample for up to `max_first_duration` while round trips are slow.
-    pub async fn measure_clock(
-        &self,
-        previous: Option<ClockEstimate>,
-        max_first_duration: Duration,
-    ) -> Result<ClockEstimate, LogError> {
-        let reference = self.shared.leaders[0].with_attempt_timeout(ATTEMPT_TIMEOUT);
-        let mut round = SamplingRound::new(previous, max_first_duration);
-        loop {
-            let sent_at = read_monotonic_clock();
-            let result = reference.call(protocol::GET_REFERENCE_TIME, &(), self.timeout).await;
-            let sample = result.map_err(|error| LogError::Call { shard: ShardId(0), error })?;
-            match round.add_sample(sample, sent_at, read_monotonic_clock()) {
-                ControlFlow::Break(estimate) => return Ok(estimate),
-                ControlFlow::Continue(delay) if !delay.is_zero() => sleep(delay).await,
-                ControlFlow::Continue(_) => {}
-            }
-        }
     }
 }

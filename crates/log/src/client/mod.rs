@@ -1,6 +1,7 @@
 //! The client of all shards.
 
 mod append;
+mod clock;
 mod dictionary_uses;
 mod merge;
 mod read;
@@ -17,6 +18,7 @@ use shadowtee_capture::{Dictionaries, FormatError, ShardId, ShardMap, SlotRange,
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
+pub use self::clock::FallbackReference;
 use self::dictionary_uses::DictionaryUses;
 pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
@@ -68,6 +70,7 @@ pub struct LogClient {
 struct Shared {
     shard_map: ShardMap,
     leaders: Vec<LeaderClient>,
+    nodes: Vec<shadowtee_rpc::Client>,
     /// By shard, whether the last append succeeded.
     are_accepting: Vec<AtomicBool>,
     /// Finds any node that has cluster time.
@@ -91,6 +94,9 @@ impl LogClient {
         let shared = Shared {
             shard_map,
             leaders,
+            nodes: (config.log_nodes.values())
+                .map(|node| transport.get_client(Role::Log, &node.address))
+                .collect(),
             are_accepting: shard_map.shards().map(|_| AtomicBool::new(false)).collect(),
             time_source: create_client(ShardId(0)),
             dictionaries: Dictionaries::default(),

@@ -1,8 +1,8 @@
 //! Cluster time: a host's monotonic clock plus a measured offset, with an error bound.
 //!
-//! The leader of shard 0 is the reference. A new leader continues from its own estimate, so no wall
-//! clock is read after the start of a *timeline*. A new timeline begins only when no log node has
-//! an estimate, as after a reboot of all of them.
+//! The leader of the lowest shard that has one is the reference. A new reference continues from its
+//! own estimate, so no wall clock is read after the start of a *timeline*. A new timeline begins
+//! only when neither a log node nor an agent has an estimate.
 
 mod round;
 
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::round::SamplingRound;
 use crate::command::{decode_versioned, encode_versioned};
-use crate::protocol::TimeSample;
+use crate::protocol::{TimeOffer, TimeSample};
 
 /// Two monotonic clocks are assumed to differ in rate by at most 1 part in this many (100 ppm).
 const DRIFT_DIVISOR: u64 = 10_000;
@@ -45,7 +45,7 @@ fn read_clock_identity() -> Option<String> {
 /// estimate that is not refreshed gains additional error, so the sum for any two hosts covers the step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Handover {
-    time: Timestamp,
+    pub time: Timestamp,
     max_step: u64,
 }
 
@@ -105,6 +105,50 @@ impl ClockEstimate {
             handover = Handover { time, max_step };
         }
         Self { handover, ..Self::define(self.timeline, time, now) }
+    }
+
+    /// Returns the reference's estimate with `margin` added to the step of its handover.
+    pub(crate) fn add_handover_margin(mut self, margin: Duration) -> Self {
+        self.handover.max_step += margin.as_nanos() as u64;
+        self
+    }
+
+    /// Returns the offer to a node whose clock read `node_time` between the two local times.
+    pub(crate) fn build_offer(
+        &self,
+        node_time: MonotonicTime,
+        sent_at: MonotonicTime,
+        received_at: MonotonicTime,
+    ) -> TimeOffer {
+        let midpoint = MonotonicTime(sent_at.0.midpoint(received_at.0));
+        let error = self.get_measured_error(midpoint) + (received_at.0 - midpoint.0);
+        let sample =
+            TimeSample { monotonic_time: node_time.0, error, ..self.take_sample(midpoint) };
+        TimeOffer { sample, measured_at: self.convert(MonotonicTime(self.measured_at)) }
+    }
+
+    /// Returns the estimate of the node that received `offer`. Every other estimate allows for drift
+    /// since `last_tick`, when the log stopped, so only the drift of an older offer counts.
+    pub(crate) fn from_offer(offer: TimeOffer, last_tick: Timestamp) -> Self {
+        let drift = last_tick.0.saturating_sub(offer.measured_at.0) / DRIFT_DIVISOR;
+        let sample = TimeSample { error: offer.sample.error.saturating_add(drift), ..offer.sample };
+        let time = MonotonicTime(sample.monotonic_time);
+        Self::add_sample(None, sample, time, time)
+    }
+
+    /// Extends the interval to include the offset to another reference, which took `sample` between
+    /// the two local times.
+    pub(crate) fn widen(
+        self,
+        sample: TimeSample,
+        sent_at: MonotonicTime,
+        received_at: MonotonicTime,
+    ) -> Self {
+        if sample.timeline != self.timeline || sample.handover == self.handover {
+            return self;
+        }
+        let other = Self::add_sample(None, sample, sent_at, received_at);
+        Self { low: self.low.min(other.low), high: self.high.max(other.high), ..self }
     }
 
     /// Refines `previous` with `samples`. Another node took each of them between the two local

@@ -38,11 +38,9 @@ impl Shard {
 
     async fn propose_tick(&self) -> Result<(), Status> {
         let clock = self.clock.take_sample()?;
-        let (closing_lag, producer_timeout) =
-            (self.storage.closing_lag, self.storage.producer_timeout);
-        let tick = self.group.read_state(|state| {
-            state.build_tick(clock.timeline, clock.time, closing_lag, producer_timeout)
-        });
+        let tick = self
+            .group
+            .read_state(|state| state.build_tick(clock.timeline, clock.time, &self.storage));
         self.propose(Command::Tick(tick)).await?;
         self.index_demand.notify_one();
         Ok(())

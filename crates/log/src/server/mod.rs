@@ -222,12 +222,20 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_PARTITION, Shard::get_partition);
     routes.add(protocol::GET_DICTIONARY, Shard::get_dictionary);
+    routes.add(protocol::GET_FALLBACK_TIME, |shard, ()| {
+        std::future::ready(shard.check_leader().map(|()| shard.clock.take_fallback_sample()))
+    });
     routes.add(protocol::COMMIT, Shard::commit);
     routes.add(protocol::MANAGE, Shard::manage);
+    routes.add(protocol::REPORT_EXIT, Shard::report_exit);
     routes.add(protocol::RETIRE, Shard::retire_producers);
     let ShardRoutes { mut router, shards } = routes;
 
     let (reference, clock) = (shards[0].clone(), clock.clone());
+    let offer_clock = clock.clone();
+    router.add(protocol::OFFER_TIME, move |offer, _| {
+        std::future::ready(Ok(offer_clock.receive_offer(offer)))
+    });
     router.add(protocol::GET_TIME, move |(), _| std::future::ready(clock.take_sample()));
     router.add(protocol::GET_WALL_TIME, |(), _| std::future::ready(Ok(SystemTime::now().into())));
     router.add(protocol::GET_REFERENCE_TIME, move |(), _| {

@@ -3,17 +3,19 @@
 use std::mem::replace;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{ShardId, Timestamp};
 use shadowtee_rpc::{Client, Status};
 use tokio::time::{Instant, sleep};
 
 use super::shard::Shard;
 use crate::clock::read_monotonic_clock;
-use crate::protocol::{self, TimeSample};
+use crate::protocol::{self, TimeOffer, TimeSample};
 use crate::{ClockEstimate, LogClient};
 
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,16 +25,29 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A new timeline starts at least this long after the last tick that this node knows of.
 const TIMELINE_MARGIN: Duration = Duration::from_secs(1);
 const STALE_ERROR_NANOSECONDS: u64 = 10_000_000;
+/// A shard's leader defines cluster time after this long without a reference. An election is shorter.
+const FALLBACK_DELAY: Duration = Duration::from_secs(5);
+/// The leader of shard 0 may only be cut off. This covers the drift between the two references until
+/// the agents that reach both have noticed the second.
+const FALLBACK_MARGIN: Duration = Duration::from_millis(3);
+/// How long after its start a node without cluster time waits for an agent's offer.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// An offer that is further ahead of the wall clocks could make retention purge the log.
+const MAX_OFFER_LEAD: Duration = Duration::from_hours(1);
 
 pub(super) struct NodeClock {
     /// Holds the estimate across restarts of the process within one boot.
     path: PathBuf,
     estimate: Mutex<Option<ClockEstimate>>,
+    is_fallback: AtomicBool,
+    offer: Mutex<Option<TimeOffer>>,
+    started_at: Instant,
 }
 
 impl NodeClock {
     pub fn load(path: PathBuf) -> Self {
-        Self { estimate: Mutex::new(ClockEstimate::load(&path)), path }
+        let (estimate, started_at) = (Mutex::new(ClockEstimate::load(&path)), Instant::now());
+        Self { estimate, path, is_fallback: false.into(), offer: Mutex::default(), started_at }
     }
 
     pub fn take_sample(&self) -> Result<TimeSample, Status> {
@@ -41,7 +56,29 @@ impl NodeClock {
         sample.ok_or_else(|| Status::Unavailable("this log node has no cluster time yet".into()))
     }
 
-    /// Follows the leader of shard 0, or defines cluster time while this node is that leader.
+    /// Returns a sample if this node defines cluster time in place of the leader of shard 0.
+    pub fn take_fallback_sample(&self) -> Option<TimeSample> {
+        self.take_sample().ok().filter(|_| self.is_fallback.load(Relaxed))
+    }
+
+    /// Keeps the most precise recent offer. Returns the monotonic clock while this node needs one.
+    pub fn receive_offer(&self, offer: Option<TimeOffer>) -> Option<u64> {
+        let now = read_monotonic_clock().0;
+        if self.estimate.lock().is_some() {
+            return None;
+        }
+        // An offer that was built for an earlier boot refers to another monotonic clock.
+        let max_age = SYNC_TIMEOUT.as_nanos() as u64;
+        let offer = offer.filter(|it| now.wrapping_sub(it.sample.monotonic_time) <= max_age);
+        let mut best = self.offer.lock();
+        // The lateness of a measurement costs 100 ppm of precision.
+        *best = offer.into_iter().chain(*best).min_by_key(|offer| {
+            i128::from(offer.sample.error) * 10_000 - i128::from(offer.measured_at.0)
+        });
+        Some(now)
+    }
+
+    /// Follows the reference, or defines cluster time while this node is the reference.
     pub async fn synchronize(
         self: Arc<Self>,
         shards: Arc<[Arc<Shard>]>,
@@ -50,19 +87,37 @@ impl NodeClock {
     ) {
         let client = client.with_timeout(SYNC_TIMEOUT);
         let mut last_save: Option<(u64, Instant)> = None;
-        let mut is_reference = false;
+        let (mut is_reference, mut followed_at) = (false, Instant::now());
         loop {
             let previous = *self.estimate.lock();
-            let was_reference = replace(&mut is_reference, shards[0].check_leader().is_ok());
-            let estimate = if is_reference {
-                Some(define_time(previous, was_reference, &shards, &peers).await)
-            } else {
+            let find_led_shard =
+                || shards.iter().find(|it| it.check_leader().is_ok()).map(|it| it.id);
+            let mut measured = None;
+            if find_led_shard() != Some(ShardId(0)) {
                 tokio::select! {
-                    result = client.measure_clock(previous, Duration::ZERO) => result.ok().or(previous),
-                    () = shards[0].wait_for_leadership() => continue,
+                    result = follow_reference(&client, previous, find_led_shard()) => measured = result,
+                    () = shards[0].wait_for_leadership() => {}
                 }
+            }
+            let led_shard = find_led_shard();
+            if measured.is_some() || led_shard.is_none_or(|shard| shard == ShardId(0)) {
+                followed_at = Instant::now();
+            }
+            let is_fallback = led_shard.is_some_and(|shard| {
+                followed_at.elapsed() >= FALLBACK_DELAY + SYNC_INTERVAL * u32::from(shard.0.min(4))
+            });
+            let was_reference =
+                replace(&mut is_reference, is_fallback || led_shard == Some(ShardId(0)));
+            let mut estimate = match is_reference {
+                true => self.define_time(previous, was_reference, &shards, &peers).await,
+                false => measured.or(previous),
             };
+            if is_fallback && !was_reference {
+                tracing::warn!("no lower shard has a leader that answers; defining cluster time");
+                estimate = estimate.map(|it| it.add_handover_margin(FALLBACK_MARGIN));
+            }
             *self.estimate.lock() = estimate;
+            self.is_fallback.store(is_fallback, Relaxed);
             let Some(estimate) = estimate else {
                 sleep(FIRST_SYNC_INTERVAL).await;
                 continue;
@@ -76,39 +131,75 @@ impl NodeClock {
             sleep(SYNC_INTERVAL).await;
         }
     }
+
+    /// Continues the newest timeline that this node, a peer or an agent has a clock for, or starts
+    /// one. Returns `None` while an agent's offer may still come.
+    async fn define_time(
+        &self,
+        previous: Option<ClockEstimate>,
+        was_reference: bool,
+        shards: &[Arc<Shard>],
+        peers: &[Client],
+    ) -> Option<ClockEstimate> {
+        let samples = join_all(peers.iter().map(|peer| async move {
+            let sent_at = read_monotonic_clock();
+            let sample = peer.call(protocol::GET_TIME, &(), SYNC_TIMEOUT).await.ok()?;
+            Some((sample, sent_at, read_monotonic_clock()))
+        }));
+        let mut samples: Vec<_> = samples.await.into_iter().flatten().collect();
+        // An estimate from before a long downtime must not displace a fresh one.
+        let own = previous.map(|estimate| estimate.take_sample(read_monotonic_clock()));
+        samples.retain(|(sample, ..)| {
+            own.is_none_or(|own| {
+                let has_missed_handover =
+                    !was_reference && own.handover.time < sample.handover.time;
+                own.timeline < sample.timeline
+                    || own.error > sample.error + STALE_ERROR_NANOSECONDS
+                    || has_missed_handover
+            })
+        });
+        samples.sort_by_key(|(sample, ..)| sample.handover.time);
+        let estimate = ClockEstimate::refine(previous, &samples);
+
+        let ticks = shards.iter().map(|shard| shard.group.read_state(|s| (s.timeline, s.now)));
+        let (last_timeline, last_time) = ticks.max().unwrap_or_default();
+        if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
+            return Some(
+                estimate.redefine(read_monotonic_clock(), !was_reference || !samples.is_empty()),
+            );
+        }
+        let offer = self.offer.lock().filter(|offer| offer.sample.timeline == last_timeline);
+        if offer.is_none() && last_timeline > 0 && self.started_at.elapsed() < OFFER_TIMEOUT {
+            return None;
+        }
+        let time = read_median_wall_time(peers).await.max(last_time + TIMELINE_MARGIN);
+        let (now, max_error) = (read_monotonic_clock(), shards[0].storage.max_clock_error / 2);
+        let offered =
+            offer.map(|offer| ClockEstimate::from_offer(offer, last_time).redefine(now, true));
+        if let Some(estimate) = offered.filter(|estimate| {
+            estimate.get_error(now) <= max_error
+                && (last_time - TIMELINE_MARGIN..time + MAX_OFFER_LEAD)
+                    .contains(&estimate.convert(now))
+        }) {
+            tracing::info!(time = %estimate.convert(now), "continuing the timeline of an agent");
+            return Some(estimate);
+        }
+        tracing::info!(%time, "no node has cluster time; starting a timeline");
+        Some(ClockEstimate::define(time.0.max(last_timeline + 1), time, now))
+    }
 }
 
-/// Continues the newest timeline that this node or a peer has a clock for, or starts one.
-async fn define_time(
+/// Measures against the leader of shard 0, or else a fallback reference below `led_shard`.
+async fn follow_reference(
+    client: &LogClient,
     previous: Option<ClockEstimate>,
-    was_reference: bool,
-    shards: &[Arc<Shard>],
-    peers: &[Client],
-) -> ClockEstimate {
-    let samples = join_all(peers.iter().map(|peer| async move {
-        let sent_at = read_monotonic_clock();
-        let sample = peer.call(protocol::GET_TIME, &(), SYNC_TIMEOUT).await.ok()?;
-        Some((sample, sent_at, read_monotonic_clock()))
-    }));
-    let mut samples: Vec<_> = samples.await.into_iter().flatten().collect();
-    // An estimate from before a long downtime must not displace a fresh one.
-    let own = previous.map(|estimate| estimate.take_sample(read_monotonic_clock()));
-    samples.retain(|(sample, ..)| {
-        own.is_none_or(|own| {
-            own.timeline < sample.timeline || own.error > sample.error + STALE_ERROR_NANOSECONDS
-        })
-    });
-    let estimate = ClockEstimate::refine(previous, &samples);
-
-    let ticks = shards.iter().map(|shard| shard.group.read_state(|s| (s.timeline, s.now)));
-    let (last_timeline, last_time) = ticks.max().unwrap_or_default();
-    let now = read_monotonic_clock();
-    if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
-        return estimate.redefine(now, !was_reference || !samples.is_empty());
+    led_shard: Option<ShardId>,
+) -> Option<ClockEstimate> {
+    if let Ok(estimate) = client.measure_clock(ShardId(0), previous, Duration::ZERO).await {
+        return Some(estimate);
     }
-    let time = read_median_wall_time(peers).await.max(last_time + TIMELINE_MARGIN);
-    tracing::info!(%time, "no log node has cluster time; starting a timeline");
-    ClockEstimate::define(time.0.max(last_timeline + 1), time, now)
+    let shard = client.find_fallback_references(led_shard).await.first()?.shard;
+    client.measure_clock(shard, previous, Duration::ZERO).await.ok()
 }
 
 /// One wall clock that is far ahead must not make retention purge the log.

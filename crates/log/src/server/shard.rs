@@ -18,7 +18,7 @@ use crate::command::Command;
 use crate::index::Index;
 use crate::protocol::{EncodedCommit, Management};
 use crate::state::{Applied, Screening, ShardState};
-use crate::{AppendHeader, AppendReply, CommitOutcome, PartitionId, PartitionState};
+use crate::{AppendHeader, AppendReply, CommitOutcome, ExitReport, PartitionId, PartitionState};
 
 pub(super) struct Shard {
     pub id: ShardId,
@@ -102,11 +102,21 @@ impl Shard {
         }
     }
 
-    pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
+    fn check_leader_with_time(&self) -> Result<(), Status> {
         self.check_leader()?;
         if self.group.read_state(|state| state.timeline == 0) {
             return Err(Status::Unavailable("the shard has no cluster time yet".into()));
         }
+        Ok(())
+    }
+
+    pub async fn report_exit(self: Arc<Self>, report: ExitReport) -> Result<(), Status> {
+        self.check_leader_with_time()?;
+        self.propose(Command::ReportExit(Box::new(report))).await
+    }
+
+    pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
+        self.check_leader_with_time()?;
         let mut screened = Cow::Borrowed(&batch[..]);
         if !batch.is_empty() {
             let screening = self.build_screening(&header)?;

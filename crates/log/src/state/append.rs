@@ -4,18 +4,20 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{CaptureKind, DropReason, RecordHeader, ShardId, SlotRange, Timestamp};
+use shadowtee_capture::{
+    CaptureKind, DropReason, ProducerId, RecordHeader, ShardId, SlotRange, Timestamp,
+};
 
 use super::ShardState;
 use crate::batch::{BatchItem, RecordClass, decode_batch};
 use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::{AppendHeader, AppendReply, Stamp};
-use crate::{ProducerStatus, SessionGap, TimeRange};
+use crate::{ProducerReport, ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
 /// An agent rebuilds a header after this long, so an age in it is at most this much too small.
-const MAX_APPEND_DELAY: Duration = Duration::from_secs(3);
+pub(super) const MAX_APPEND_DELAY: Duration = Duration::from_secs(3);
 
 /// The records of one entry that are on disk but not saved. This happens only to a retry, or when
 /// a tick or an activation is committed between the leader's screening and the append.
@@ -160,6 +162,9 @@ impl ShardState {
         }
         let earliest_drop_at = (self.producers.get(&header.producer))
             .map_or(self.now - header.tee_age - MAX_APPEND_DELAY, |known| known.complete_through);
+        if let Some(report) = &header.report {
+            self.record_activity(header.producer, report);
+        }
         let producer = self.producers.entry(header.producer).or_insert_with(|| ProducerStatus {
             complete_through: self.now,
             ..ProducerStatus::default()
@@ -225,8 +230,25 @@ impl ShardState {
         AppendReply { next_sequence, ..reply }
     }
 
+    fn record_activity(&mut self, id: ProducerId, report: &ProducerReport) {
+        match self.producers.get(&id) {
+            Some(known) if known.report.version >= report.version => return,
+            Some(_) => {}
+            None => {
+                let predecessors = self.producers.iter().filter(|(_, other)| {
+                    other.report.node_name == report.node_name
+                        && other.report.tee_name == report.tee_name
+                });
+                for (other_id, _) in predecessors {
+                    self.activity.entry(*other_id).or_default().replaced_at.get_or_insert(self.now);
+                }
+            }
+        }
+        self.activity.entry(id).or_default().record_report(self.now, report.copied);
+    }
+
     /// Marks every timestamp after `after`, and every open one, as untraced.
-    fn add_untraced_gap(&mut self, after: Timestamp) {
+    pub(super) fn add_untraced_gap(&mut self, after: Timestamp) {
         let through = self.now.max(self.closed) + LATE_GAP_MARGIN;
         self.gaps.untraced.insert(TimeRange { after: after.min(self.closed), through });
     }

@@ -3,12 +3,15 @@
 //! The closing lag is measured in *available time*: the time during which the shard committed
 //! ticks. An election, a paused leader or a lost quorum therefore postpones closing by its own
 //! duration, and agents get a whole lag to deliver what they queued meanwhile.
+//!
+//! A producer that is silent or behind postpones closing further, by at most `max_closing_delay`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
+use shadowtee_config::StorageConfig;
 
 use super::ShardState;
 use crate::command::Tick;
@@ -46,16 +49,21 @@ impl ClosingWindow {
 
 impl ShardState {
     /// Returns the tick that a leader proposes when its clock reads `now` on `timeline`.
-    pub fn build_tick(
-        &self,
-        timeline: u64,
-        now: Timestamp,
-        closing_lag: Duration,
-        producer_timeout: Duration,
-    ) -> Tick {
-        let closable = self.closing_window.get_closable(now, closing_lag);
-        let closable = closable.filter(|_| timeline == self.timeline);
-        let closed = closable.map_or(self.closed, |closable| closable.max(self.closed));
+    pub fn build_tick(&self, timeline: u64, now: Timestamp, storage: &StorageConfig) -> Tick {
+        let StorageConfig { closing_lag, producer_timeout, max_closing_delay, .. } = *storage;
+        let get_closable = |lag| {
+            let closable = self.closing_window.get_closable(now, lag);
+            closable.filter(|_| timeline == self.timeline).unwrap_or_default().max(self.closed)
+        };
+        let min_closed = get_closable(closing_lag + max_closing_delay.min(producer_timeout));
+        let producers = self.producers.values();
+        // A response body that was in transfer at `complete_through` has an earlier timestamp. An
+        // idle producer reports four times per lag, so this margin never delays closing by itself.
+        let closed = (producers
+            .filter(|producer| !producer.is_fenced && !producer.report.is_final))
+        .map(|producer| producer.complete_through - closing_lag / 2)
+        .filter(|&limit| limit >= min_closed)
+        .fold(get_closable(closing_lag), Timestamp::min);
         Tick { timeline, now, closed, producer_timeout }
     }
 }

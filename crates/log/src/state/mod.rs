@@ -2,6 +2,7 @@
 
 mod append;
 mod closing;
+mod exit;
 mod flow;
 mod runs;
 
@@ -19,8 +20,8 @@ use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versio
 use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::AppendReply;
 use crate::{
-    ActiveDictionary, ActiveFingerprint, CommitOutcome, ProducerStatus, RetiredProducers,
-    ShardGaps, ShardHealth, ShardStatus, TimeRange,
+    ActiveDictionary, ActiveFingerprint, CommitOutcome, ProducerActivity, ProducerStatus,
+    RetiredProducers, ShardGaps, ShardHealth, ShardStatus, TimeRange,
 };
 
 /// From version 2, a run's summary has a version of its own.
@@ -65,6 +66,8 @@ pub(crate) struct ShardState {
     deleted_runs: BTreeSet<RunId>,
     /// The compression dictionaries, oldest first. Only shard 0 has any.
     pub dictionaries: Vec<(ActiveDictionary, Bytes)>,
+    /// It is last, because a snapshot of version 1 ends before it.
+    activity: BTreeMap<ProducerId, ProducerActivity>,
 }
 
 impl ShardState {
@@ -90,6 +93,7 @@ impl ShardState {
             runs: BTreeMap::new(),
             deleted_runs: BTreeSet::new(),
             dictionaries: Vec::new(),
+            activity: BTreeMap::new(),
         }
     }
 
@@ -108,8 +112,13 @@ impl ShardState {
             Command::Retire(retired) => {
                 if retired.step == self.retired.step + 1 {
                     self.producers.retain(|id, _| !retired.latest.contains(id));
+                    self.activity.retain(|id, _| !retired.latest.contains(id));
                     self.retired = *retired;
                 }
+                Ok(Applied::Done)
+            }
+            Command::ReportExit(report) => {
+                self.apply_exit(*report);
                 Ok(Applied::Done)
             }
             Command::AddDictionary(dictionary, bytes) => {
@@ -167,6 +176,7 @@ impl ShardState {
             health: ShardHealth { now, closed, purged_through, ..health },
             active_fingerprint: self.active_fingerprint,
             producers: self.producers.clone(),
+            activity: self.activity.clone(),
             retired: self.retired.clone(),
             runs: self.runs.iter().map(|(&id, run)| (id, run.get_partial_status())).collect(),
         }
@@ -177,6 +187,7 @@ impl ShardState {
     }
 
     pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        Ok(decode_versioned(SNAPSHOT_VERSION, snapshot)?.0)
+        // The extra byte is an empty `activity` after version 1, and is not read otherwise.
+        Ok(decode_versioned(SNAPSHOT_VERSION, &[snapshot, &[0]].concat())?.0)
     }
 }

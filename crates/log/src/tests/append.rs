@@ -53,6 +53,33 @@ fn an_outage_postpones_closing_and_fences_nobody() {
 }
 
 #[test]
+fn a_silent_producer_postpones_closing_for_a_bounded_time() {
+    let mut replica = create_replica();
+    replica.storage.max_closing_delay = PRODUCER_TIMEOUT;
+    let report_progress = |replica: &mut Replica, first_sequence, records: &[_]| {
+        let header = build_header(first_sequence, records.len());
+        replica.append(AppendHeader { complete_through: replica.now, ..header }, records);
+    };
+    for _ in 0..10 {
+        replica.advance(3 * TICK);
+        report_progress(&mut replica, 0, &[]);
+    }
+    assert_eq!(replica.state.closed, replica.now - CLOSING_LAG);
+
+    // Its response body was in transfer when the producer fell silent.
+    let queued = build_record(0, replica.now - 4 * TICK, 1);
+    replica.advance(PRODUCER_TIMEOUT);
+    report_progress(&mut replica, 0, &[queued]);
+    assert_eq!(replica.producer().inbound.saved, 1);
+    replica.advance(TICK);
+    assert_eq!(replica.state.closed, replica.now - CLOSING_LAG);
+
+    replica.advance(PRODUCER_TIMEOUT + CLOSING_LAG);
+    assert_eq!(replica.state.closed, replica.now - CLOSING_LAG);
+    assert!(replica.producer().is_fenced);
+}
+
+#[test]
 fn another_fingerprint_is_counted_and_its_payload_is_never_stored() {
     let mut replica = create_replica();
     let stamp = Stamp { fingerprint: Fingerprint([2; 16]), ..STAMP };

@@ -136,3 +136,17 @@ async fn a_saved_estimate_loads_only_while_it_is_intact() {
     std::fs::write(&path, bytes).unwrap();
     assert_eq!(ClockEstimate::load(&path), None);
 }
+
+#[test]
+fn a_widened_bound_covers_the_distance_to_a_second_reference() {
+    let (host, mut time) = (HostClock { origin: 77, drift_ppm: 0 }, 0);
+    let estimate = measure(None, host, &mut time, 100_000, &mut StdRng::seed_from_u64(1));
+    let (now, distance) = (host.read(time), Duration::from_millis(7));
+    assert!(estimate.get_error(now) < distance / 2);
+    for other_time in [estimate.convert(now) - distance, estimate.convert(now) + distance] {
+        let other = ClockEstimate::define(1, other_time, now).redefine(now, true);
+        let widened = estimate.widen(other.take_sample(now), now, now);
+        assert_eq!(widened.convert(now), estimate.convert(now));
+        assert!(widened.get_error(now) >= distance);
+    }
+}

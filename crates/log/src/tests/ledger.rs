@@ -1,9 +1,12 @@
-use shadowtee_capture::{DropReason, ShardId};
+use std::time::Duration;
+
+use shadowtee_capture::{DropReason, ProducerId, ShardId};
 
 use super::replica::*;
 use crate::command::Command;
 use crate::{
-    AppendHeader, ClusterLedger, ProducerReport, ProducerState, RetiredProducers, sum_ledgers,
+    AppendHeader, ClusterLedger, ExitReport, ProducerReport, ProducerState, RetiredProducers,
+    sum_ledgers,
 };
 
 fn build_report(version: u64, copied: u64, in_tee: u64, enqueued: [u64; 2]) -> ProducerReport {
@@ -86,4 +89,50 @@ fn retirement_never_changes_the_sums() {
         assert_eq!(RetiredProducers::build_next_step(&get_statuses(&shards), START + TICK), None);
     }
     assert!(shards.iter().all(|shard| shard.state.producers.is_empty()));
+}
+
+#[test]
+fn a_lost_producer_has_an_estimate_and_is_flagged_once_its_rate_exceeds_the_lease() {
+    let mut shards = create_shards();
+    let advance = |shards: &mut [Replica; 2], seconds| {
+        shards.iter_mut().for_each(|shard| shard.advance(Duration::from_secs(seconds)));
+        sum_ledgers(&shards.each_ref().map(Replica::get_status))
+    };
+    // 10 requests per second, and a lease of 90 more.
+    shards.iter_mut().for_each(|shard| send(shard, 0..0, Some(build_report(1, 0, 0, [0, 0]))));
+    advance(&mut shards, 1);
+    shards.iter_mut().for_each(|shard| send(shard, 0..4, Some(build_report(2, 10, 2, [4, 4]))));
+    let ledger = advance(&mut shards, 5);
+    assert_eq!(ledger.cluster.dropped.get(DropReason::GatewayLost), 92);
+    assert_eq!(ledger.estimate_drops().get(DropReason::GatewayLost), 2 + 5);
+    assert!(!ledger.producers[&PRODUCER].is_past_lease);
+    assert!(advance(&mut shards, 15).producers[&PRODUCER].is_past_lease);
+
+    // Its successor ends the time in which it can have served.
+    let report = Some(build_report(1, 0, 0, [0, 0]));
+    let header = AppendHeader { producer: ProducerId([8; 8]), report, ..build_header(0, 0) };
+    shards.iter_mut().for_each(|shard| _ = shard.append(header.clone(), &[]));
+    let lost = advance(&mut shards, 2).producers.remove(&PRODUCER).unwrap();
+    assert_eq!((lost.is_past_lease, lost.ledger.copied), (false, 10 + 200));
+    assert!(lost.ledger.is_balanced());
+    shards[0].restart();
+}
+
+#[test]
+fn an_exit_report_replaces_the_lease_and_balances_on_any_subset_of_shards() {
+    let mut shards = create_shards();
+    send(&mut shards[0], 0..3, Some(build_report(1, 10, 1, [5, 4])));
+    send(&mut shards[1], 0..6, Some(build_report(2, 12, 1, [5, 6])));
+    let mut exit =
+        ExitReport { producer: PRODUCER, copied: 130, is_exact: true, ..Default::default() };
+    exit.dropped.add(DropReason::NoLease, 30);
+    for index in [0, 0, 1, 1] {
+        shards[index].apply(Command::ReportExit(Box::new(exit.clone())));
+        let (_, ledger) = sum(&shards);
+        assert!(ledger.is_balanced() && ledger.copied == 130, "{ledger:?}");
+    }
+    let (state, ledger) = sum(&shards);
+    assert_eq!((state, ledger.saved, ledger.in_flight), (ProducerState::Lost, 9, 0));
+    assert_eq!(ledger.dropped.get(DropReason::GatewayLost), 91);
+    assert!(shards.iter().all(|shard| shard.state.gaps.untraced.contains(shard.now)));
 }

@@ -7,6 +7,7 @@ use shadowtee_capture::{
     CaptureId, CaptureKind, DropCounts, Epoch, Fingerprint, ProducerId, Record, RecordHeader,
     RunId, SessionId, ShardId, Slot, SlotRange, Timestamp,
 };
+use shadowtee_config::StorageConfig;
 use shadowtee_verdict::RunSummary;
 use tempfile::TempDir;
 
@@ -38,6 +39,17 @@ pub struct Replica {
     /// The leader's clock.
     pub timeline: u64,
     pub now: Timestamp,
+    pub storage: StorageConfig,
+}
+
+/// Returns settings under which no producer delays closing.
+pub fn build_storage_config() -> StorageConfig {
+    StorageConfig {
+        closing_lag: CLOSING_LAG,
+        max_closing_delay: Duration::ZERO,
+        producer_timeout: PRODUCER_TIMEOUT,
+        ..StorageConfig::default()
+    }
 }
 
 pub fn build_record(sequence: u64, timestamp: Timestamp, session_index: u64) -> Record {
@@ -89,6 +101,7 @@ impl Replica {
             span_row_count: 50,
             timeline: STAMP.timeline,
             now: START,
+            storage: build_storage_config(),
         };
         replica.activate(1, STAMP.fingerprint);
         replica.tick();
@@ -146,7 +159,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self) {
-        let tick = self.state.build_tick(self.timeline, self.now, CLOSING_LAG, PRODUCER_TIMEOUT);
+        let tick = self.state.build_tick(self.timeline, self.now, &self.storage);
         self.apply(Command::Tick(tick));
     }
 

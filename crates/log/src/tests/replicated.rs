@@ -159,7 +159,7 @@ async fn run_host(context: HostContext, initial_state: ShardState, observer: Sha
         let entry = match rng.random_range(0..100) {
             0..55 => observed.build_append(producer_index, &state, now),
             55..85 => {
-                let tick = state.build_tick(STAMP.timeline, now, CLOSING_LAG, PRODUCER_TIMEOUT);
+                let tick = state.build_tick(STAMP.timeline, now, &build_storage_config());
                 Some(Command::Tick(tick).encode(&[]))
             }
             85..98 => observed.build_commit(&state),

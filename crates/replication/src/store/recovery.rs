@@ -98,7 +98,8 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
         startup_corruption_count: corruption_count,
     });
     let backlog = VecDeque::new();
-    let writer = Writer { store, open_segment, vote_file, marker, acknowledged_end, position, backlog };
+    let writer =
+        Writer { store, open_segment, vote_file, marker, acknowledged_end, position, backlog };
     Ok(Recovered { writer, is_current })
 }
 

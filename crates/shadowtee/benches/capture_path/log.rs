@@ -160,7 +160,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let create_agent_client =
         |_| create_client(&cluster.config, Role::Agent).with_timeout(Duration::from_secs(60));
     let clients: Vec<_> = (0..options.producer_count).map(create_agent_client).collect();
-    let clock = clients[0].measure_clock(None, Duration::ZERO).await.unwrap();
+    let clock = clients[0].measure_clock(ShardId(0), None, Duration::ZERO).await.unwrap();
     // Opens the connections, and finds the leaders.
     join_all(clients.iter().map(async |log| {
         for shard in log.shard_map().shards() {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use serde_json::json;
-use shadowtee_cluster::{ActivePolicy, ControllerClient, ControllerError, Settings};
+use shadowtee_cluster::{ActivePolicy, Settings, SettingsChange, VersionedSettings};
 use shadowtee_config::Config;
 use shadowtee_logging::print_status;
 use shadowtee_masking::{Key, Masker, Policy};
@@ -47,18 +47,13 @@ fn parse_ratio(text: &str) -> Result<f64, &'static str> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Admin { config, controller, .. } = Admin::connect(&arguments.config)?;
-    let settings = if arguments.sample_ratio.is_some() || arguments.disable || arguments.enable {
-        let Some(mut settings) = controller.get_settings().await? else {
-            anyhow::bail!("no settings are active yet: use `shadowtee apply` without options");
-        };
-        let capture = &mut settings.capture;
-        capture.sample_ratio = arguments.sample_ratio.unwrap_or(capture.sample_ratio);
-        capture.enabled = (capture.enabled || arguments.enable) && !arguments.disable;
-        settings
-    } else {
-        keep_kill_switch(&controller, load_settings(&config)?).await?
+    let Arguments { sample_ratio, disable, enable, .. } = arguments;
+    let enabled = (disable || enable).then_some(enable);
+    let change = match (enabled, sample_ratio) {
+        (None, None) => SettingsChange::Replace(Box::new(load_settings(&config)?)),
+        _ => SettingsChange::Adjust { enabled, sample_ratio },
     };
-    let version = controller.apply_settings(settings.clone()).await?;
+    let VersionedSettings { version, settings } = controller.change_settings(change).await?;
     let Settings { policy: ActivePolicy { fingerprint, .. }, capture } = settings;
     if arguments.json {
         print_json(&json!({ "version": version, "fingerprint": fingerprint, "capture": capture }))?;
@@ -72,16 +67,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Returns `settings`, disabled if the active ones are. An unrelated edit must not resume copying.
-pub async fn keep_kill_switch(
-    controller: &ControllerClient,
-    mut settings: Settings,
-) -> Result<Settings, ControllerError> {
-    let active = controller.get_settings().await?;
-    settings.capture.enabled &= active.is_none_or(|active| active.capture.enabled);
-    Ok(settings)
 }
 
 /// Reads the key and the policy that `config` names.

@@ -2,14 +2,15 @@
 
 use std::process::ExitCode;
 
-use shadowtee_capture::DropCounts;
-use shadowtee_log::{ClusterLedger, Ledger, RunLedger};
+use shadowtee_capture::{DropCounts, DropReason};
+use shadowtee_log::{ClusterLedger, Ledger, ProducerState, RunLedger};
 use shadowtee_logging::print_diagnostic;
+use shadowtee_tee::{CounterFile, CounterRecord};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 
-/// Shows what became of every copied request. Exits with 1 if the totals do not reconcile.
+/// Shows what became of every copied request. Exits with 1 if the totals do not reconcile, or may lack requests.
 ///
 /// For the cluster, copied = saved + dropped + in flight. For each run, saved = compared + dropped +
 /// pending. It reads the log, so it works while the controller is down.
@@ -23,6 +24,9 @@ pub struct Arguments {
     /// Also shows a row for each tee.
     #[arg(long)]
     by_tee: bool,
+    /// Assumes that each lost tee stopped serving when it fell silent, and was not only cut off.
+    #[arg(long)]
+    accept_lost_tees: bool,
     /// Prints the ledger as JSON, with every tee.
     #[arg(long)]
     json: bool,
@@ -30,13 +34,38 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let ledger = Admin::connect(&arguments.config)?.log.get_ledger().await?;
+    let Admin { config, log, .. } = Admin::connect(&arguments.config)?;
+    // Read first, so that the ledger is the newer of the two.
+    let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
+    let local_tees: Vec<_> =
+        sockets.flat_map(|socket| CounterFile::list(&socket)).map(|file| file.record).collect();
+    let ledger = log.get_ledger().await?;
     if arguments.json { print_json(&ledger) } else { print_ledger(&ledger, arguments.by_tee) }?;
-    if ledger.cluster.is_balanced() && ledger.runs.values().all(RunLedger::is_balanced) {
-        return Ok(ExitCode::SUCCESS);
+    let mut failures: Vec<_> =
+        local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)).collect();
+    let lost_tees = ledger.producers.values().filter(|producer| producer.is_past_lease);
+    failures.extend(lost_tees.filter(|_| !arguments.accept_lost_tees).map(|producer| {
+        format!(
+            "The totals may lack requests: tee {} of agent {} has been silent for longer than its \
+             lease covers. Start that agent, or pass --accept-lost-tees if its host is gone.",
+            producer.tee_name, producer.node_name
+        )
+    }));
+    if !ledger.cluster.is_balanced() || !ledger.runs.values().all(RunLedger::is_balanced) {
+        failures.push("The totals do not reconcile.".into());
     }
-    print_diagnostic!("The totals do not reconcile.");
-    Ok(ExitCode::FAILURE)
+    failures.iter().for_each(|failure| print_diagnostic!("{failure}"));
+    Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Compares a tee of this host with the ledger, unless its agent is still reporting it.
+fn describe_uncounted_requests(tee: &CounterRecord, ledger: &Ledger) -> Option<String> {
+    let counted = match ledger.producers.get(&tee.producer) {
+        Some(producer) if producer.state == ProducerState::Active => return None,
+        producer => producer.map_or(0, |producer| producer.ledger.copied),
+    };
+    let count = tee.counters.inbound.copied.checked_sub(counted).filter(|&count| count > 0)?;
+    Some(format!("The totals lack {count} requests of tee {}. Start its agent.", tee.name))
 }
 
 fn print_ledger(ledger: &Ledger, shows_tees: bool) -> anyhow::Result<()> {
@@ -57,6 +86,15 @@ fn print_ledger(ledger: &Ledger, shows_tees: bool) -> anyhow::Result<()> {
     });
     let rows = [build_row("cluster".into(), &ledger.cluster)].into_iter().chain(tee_rows);
     print_table(["Requests", "Copied", "Saved", "In flight", "Dropped"], rows)?;
+    let lost_rows = ledger.producers.values().filter(|it| it.state == ProducerState::Lost);
+    let lost_rows = lost_rows.map(|producer| {
+        [
+            format!("{} on {}", producer.tee_name, producer.node_name),
+            producer.gateway_lost_estimate.to_string(),
+            producer.ledger.dropped.get(DropReason::GatewayLost).to_string(),
+        ]
+    });
+    print_table(["Lost tee", "Estimated loss", "Bound, as gateway_lost"], lost_rows)?;
     let run_rows = ledger.runs.iter().map(|(id, run)| {
         [
             id.to_string(),

@@ -1,7 +1,7 @@
 //! `shadowtee run`
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -17,6 +17,8 @@ use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Without a terminal, `--wait` prints a line this often, and whenever a problem starts or ends.
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 /// `--wait` gives up when a partition has failed this many times in a row.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 
@@ -207,6 +209,7 @@ async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Resul
         "{bar:30} {human_pos} of {human_len} requests, {eta} left {msg}",
     )?;
     let progress = ProgressBar::new(0).with_style(style);
+    let mut last_line: Option<(Instant, usize)> = None;
     loop {
         match tokio::try_join!(controller.get_report(Some(id)), controller.get_status()) {
             Ok((report, _)) if !report.run.is_running() => break,
@@ -222,9 +225,22 @@ async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Resul
                         failure.reason
                     );
                 }
-                progress.set_length(report.ledger.saved);
-                progress.set_position(report.ledger.saved.saturating_sub(report.ledger.pending));
-                progress.set_message(status.problems.first().cloned().unwrap_or_default());
+                let (saved_count, problems) = (report.ledger.saved, &report.problems);
+                let settled_count = saved_count.saturating_sub(report.ledger.pending);
+                progress.set_length(saved_count);
+                progress.set_position(settled_count);
+                progress.set_message(problems.first().cloned().unwrap_or_default());
+                let is_line_due = last_line.is_none_or(|(printed_at, problem_count)| {
+                    printed_at.elapsed() >= PROGRESS_LINE_INTERVAL
+                        || problem_count != problems.len()
+                });
+                if progress.is_hidden() && is_line_due {
+                    last_line = Some((Instant::now(), problems.len()));
+                    print_diagnostic!(
+                        "Run {id}: {settled_count} of {saved_count} requests settled"
+                    );
+                    problems.iter().for_each(|problem| print_diagnostic!("Problem: {problem}"));
+                }
             }
             Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
             Err(error) => progress.suspend(|| print_diagnostic!("still waiting: {error}")),

@@ -1,5 +1,6 @@
 use rustix::process::Signal;
 use shadowtee_capture::{DropReason, ShardId};
+use shadowtee_testing::wait_until_ok;
 
 use crate::cluster::{Cluster, LOG_NODES};
 use crate::gateway::{Connection, configure_gateways, start_gateway};
@@ -18,6 +19,15 @@ fn skew_clocks(cluster: &mut Cluster, name: &str, monotonic_seconds: u64, wall_o
         format!("FAKETIME={wall_offset}"),
     ];
     cluster.wrappers.insert(name.into(), wrapper.into());
+}
+
+/// One wall clock is far past the retention age, and the others are set back.
+fn start_rebooted_log(cluster: &mut Cluster, monotonic_seconds: u64) {
+    for (index, name) in (1..).zip(LOG_NODES) {
+        let wall_offset = if index == 1 { "+400d" } else { "-30d" };
+        skew_clocks(cluster, name, monotonic_seconds * index, wall_offset);
+        cluster.spawn(name);
+    }
 }
 
 #[tokio::test]
@@ -46,7 +56,7 @@ async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboot
     // A session's consecutive requests use different gateways, and are further apart than twice the
     // largest clock error that an agent accepts.
     let (mut request_count, pause) = (0, 2 * cluster.config.storage.max_clock_error);
-    let mut send_rounds = async |cluster: &Cluster| {
+    let mut send_rounds = async || {
         for _ in 0..10 {
             for number in request_count..request_count + SESSION_COUNT {
                 connections[number as usize % 2].send_request(number).await.unwrap();
@@ -54,31 +64,38 @@ async fn sessions_keep_their_order_across_skewed_hosts_leader_changes_and_reboot
             request_count += SESSION_COUNT;
             tokio::time::sleep(pause).await;
         }
-        cluster.wait_for_requests(request_count).await.cluster
+        request_count
     };
-    send_rounds(&cluster).await;
+    cluster.wait_for_requests(send_rounds().await).await;
 
     let reference = cluster.get_leader(ShardId(0)).await;
     cluster.stop(&reference, Signal::KILL);
-    send_rounds(&cluster).await;
+    cluster.wait_for_requests(send_rounds().await).await;
     skew_clocks(&mut cluster, &reference, 20, "-9d");
     cluster.spawn(&reference);
-    let ledger = send_rounds(&cluster).await;
+    let ledger = cluster.wait_for_requests(send_rounds().await).await.cluster;
     assert_eq!(ledger.saved, ledger.copied, "{ledger:?}");
     let elapsed = cluster.log.get_cluster_time().await.unwrap().duration_since(started_at);
     assert!((1..3600).contains(&elapsed.as_secs()), "{elapsed:?}");
 
-    // Every log host reboots, so a new timeline starts. One wall clock is far past the retention
-    // age, and the others are set back.
+    // Every log host reboots. The agents still have cluster time, so what they queued is saved.
     LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    for (index, name) in (1..).zip(LOG_NODES) {
-        skew_clocks(&mut cluster, name, 111 * index, if index == 1 { "+400d" } else { "-30d" });
-        cluster.spawn(name);
-    }
+    let queued_count = send_rounds().await;
+    start_rebooted_log(&mut cluster, 111);
+    let ledger = cluster.wait_for_requests(queued_count).await.cluster;
+    assert_eq!(ledger.saved, ledger.copied, "{ledger:?}");
+
+    // They reboot while no agent answers, so a new timeline starts.
+    let agents = ["agent-1", "agent-2"];
+    agents.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    start_rebooted_log(&mut cluster, 5_555);
+    wait_until_ok(async || cluster.log.get_cluster_time().await.map_err(|it| it.to_string())).await;
+    agents.iter().for_each(|name| cluster.signal(name, Signal::CONT));
     let saved_before_reboot = ledger.saved;
     let mut ledger = ledger;
     while ledger.saved < saved_before_reboot + 10 * SESSION_COUNT {
-        ledger = send_rounds(&cluster).await;
+        ledger = cluster.wait_for_requests(send_rounds().await).await.cluster;
     }
     let clock_drops = [DropReason::ClockUnsynced, DropReason::Late].map(|r| ledger.dropped.get(r));
     assert_eq!(ledger.dropped.total(), clock_drops.iter().sum::<u64>());

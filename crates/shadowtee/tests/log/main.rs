@@ -6,6 +6,8 @@ mod agreement;
 mod clocks;
 mod cluster;
 mod crashes;
+mod exits;
+mod fault_costs;
 mod gaps;
 mod gateway;
 mod large;

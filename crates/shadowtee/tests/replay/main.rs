@@ -11,6 +11,7 @@ mod large;
 #[path = "../sandbox/oci_layout.rs"]
 mod oci_layout;
 mod order;
+mod problems;
 mod report_lines;
 mod reports;
 mod verdicts;

@@ -9,6 +9,7 @@ use std::path::Path;
 use rustix::io::Errno;
 use rustix::net;
 
+use crate::counter_file::create_counter_directory;
 use crate::{TeeReader, handshake};
 
 const BACKLOG: i32 = 128;
@@ -41,6 +42,9 @@ impl TeeListener {
         handshake::with_address(path, |address| net::bind(&socket, address))?;
         fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
         net::listen(&socket, BACKLOG)?;
+        if let Err(error) = create_counter_directory(path) {
+            tracing::warn!(%error, "cannot create the directory for the tees' counter files");
+        }
         Ok(Self { socket, pending: Vec::new(), refused: Vec::new() })
     }
 

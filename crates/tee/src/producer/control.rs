@@ -1,5 +1,6 @@
 //! The tee's background thread, which does everything that needs a system call or an allocation:
-//! it connects to the agent, applies its configuration and watches the local kill switch.
+//! it connects to the agent, applies its configuration, watches the local kill switch and writes
+//! the counter file.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -67,6 +68,7 @@ impl Control {
         if shared.is_disabled_locally.swap(is_disabled, Relaxed) != is_disabled {
             tracing::warn!(is_disabled, path = ?self.kill_switch_path, "local kill switch changed");
         }
+        shared.write_counter_file(false);
         if self.connection.as_ref().is_none_or(handshake::is_closed) {
             self.connect(shared);
         }

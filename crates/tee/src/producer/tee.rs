@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use shadowtee_capture::{CaptureId, DropReason, ProducerId, Scheme, SessionHash, ShardMap};
@@ -15,6 +15,7 @@ use super::baggage::Skip;
 use super::control;
 use super::ring::Ring;
 use super::rotation::RotationTable;
+use crate::counter_file::CounterWriter;
 use crate::memory::{CHUNK_BYTES, Segment};
 use crate::{ExchangeCopy, TeeCounters, read_monotonic_clock};
 
@@ -79,6 +80,8 @@ pub(super) struct Shared {
     pub is_disabled_locally: AtomicBool,
     /// Allocated with the first configuration whose session key is a cookie.
     pub rotations: OnceLock<RotationTable>,
+    /// No request thread uses it.
+    counter_writer: Mutex<CounterWriter>,
     producer: ProducerId,
     next_sequence: AtomicU64,
 }
@@ -96,7 +99,9 @@ impl Tee {
         let producer = ProducerId(rand::random());
         segment.header().producer.store(u64::from_be_bytes(producer.0), Relaxed);
         segment.header().started_at.store(read_monotonic_clock().0, Relaxed);
+        let counter_writer = CounterWriter::new(&options.agent_socket, producer, &options.name);
         let shared = Arc::new(Shared {
+            counter_writer: Mutex::new(counter_writer),
             ring: Ring::new(segment),
             rules: ArcSwapOption::empty(),
             is_disabled_locally: AtomicBool::new(false),
@@ -145,7 +150,19 @@ impl Tee {
     }
 }
 
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.write_counter_file(true);
+    }
+}
+
 impl Shared {
+    pub fn write_counter_file(&self, is_final: bool) {
+        if let Ok(mut writer) = self.counter_writer.lock() {
+            writer.update(TeeCounters::load(&self.ring.segment), is_final);
+        }
+    }
+
     pub fn allocate_id(&self) -> CaptureId {
         CaptureId::new(self.producer, self.next_sequence.fetch_add(1, Relaxed))
     }

@@ -46,10 +46,8 @@ pub async fn show_nodes(State(backend): State<Arc<Backend>>) -> Result<Page, Pag
             " · copying is " @if status.is_capture_enabled { "on" } @else { "off" }
             " · fingerprint " (render_fingerprint(status.fingerprint))
         }
-        section.gate.passed[status.problems.is_empty()] {
-            h2 { @if status.problems.is_empty() { "Healthy" } @else { "Problems" } }
-            ul { @for problem in &status.problems { li { (problem) } } }
-        }
+        @if status.problems.is_empty() { section.gate.passed { h2 { "Healthy" } } }
+        (render_problems(&status.problems))
         h2 { "Log shards" }
         (render_table(&["shard", "leader", "closed through", "size"], shard_rows, "None."))
         h2 { "Log replicas" }
@@ -62,6 +60,15 @@ pub async fn show_nodes(State(backend): State<Arc<Backend>>) -> Result<Page, Pag
         (render_table(&["worker", "state", "partitions"], worker_rows, "No worker has reported."))
     };
     Ok(Page::new("Nodes", content).with_refresh(true))
+}
+
+/// Renders nothing if there is no problem.
+pub fn render_problems(problems: &[String]) -> Markup {
+    html! {
+        @if !problems.is_empty() {
+            section.gate { h2 { "Problems" } ul { @for problem in problems { li { (problem) } } } }
+        }
+    }
 }
 
 fn render_liveness(is_alive: bool) -> Markup {

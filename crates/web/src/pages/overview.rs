@@ -45,6 +45,7 @@ pub async fn show_overview(
         report.unattributed_differences.iter().map(|group| render_group(id, group));
     let content = html! {
         (render_description(run, access))
+        (super::nodes::render_problems(&results.problems))
         (render_tiles(&results, &report))
         div.columns {
             section { h2 { "Verdicts over time" } (render_timeline(&results.summary.timeline)) }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use axum::extract::State;
 use maud::html;
 
+use super::nodes::render_problems;
 use crate::Backend;
 use crate::error::PageError;
 use crate::layout::{Page, render_table};
 
 pub async fn show_runs(State(backend): State<Arc<Backend>>) -> Result<Page, PageError> {
-    let runs = backend.controller.list_runs().await?;
+    let (runs, status) =
+        tokio::try_join!(backend.controller.list_runs(), backend.controller.get_status())?;
     let rows = runs.iter().rev().map(|run| {
         html! {
             td { a href={ "/runs/" (run.id) } { "Run " (run.id) } }
@@ -22,10 +24,8 @@ pub async fn show_runs(State(backend): State<Arc<Backend>>) -> Result<Page, Page
         }
     });
     let headers = ["run", "state", "candidate", "control", "from", "to"];
-    Ok(Page::new(
-        "Runs",
-        render_table(&headers, rows, "There is no run yet. Use shadowtee run start."),
-    ))
+    let table = render_table(&headers, rows, "There is no run yet. Use shadowtee run start.");
+    Ok(Page::new("Runs", html! { (render_problems(&status.problems)) (table) }))
 }
 
 pub async fn show_audit_log(State(backend): State<Arc<Backend>>) -> Result<Page, PageError> {

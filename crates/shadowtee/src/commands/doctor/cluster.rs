@@ -5,13 +5,16 @@ use std::time::{Duration, SystemTime};
 use anyhow::{bail, ensure};
 use shadowtee_capture::{CaptureKind, DropReason, Timestamp};
 use shadowtee_cluster::ClusterStatus;
+use shadowtee_config::Config;
 use shadowtee_log::{ClusterLedger, LogClient, TimeRange};
+use tokio::net::TcpStream;
 
 use super::{Check, Outcome};
 use crate::commands::apply::load_settings;
 use crate::commands::options::{Admin, ConfigOption};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WALL_CLOCK_OFFSET: Duration = Duration::from_secs(5);
 const SAMPLE_WINDOW: Duration = Duration::from_mins(5);
 const MAX_SAMPLE_COUNT: usize = 100_000;
@@ -23,6 +26,13 @@ pub async fn check_cluster(option: &ConfigOption) -> Vec<Check> {
     };
     let Ok(Ok(status)) = tokio::time::timeout(STATUS_TIMEOUT, admin.controller.get_status()).await
     else {
+        if let Some(address) = find_listening_node(&admin.config).await {
+            let detail = format!(
+                "a node listens on {address}, but no controller leads: a controller is paused, down or \
+                 refuses to start. `shadowtee controller list` shows which"
+            );
+            return vec![Check::new("cluster", Outcome::Failed, detail)];
+        }
         let detail = "no controller answers. After `shadowtee up`, this also checks keys, clocks and context propagation";
         return vec![Check::new("cluster", Outcome::Skipped, detail)];
     };
@@ -38,6 +48,17 @@ pub async fn check_cluster(option: &ConfigOption) -> Vec<Check> {
         Err(error) => checks.push(Check::from_result("log", Err(error))),
     }
     checks
+}
+
+/// Returns the address of a controller or log node that accepts a connection.
+async fn find_listening_node(config: &Config) -> Option<&str> {
+    let controllers = config.controllers.values().map(|node| node.address.as_str());
+    let addresses = controllers.chain(config.log_nodes.values().map(|node| node.address.as_str()));
+    let attempts = addresses.map(async |address| {
+        let connection = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        matches!(connection, Ok(Ok(_))).then_some(address)
+    });
+    futures::future::join_all(attempts).await.into_iter().flatten().next()
 }
 
 fn check_agreement(admin: &Admin, status: &ClusterStatus) -> anyhow::Result<String> {

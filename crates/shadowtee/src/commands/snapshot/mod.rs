@@ -1,6 +1,7 @@
 //! `shadowtee snapshot`
 
 mod create;
+mod heartbeat;
 mod serve;
 
 use std::process::ExitCode;
@@ -83,7 +84,10 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.command {
         Command::Create => create::create_generation(&admin, arguments.json).await?,
         Command::List => list_generations(&admin, arguments.json).await?,
-        Command::Serve => serve::serve_snapshots(&admin).await?,
+        Command::Serve => {
+            let serve = async |problem: &_| serve::serve_snapshots(&admin, problem).await;
+            heartbeat::run_with_heartbeats(&admin.controller, serve).await?;
+        }
         Command::Verify => return verify_generations(&admin, arguments.json).await,
         Command::Remove { id } => {
             let generations = admin.controller.list_generations().await?;

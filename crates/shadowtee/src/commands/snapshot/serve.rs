@@ -12,6 +12,7 @@ use shadowtee_snapshot::{
 };
 
 use super::create::{create_builder, get_database_config, register_snapshot};
+use super::heartbeat::ProblemSender;
 use super::remove_generation;
 use crate::commands::options::Admin;
 use crate::commands::shutdown::listen_for_shutdown;
@@ -20,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After a failed cut, production gets this much rest, or `min_interval` if that is shorter.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 
-pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
+pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
     let store = SnapshotStore::new(&admin.config);
     let _lock = store.lock_for_serving()?;
@@ -30,7 +31,7 @@ pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
     shadowtee_masking::Key::load(&admin.config.masking.key_file)?;
     let mut generator = None;
     let run = async {
-        let generator = generator.insert(start_generator(admin).await?);
+        let generator = generator.insert(start_generator(admin, problem_sender).await?);
         let mut scheduler = Scheduler {
             admin,
             store: &store,
@@ -39,18 +40,18 @@ pub async fn serve_snapshots(admin: &Admin) -> anyhow::Result<()> {
             failed_at: None,
             loss_detector: LossDetector::new(store.clone()),
         };
-        let mut last_problem = String::new();
+        problem_sender.send_replace(None);
         loop {
-            let problem = scheduler
-                .run_step()
-                .await
-                .err()
-                .map(|error| format!("{error:#}"))
-                .unwrap_or_default();
-            if !problem.is_empty() && problem != last_problem {
+            let problem = scheduler.run_step().await.err().map(|error| format!("{error:#}"));
+            // A failed cut stays the problem while its retry waits.
+            if problem.is_none() && scheduler.failed_at.is_some() {
+                continue;
+            }
+            if problem_sender.send_replace(problem.clone()) != problem
+                && let Some(problem) = problem
+            {
                 tracing::warn!("{problem}");
             }
-            last_problem = problem;
         }
     };
     let result: anyhow::Result<()> = tokio::select! {
@@ -73,7 +74,10 @@ async fn start_server(admin: &Admin, store: &SnapshotStore) -> anyhow::Result<Op
 }
 
 /// Waits for the controller and production. Only a refusal is an error.
-async fn start_generator(admin: &Admin) -> anyhow::Result<Generator> {
+async fn start_generator(
+    admin: &Admin,
+    problem_sender: &ProblemSender,
+) -> anyhow::Result<Generator> {
     loop {
         let error = match create_builder(admin).await {
             Ok(builder) => match Generator::start(builder).await {
@@ -84,6 +88,7 @@ async fn start_generator(admin: &Admin) -> anyhow::Result<Generator> {
             Err(error) => error,
         };
         tracing::warn!("waiting to start: {error:#}");
+        problem_sender.send_replace(Some(format!("waiting to start: {error:#}")));
         tokio::time::sleep(4 * POLL_INTERVAL).await;
     }
 }
@@ -140,6 +145,7 @@ impl Scheduler<'_> {
                 .filter(|newest| self.loss_detector.is_lost(newest))
                 .map(|newest| newest.id),
         };
+        self.failed_at = None;
         let Some(reason) = find_cut_reason(config, &input) else { return Ok(()) };
         tracing::info!("cutting a generation, because {reason}");
         let result = self.cut_generation().await;

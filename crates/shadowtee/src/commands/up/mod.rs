@@ -1,5 +1,6 @@
 //! `shadowtee up`
 
+mod health;
 mod nodes;
 
 use std::path::Path;
@@ -9,14 +10,15 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde_json::json;
 use shadowtee_capture::RunId;
-use shadowtee_cluster::{ControllerError, Settings};
+use shadowtee_cluster::{ControllerError, Settings, SettingsChange};
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::SnapshotStore;
 use shadowtee_logging::{print_diagnostic, print_status};
 use tokio::time::{Instant, sleep};
 
+use self::health::{print_problem_changes, wait_for_replay};
 use self::nodes::{Nodes, build_own_command};
-use super::apply::{keep_kill_switch, load_settings};
+use super::apply::load_settings;
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
@@ -38,7 +40,8 @@ pub struct Arguments {
     /// Only captures: creates no snapshot and starts no run.
     #[arg(long)]
     no_run: bool,
-    /// When the cluster is ready, prints one line of JSON with the run and each node's process ID.
+    /// Once the run replays or has a problem, prints one line of JSON with the run, each node's
+    /// process ID and the problems.
     #[arg(long)]
     json: bool,
 }
@@ -67,16 +70,31 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         } else if run.is_some() && admin.config.database.is_some() {
             nodes.spawn_snapshot_node(&admin.config)?;
         }
+        let mut problems = Vec::new();
+        if let Some(run) = run {
+            tokio::select! {
+                found = wait_for_replay(&admin.controller, run) => problems = found,
+                result = nodes.restart_forever() => return result,
+            }
+        }
         if arguments.json {
-            print_status!("{}", json!({ "run": run, "nodes": nodes.describe() }));
+            let line = json!({ "run": run, "nodes": nodes.describe(), "problems": problems });
+            print_status!("{line}");
         }
         match run {
+            Some(run) if !problems.is_empty() => print_diagnostic!(
+                "Started run {run}, but not ready. Ctrl-C stops every node.\nProblem: {}",
+                problems.join("\nProblem: ")
+            ),
             Some(run) => print_diagnostic!(
                 "Ready. Run {run} is live: see `shadowtee report`. Ctrl-C stops every node."
             ),
             None => print_diagnostic!("Ready, capturing without a run. Ctrl-C stops every node."),
         }
-        nodes.restart_forever().await
+        tokio::select! {
+            result = nodes.restart_forever() => result,
+            result = print_problem_changes(&admin.controller, problems) => result,
+        }
     };
     let result = tokio::select! {
         result = supervise => result,
@@ -142,9 +160,12 @@ async fn can_follow(admin: &Admin) -> anyhow::Result<bool> {
 
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
-    let find_problems = async || {
-        let settings = keep_kill_switch(&admin.controller, settings.clone()).await?;
-        admin.controller.apply_settings(settings).await?;
+    let mut pending_change = Some(SettingsChange::Replace(Box::new(settings)));
+    let mut find_problems = async || {
+        if let Some(change) = pending_change.clone() {
+            admin.controller.change_settings(change).await?;
+            pending_change = None;
+        }
         let status = admin.controller.get_status().await?;
         // An earlier run whose candidate fails must not keep the cluster from starting.
         Ok(status.node_problems)

@@ -1,26 +1,39 @@
-//! Collects the cluster's status, and names its problems.
+//! Collects the cluster's status, and names its problems. Every command and page that shows a
+//! problem takes it from this one list.
+
+mod runs;
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use shadowtee_capture::Fingerprint;
-use shadowtee_cluster::{
-    ClusterStatus, PartitionFailure, Replica, ReplicaListing, list_controllers, list_log_nodes,
-};
+use shadowtee_capture::{Fingerprint, RunId};
+use shadowtee_cluster::{ClusterStatus, Replica, ReplicaListing, list_controllers, list_log_nodes};
 use shadowtee_config::Config;
-use shadowtee_log::{Ledger, ProducerState, sum_ledgers};
+use shadowtee_log::{Ledger, LogError, ProducerState, ShardStatus, sum_ledgers};
 use shadowtee_replication::{Member, ReplicaPhase};
 use shadowtee_rpc::{Role, Status};
 
+use self::runs::{find_run_problems, needs_snapshot_node};
 use crate::{Controller, LOG_TIMEOUT};
 
 /// A replica that lacks more entries than this is reported.
 const MAX_REPLICA_LAG: u64 = 10_000;
+/// A producer that delays a shard's closed timestamp by more than this is reported.
+const MAX_SILENT_CLOSING_DELAY: Duration = Duration::from_secs(5);
 
 impl Controller {
     pub(crate) async fn get_status(&self) -> Result<ClusterStatus, Status> {
+        self.collect_status(self.read_shards(), None).await
+    }
+
+    /// With `only_run`, the problems of other runs are left out.
+    pub(crate) async fn collect_status(
+        &self,
+        read_shards: impl Future<Output = Vec<Result<ShardStatus, LogError>>>,
+        only_run: Option<RunId>,
+    ) -> Result<ClusterStatus, Status> {
         let (shards, controllers, log_nodes) = tokio::join!(
-            self.read_shards(),
+            read_shards,
             self.list_replicas(Role::Controller, list_controllers(&self.config)),
             self.list_replicas(Role::Log, list_log_nodes(&self.config)),
         );
@@ -45,6 +58,16 @@ impl Controller {
             }
         }));
         let ledger = sum_ledgers(shards.iter().flatten());
+        let closing_lag = self.config.storage.closing_lag;
+        let closing_problems: BTreeSet<_> = shards
+            .iter()
+            .flatten()
+            .filter_map(|it| describe_closing_delay(it, closing_lag))
+            .collect();
+        let runs: Vec<_> = self.group.read_state(|state| {
+            let runs = state.runs.values().filter(|run| only_run.is_none_or(|id| id == run.id));
+            runs.filter(|run| run.is_running()).cloned().collect()
+        });
         let (registry, now) = (self.registry.lock(), Instant::now());
         let mut status = ClusterStatus {
             controller: self.name.clone(),
@@ -70,11 +93,15 @@ impl Controller {
         problems.extend(find_silent_mismatches(&ledger, &status));
         problems.extend(find_worker_problems(&self.config, &status));
         status.node_problems = problems.clone();
-        problems.extend(status.failures.iter().map(
-            |PartitionFailure { assignment, reason, .. }| {
-                format!("run {}, slots {}: {reason}", assignment.run, assignment.slots)
-            },
-        ));
+        let progress = self.progress.lock();
+        problems.extend(closing_problems);
+        problems.extend(registry.list_snapshot_problems(runs.iter().any(needs_snapshot_node), now));
+        problems.extend(registry.list_restart_problems(now));
+        problems
+            .extend(progress.describe_drops(None, now).map(|drops| format!("cluster: {drops}")));
+        for run in &runs {
+            problems.extend(find_run_problems(run, &status, &registry, &progress, now));
+        }
         status.problems = problems;
         Ok(status)
     }
@@ -111,6 +138,20 @@ fn find_replica_problems(role: Role, listing: &ReplicaListing) -> Vec<String> {
         }
     }
     problems
+}
+
+/// Names the producer for which `shard` keeps its timestamps open.
+fn describe_closing_delay(shard: &ShardStatus, closing_lag: Duration) -> Option<String> {
+    let producers = shard.producers.values().filter(|it| !it.is_fenced && !it.report.is_final);
+    let awaited = producers.filter(|producer| producer.complete_through >= shard.health.closed);
+    let oldest = awaited.min_by_key(|producer| producer.complete_through)?;
+    let delay = shard.health.now.duration_since(oldest.complete_through);
+    (delay > closing_lag / 2 + MAX_SILENT_CLOSING_DELAY).then(|| {
+        format!(
+            "agent {}: verdicts wait for the captures of its tee {}, which have not reached the log",
+            oldest.report.node_name, oldest.report.tee_name
+        )
+    })
 }
 
 fn find_agent_problems(config: &Config, status: &ClusterStatus) -> Vec<String> {

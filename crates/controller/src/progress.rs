@@ -1,0 +1,160 @@
+//! Detects that captures or verdicts have stopped although no node reports a failure. Nothing here
+//! is replicated, and the caller supplies the time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::{DropCounts, RunId, SlotRange, Timestamp};
+use shadowtee_cluster::{Pace, Run};
+use shadowtee_log::{Ledger, ShardStatus};
+
+/// A partition is stalled after this long without progress, beyond the waits that are configured.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Drops without any success are a problem if they span this long, and the last one is this recent.
+const MIN_DROP_DURATION: Duration = Duration::from_secs(5);
+const MAX_DROP_AGE: Duration = Duration::from_secs(30);
+
+/// The outcomes of one step: saving for the cluster, or comparing for a run.
+#[derive(Default)]
+struct Outcomes {
+    success_count: u64,
+    drops_at_last_success: DropCounts,
+    drops: DropCounts,
+    /// When the first and the last drop since the last success were seen.
+    drop_times: Option<(Instant, Instant)>,
+}
+
+impl Outcomes {
+    fn new(success_count: u64, drops: &DropCounts) -> Self {
+        let (drops_at_last_success, drops) = (drops.clone(), drops.clone());
+        Self { success_count, drops_at_last_success, drops, drop_times: None }
+    }
+
+    fn update(&mut self, success_count: u64, drops: &DropCounts, now: Instant) {
+        if success_count != self.success_count {
+            *self = Self::new(success_count, drops);
+        } else if drops.total() > self.drops.total() {
+            self.drop_times = Some((self.drop_times.map_or(now, |(first, _)| first), now));
+        }
+        self.drops.clone_from(drops);
+    }
+
+    fn describe_drops(&self, now: Instant) -> Option<String> {
+        self.drop_times.filter(|&(first, last)| {
+            last - first >= MIN_DROP_DURATION && now - last <= MAX_DROP_AGE
+        })?;
+        let counts = (self.drops.iter()).map(|(reason, count)| {
+            (count.saturating_sub(self.drops_at_last_success.get(reason)), reason)
+        });
+        let counts: Vec<_> = counts.collect();
+        let (_, reason) = counts.iter().max()?;
+        Some(format!(
+            "all of the last {} requests were dropped, most as {reason}: {}",
+            counts.iter().map(|(count, _)| count).sum::<u64>(),
+            reason.description()
+        ))
+    }
+}
+
+/// A partition that has work, and whose cursor has not moved.
+struct Wait {
+    cursor: Timestamp,
+    started_at: Instant,
+    timeout: Duration,
+}
+
+#[derive(Default)]
+pub struct ProgressMonitor {
+    /// By run, and for the cluster under `None`.
+    outcomes: BTreeMap<Option<RunId>, Outcomes>,
+    waits: BTreeMap<(RunId, SlotRange), Wait>,
+}
+
+impl ProgressMonitor {
+    /// Records the counters of `ledger`, which must be the sum of every shard.
+    pub fn record_ledger(&mut self, ledger: &Ledger, runs: &[&Run], now: Instant) {
+        self.outcomes.retain(|id, _| id.is_none_or(|id| runs.iter().any(|run| run.id == id)));
+        let cluster_drops = ledger.estimate_drops();
+        let run_counts = runs.iter().filter_map(|run| {
+            let counts = ledger.runs.get(&run.id)?;
+            Some((Some(run.id), counts.compared, &counts.dropped))
+        });
+        for (id, success_count, drops) in
+            run_counts.chain([(None, ledger.cluster.saved, &cluster_drops)])
+        {
+            let outcomes = self.outcomes.entry(id);
+            let outcomes = outcomes.or_insert_with(|| Outcomes::new(success_count, drops));
+            outcomes.update(success_count, drops, now);
+        }
+    }
+
+    /// Records the cursors of the running `runs`.
+    pub fn record_cursors(
+        &mut self,
+        shards: &[ShardStatus],
+        runs: &[&Run],
+        closing_lag: Duration,
+        is_replaying: impl Fn(&Run, SlotRange) -> bool,
+        now: Instant,
+    ) {
+        let previous_waits = std::mem::take(&mut self.waits);
+        for (shard, run) in shards.iter().flat_map(|shard| runs.iter().map(move |run| (shard, run)))
+        {
+            let call_window = run.spec.replay.call_window;
+            for partition in shard.runs.get(&run.id).iter().flat_map(|status| &status.partitions) {
+                let (key, cursor) = ((run.id, partition.slots), partition.state.cursor);
+                let has_due_request = partition.pending > 0
+                    && cursor + call_window < shard.health.closed
+                    && run.spec.pace == Pace::Maximum;
+                let timeout = match is_replaying(run, partition.slots) {
+                    _ if partition.state.is_finished() => continue,
+                    false => STALL_TIMEOUT,
+                    true if has_due_request => STALL_TIMEOUT + closing_lag + call_window,
+                    true => continue,
+                };
+                let previous = previous_waits.get(&key).filter(|wait| wait.cursor == cursor);
+                let started_at = previous.map_or(now, |wait| wait.started_at);
+                self.waits.insert(key, Wait { cursor, started_at, timeout });
+            }
+        }
+    }
+
+    /// Returns the stalled partitions of `run`, each with the time since its last progress.
+    pub fn list_stalls(&self, run: RunId, now: Instant) -> Vec<(SlotRange, Duration)> {
+        let waits = self.waits.iter().filter(|((id, _), _)| *id == run);
+        let stalls = waits.filter(|(_, wait)| now - wait.started_at >= wait.timeout);
+        stalls.map(|(&(_, slots), wait)| (slots, now - wait.started_at)).collect()
+    }
+
+    /// Describes the drops of `run`, or those before saving, if no recent request has got further.
+    pub fn describe_drops(&self, run: Option<RunId>, now: Instant) -> Option<String> {
+        self.outcomes.get(&run)?.describe_drops(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::DropReason;
+
+    use super::*;
+
+    #[test]
+    fn drops_are_a_problem_only_while_nothing_is_saved() {
+        let (mut monitor, mut ledger, start) =
+            (ProgressMonitor::default(), Ledger::default(), Instant::now());
+        let mut record = |second, saved_count, drop_count| {
+            let now = start + Duration::from_secs(second);
+            ledger.cluster.saved += saved_count;
+            ledger.cluster.dropped.add(DropReason::UndeclaredRoute, drop_count);
+            monitor.record_ledger(&ledger, &[], now);
+            monitor.describe_drops(None, now)
+        };
+        assert_eq!([record(0, 0, 50), record(1, 1, 50), record(9, 1, 50)], [None, None, None]);
+        assert_eq!(record(10, 0, 3), None);
+        let problem = record(15, 0, 4).unwrap();
+        assert!(problem.contains("last 7 requests were dropped, most as undeclared_route"));
+        assert_eq!(record(46, 0, 0), None);
+        assert!(record(47, 0, 1).is_some());
+        assert_eq!(record(48, 1, 1), None);
+    }
+}
