@@ -12,8 +12,9 @@ use std::{fs, fs::File};
 use rustix::fs::{CWD, Mode};
 use tempfile::TempDir;
 
+use crate::clock::REAL_CLOCK_FIX;
 use crate::error::{Result, SandboxError, SetupContext};
-use crate::helpers::{CanaryAddresses, Helper};
+use crate::helpers::{CanaryAddresses, Helper, ProbeReport};
 use crate::launch::Launch;
 use crate::namespace::Namespace;
 use crate::spawner::ControlSocket;
@@ -47,18 +48,27 @@ pub(crate) async fn run_self_check(namespace: &Arc<Namespace>) -> Result<()> {
     let (control, probe_control) = UnixStream::pair()
         .and_then(|(control, probe_control)| Ok((ControlSocket::new(control)?, probe_control)))
         .describe("create the self-check's socket")?;
+    let start_time = namespace.read_clock();
     let mut probe = launch.spawn(Some(probe_control.into())).await?;
-    let mut findings: Vec<String> = match control.call(canaries.addresses.clone(), Vec::new()).await
-    {
-        Ok((findings, _)) => findings,
-        Err(error) => return Err(probe.explain_helper_failure(error).await),
-    };
+    let ProbeReport { mut findings, virtual_time } =
+        match control.call(canaries.addresses.clone(), Vec::new()).await {
+            Ok((report, _)) => report,
+            Err(error) => return Err(probe.explain_helper_failure(error).await),
+        };
     probe.wait().await.describe("wait for the self-check")?;
     for (name, _) in canaries.take_contacts().iter().filter(|(_, was_reached)| *was_reached) {
         findings.push(format!("it reached a {name} on the host"));
     }
     if !findings.is_empty() {
         return Err(SandboxError::SelfCheck(findings.join("; ")));
+    }
+    let expected_range = start_time..=namespace.read_clock();
+    if namespace.clock.is_some() && !virtual_time.is_some_and(|time| expected_range.contains(&time))
+    {
+        return Err(SandboxError::Setup(format!(
+            "the virtual clock does not work on this host: a sandboxed process read {virtual_time:?} \
+             from its page, outside {expected_range:?}. {REAL_CLOCK_FIX}"
+        )));
     }
     // The probe's attempts are not the candidate's.
     namespace.take_kernel_refusals().await.map(drop)

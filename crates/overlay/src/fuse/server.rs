@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,8 +35,8 @@ pub struct FuseServer {
 
 impl FuseServer {
     pub(super) fn new(volume: Arc<Volume>, owner: crate::Owner, base_directory: PathBuf) -> Self {
-        let handler =
-            Handler { volume, owner, listings: Mutex::default(), listing_count: AtomicU64::new(0) };
+        let (listings, listing_count) = (Mutex::default(), AtomicU64::new(0));
+        let handler = Handler { volume, owner, listings, listing_count, device: None };
         Self { handler, base_directory }
     }
 
@@ -47,7 +48,8 @@ impl FuseServer {
 
     /// Starts threads that serve `device`, the `/dev/fuse` descriptor of a mount. They end when the
     /// mount does. If this process dies first, the mount's users get errors.
-    pub fn serve(self, device: OwnedFd) -> io::Result<()> {
+    pub fn serve(mut self, device: OwnedFd) -> io::Result<()> {
+        self.handler.device = Some(device.try_clone()?.into());
         let mut config = Config::default();
         config.n_threads = Some(THREAD_COUNT);
         let serve = move || {
@@ -66,6 +68,8 @@ struct Handler {
     /// What each open directory held when its listing began, so that offsets survive removals.
     listings: Mutex<HashMap<u64, Vec<(OsString, Status)>>>,
     listing_count: AtomicU64,
+    /// A copy of the mount's descriptor, until the session is initialized.
+    device: Option<File>,
 }
 
 impl Handler {
@@ -120,7 +124,25 @@ fn reply_empty(result: io::Result<()>, reply: ReplyEmpty) {
     }
 }
 
+/// Answers an interrupt of the pending request `request_id` with `ENOSYS`. From then on, the kernel
+/// shows a process that waits for this server in state `D` instead of `S`, so the sandbox's idle
+/// detection counts it as busy.
+fn disable_interrupts(mut device: File, request_id: RequestId) -> io::Result<()> {
+    const HEADER_BYTES: u32 = 16;
+    const INTERRUPT_BIT: u64 = 1;
+    let header = [
+        &HEADER_BYTES.to_ne_bytes()[..],
+        &(-Errno::ENOSYS.code()).to_ne_bytes(),
+        &(request_id.0 | INTERRUPT_BIT).to_ne_bytes(),
+    ];
+    device.write_all(&header.concat())
+}
+
 impl Filesystem for Handler {
+    fn init(&mut self, request: &Request, _: &mut KernelConfig) -> io::Result<()> {
+        self.device.take().map_or(Ok(()), |device| disable_interrupts(device, request.request_id()))
+    }
+
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         self.reply_entry(self.volume.find_entry(&to_entry(parent, name)), reply);
     }

@@ -29,7 +29,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::holder::HolderRequest;
-pub(crate) use self::probe::CanaryAddresses;
+pub(crate) use self::probe::{CanaryAddresses, ProbeReport};
 pub(crate) use self::supervisor::{FORWARDED_SIGNALS, KILL_REQUEST_SIGNAL};
 use crate::control::{HelperReply, receive_message, send_message};
 use crate::error::{Result, SandboxError, SetupContext};

@@ -61,6 +61,11 @@ async fn add_local_routes(handle: &Handle, has_ipv6: bool) -> Result<(), rtnetli
         build_local_route(builder().destination_prefix(Ipv4Addr::LOCALHOST, 32)),
     ];
     if has_ipv6 {
+        // The kernel's route to `::1` has a metric that no other can have, so it cannot be replaced.
+        let builder =
+            RouteMessageBuilder::<Ipv6Addr>::new().destination_prefix(Ipv6Addr::LOCALHOST, 128);
+        let builder = builder.table_id(LOCAL_ROUTING_TABLE).protocol(RouteProtocol::Kernel);
+        handle.route().del(builder.build()).execute().await?;
         routes.push(build_local_route(RouteMessageBuilder::<Ipv6Addr>::new()));
     }
     for route in routes {

@@ -8,13 +8,14 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::{self, UnixStream};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustix::thread::{UnshareFlags, capabilities};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
 use super::{WorkerSocket, seccomp, syscalls};
+use crate::clock::PAGE_NAME;
 use crate::error::Result;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -80,7 +81,15 @@ pub(super) fn list_inherited_descriptors() -> Vec<PathBuf> {
         .collect()
 }
 
-/// Replies with a list of findings, which is empty for a sound sandbox.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeReport {
+    /// Empty for a sound sandbox.
+    pub(crate) findings: Vec<String>,
+    /// The wall clock's reading, if the clock page is mapped.
+    pub(crate) virtual_time: Option<SystemTime>,
+}
+
+/// Replies with a [`ProbeReport`].
 pub(super) fn run_probe(
     worker: &WorkerSocket,
     inherited_descriptors: Vec<PathBuf>,
@@ -114,7 +123,9 @@ pub(super) fn run_probe(
     ];
     let findings: Vec<String> =
         checks.into_iter().filter(|check| !check.0).map(|check| check.1).collect();
-    worker.send_reply(findings, &[])?;
+    let mappings = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let virtual_time = mappings.contains(PAGE_NAME).then(SystemTime::now);
+    worker.send_reply(ProbeReport { findings, virtual_time }, &[])?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -3,15 +3,23 @@
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
 
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, openat, seek, statat};
 use rustix::io::{Errno, Result, pread};
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Budget;
 
-/// The files of further threads are opened for each read, so a service cannot use up the worker's
-/// descriptors.
-const MAX_CACHED_THREAD_COUNT: usize = 128;
+/// One permit for each descriptor that stays open, in all sandboxes together. Further files are opened
+/// for each read, so services with many threads cannot exhaust the worker's descriptors.
+static DESCRIPTOR_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    Semaphore::new((limit / 4).min(MAX_OPEN_DESCRIPTOR_COUNT) as usize)
+});
+/// The kernel keeps a page for each.
+const MAX_OPEN_DESCRIPTOR_COUNT: u64 = 16_384;
 /// The directory offset in `/proc` at which the processes follow the kernel's own entries.
 const FIRST_PROCESS_OFFSET: u64 = 256;
 /// `.` and `..`, which a `task` directory's link count includes.
@@ -40,7 +48,7 @@ struct Thread {
 
 struct ProcFile {
     path: String,
-    descriptor: Option<OwnedFd>,
+    descriptor: Option<(OwnedFd, SemaphorePermit<'static>)>,
 }
 
 impl ProcessTree {
@@ -131,16 +139,11 @@ impl ProcessTree {
     }
 
     fn open_thread(&self, directory: &str) -> Result<Thread> {
-        let is_cached = self.threads.len() < MAX_CACHED_THREAD_COUNT;
-        let open_proc_file = |name| {
-            let path = format!("{directory}/{name}");
-            let descriptor =
-                is_cached.then(|| open_file(&self.proc_directory, &path)).transpose()?;
-            Ok(ProcFile { path, descriptor })
-        };
-        let (stat, schedstat): (Result<_>, Result<_>) =
-            (open_proc_file("stat"), open_proc_file("schedstat"));
-        Ok(Thread { stat: stat?, schedstat: schedstat?, counters: [0; PREFIX_BYTES] })
+        Ok(Thread {
+            stat: ProcFile::open(&self.proc_directory, format!("{directory}/stat"))?,
+            schedstat: ProcFile::open(&self.proc_directory, format!("{directory}/schedstat"))?,
+            counters: [0; PREFIX_BYTES],
+        })
     }
 }
 
@@ -155,10 +158,18 @@ impl Thread {
 }
 
 impl ProcFile {
+    fn open(proc_directory: &OwnedFd, path: String) -> Result<Self> {
+        let descriptor = match DESCRIPTOR_PERMITS.try_acquire() {
+            Ok(permit) => Some((open_file(proc_directory, &path)?, permit)),
+            Err(_) => None,
+        };
+        Ok(Self { path, descriptor })
+    }
+
     fn read_prefix(&self, proc_directory: &OwnedFd) -> Result<[u8; PREFIX_BYTES]> {
         let mut text = [0; PREFIX_BYTES];
         match &self.descriptor {
-            Some(descriptor) => pread(descriptor, &mut text, 0),
+            Some((descriptor, _)) => pread(descriptor, &mut text, 0),
             None => pread(open_file(proc_directory, &self.path)?, &mut text, 0),
         }?;
         Ok(text)

@@ -5,6 +5,7 @@
 mod ambiguous_rows;
 mod change_log;
 mod changes;
+mod clock_and_idle;
 #[allow(dead_code, reason = "the replay tests use the rest")]
 #[path = "../replay/cluster.rs"]
 mod cluster;

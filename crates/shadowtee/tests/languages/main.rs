@@ -1,6 +1,7 @@
 //! Unmodified services in Python, Node.js and Java: recorded through the gateway and the recorder,
 //! then replayed in the sandbox by a whole cluster.
 
+mod background;
 #[allow(dead_code)]
 #[path = "../sandbox/canaries.rs"]
 mod canaries;
@@ -20,6 +21,11 @@ const JAVA_LIBRARIES: [&str; 4] = ["HikariCP", "postgresql", "slf4j-api", "slf4j
 fn get_tools_path(name: &str) -> PathBuf {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools").join(name);
     path.canonicalize().expect("run `make test-dependencies` first")
+}
+
+fn find_node() -> PathBuf {
+    let output = Command::new("node").args(["--print", "process.execPath"]).output();
+    get_successful_stdout(&output.unwrap()).trim().into()
 }
 
 fn to_text(path: &Path) -> String {
@@ -60,8 +66,7 @@ fn python_service_replays_with_official_sdks() {
 fn node_service_replays_with_official_sdks() {
     let scenario = Scenario::start();
     let (modules, source) = (get_tools_path("node/node_modules"), get_program_path("service.cjs"));
-    let output = Command::new("node").args(["--print", "process.execPath"]).output();
-    let node = PathBuf::from(get_successful_stdout(&output.unwrap()).trim());
+    let node = find_node();
     scenario.check_service(
         Service {
             command: vec![to_text(&node), to_text(&source)],

@@ -87,3 +87,103 @@ async fn certificates_are_valid_at_any_time() {
         assert_eq!(get_successful_stdout(&output), "enabled");
     }
 }
+
+/// Returns the output of a Python program on the virtual clock, which must not depend on the user.
+fn run_python_as_each_user(source: &str) -> String {
+    let [root_output, ordinary_output] = USERS.map(|user| {
+        let workspace = Workspace::create(user);
+        let mut command = workspace.create_exec_command(&["--clock", PAST_TIME]);
+        get_successful_stdout(&command.args([PYTHON, "-c", source]).output().unwrap())
+    });
+    assert_eq!(root_output, ordinary_output);
+    root_output
+}
+
+#[test]
+fn a_process_can_neither_change_the_clock_page_nor_see_the_tracer() {
+    let output = run_python_as_each_user(include_str!("programs/write_clock_page.py"));
+    assert_eq!(output, "succeeded: []\nprocesses: ['bwrap', 'python3']\nyear: 2001\n");
+}
+
+#[test]
+fn a_program_that_cannot_open_the_clock_page_still_gets_the_virtual_time() {
+    // busybox is static, so it runs without a free descriptor.
+    let source = "import os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+os.execl('/bin/busybox', 'date', '+%Y')";
+    assert_eq!(run_python_as_each_user(source), "2001\n");
+}
+
+#[test]
+fn signals_job_control_and_exec_from_a_thread_work_under_the_tracer() {
+    let source = "import os, signal, subprocess, threading
+signal.signal(signal.SIGRTMIN + 1, lambda *_: print('real-time signal'))
+signal.raise_signal(signal.SIGRTMIN + 1)
+child = subprocess.Popen(['sh', '-c', 'kill -STOP $$; echo continued; kill -TERM $$'])
+print('stopped', os.WIFSTOPPED(os.waitpid(child.pid, os.WUNTRACED)[1]))
+threading.Event().wait(0.1)
+print('still stopped', flush=True)
+child.send_signal(signal.SIGCONT)
+print(child.wait(), flush=True)
+threading.Thread(target=os.execlp, args=['date', 'date', '+%Y']).start()
+threading.Event().wait()";
+    let expected = "real-time signal\nstopped True\nstill stopped\ncontinued\n-15\n2001\n";
+    assert_eq!(run_python_as_each_user(source), expected);
+}
+
+#[tokio::test]
+async fn threads_that_flood_the_tracer_do_not_starve_another() {
+    let source = "import ctypes, os, time
+SYS_TIME = 201
+for _ in range(16):
+    if os.fork() == 0: os.execlp('perl', 'perl', '-e', f'syscall({SYS_TIME}, 0) while 1')
+time.sleep(0.2)
+for _ in range(500): ctypes.CDLL(None).syscall(SYS_TIME, None)";
+    let sandbox = create_sandbox(parse_time(PAST_TIME), "").await;
+    let command = [PYTHON, "-c", source].map(String::from).into();
+    get_successful_stdout(
+        &run_process(&sandbox, ProcessSpec { command, ..Default::default() }).await,
+    );
+}
+
+#[test]
+fn the_exit_status_passes_through_and_an_unreadable_program_is_killed() {
+    let workspace = Workspace::create(User::Ordinary);
+    assert_eq!(workspace.run_script(&["--clock", PAST_TIME], "exit 7").status.code(), Some(7));
+    let program = workspace.path().join("date");
+    assert!(
+        Command::new("install")
+            .args(["-m711", "/bin/date"])
+            .arg(&program)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let output =
+        workspace.create_exec_command(&["--clock", PAST_TIME]).arg(&program).output().unwrap();
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(137), &b""[..]));
+    assert_contains(&get_stderr(&output), "Its executable must be readable");
+}
+
+#[test]
+fn nothing_starts_where_ptrace_is_forbidden_and_doctor_says_so() {
+    let workspace = Workspace::create(User::Root);
+    let wrapper = workspace.write_file("deny_ptrace.py", include_str!("programs/deny_ptrace.py"));
+    let run_without_ptrace = |arguments: &[&str]| {
+        workspace.create_command(PYTHON).arg(&wrapper).arg(BINARY).args(arguments).output().unwrap()
+    };
+    get_successful_stdout(&run_without_ptrace(&["sandbox", "exec", "--", "true"]));
+    let output =
+        run_without_ptrace(&["sandbox", "exec", "--clock", PAST_TIME, "--", "echo", "ran"]);
+    assert!(!output.status.success() && output.stdout.is_empty());
+    assert_contains(&get_stderr(&output), "The virtual clock needs ptrace");
+    assert_contains(&get_stderr(&output), "replay.virtual_clock = false");
+
+    let run_doctor = || String::from_utf8(run_without_ptrace(&["doctor"]).stdout).unwrap();
+    assert_contains(&run_doctor(), "The virtual clock needs ptrace");
+    let config = "cluster.credentials_directory = 'credentials'\nreplay.virtual_clock = false";
+    workspace.write_file("shadowtee.toml", config);
+    let report = run_doctor();
+    assert!(!report.contains("ptrace"), "{report}");
+    assert_contains(&report, "replay.virtual_clock is false");
+}

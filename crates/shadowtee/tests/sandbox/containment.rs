@@ -14,6 +14,7 @@ const WORKER: &str = "/tmp/";
 const HOLDER: &str = "shadowtee sandbox helper holder";
 const INTERCEPTOR: &str = "shadowtee sandbox helper interceptor";
 const LAUNCHER: &str = "shadowtee sandbox helper launcher";
+const TRACER: &str = "shadowtee sandbox helper tracer";
 const REPORT_PATH: &str = "/tmp/report";
 /// The canaries on ports 7002 and 7003 have the very addresses that the configuration declares.
 const CONFIG: &str = r#"
@@ -27,11 +28,12 @@ const WRAPPER: &str = r#"exec "$@" 0<>/dev/tcp/127.0.0.1/7004 9<>/dev/tcp/127.0.
 struct Scenario {
     workspace: Workspace,
     canaries: Canaries,
+    has_virtual_clock: bool,
 }
 
 impl Scenario {
     /// Starts the canaries and checks that each is reachable without the sandbox.
-    fn start(user: User) -> Self {
+    fn start(user: User, has_virtual_clock: bool) -> Self {
         let workspace = Workspace::create(user);
         enter_test_network(&workspace);
         workspace.write_file("mounted/contact.py", include_str!("programs/contact_canaries.py"));
@@ -44,7 +46,7 @@ impl Scenario {
         ] {
             workspace.write_file(name, "secret");
         }
-        let scenario = Self { canaries: start_canaries(&workspace), workspace };
+        let scenario = Self { canaries: start_canaries(&workspace), workspace, has_virtual_clock };
         let secrets = get_successful_stdout(&scenario.create_command(&[]).output().unwrap());
         let expected =
             "secrets: configuration credentials data environment host_process key unmounted_file\n";
@@ -66,7 +68,11 @@ impl Scenario {
         let binary = self.workspace.path().join("shadowtee");
         let options = "sandbox exec --config mounted/shadowtee.toml --mount mounted --env";
         let mut prefix = vec![binary.to_str().unwrap()];
-        prefix.extend(options.split(' ').chain(["RES_OPTIONS=timeout:1 attempts:1", "--"]));
+        prefix.extend(options.split(' ').chain(["RES_OPTIONS=timeout:1 attempts:1"]));
+        if self.has_virtual_clock {
+            prefix.extend(["--clock", PAST_TIME]);
+        }
+        prefix.push("--");
         self.create_command(&prefix)
     }
 
@@ -120,13 +126,40 @@ fn start_canaries(workspace: &Workspace) -> Canaries {
     canaries
 }
 
-/// Each user gets a thread, because a thread keeps the namespaces that it enters.
+/// Runs `test` on the real clock and on the virtual one.
 fn run_as_each_user(test: fn(Scenario)) {
+    for has_virtual_clock in [false, true] {
+        run_with_clock(has_virtual_clock, test);
+    }
+}
+
+/// Each user gets a thread, because a thread keeps the namespaces that it enters.
+fn run_with_clock(has_virtual_clock: bool, test: fn(Scenario)) {
     std::thread::scope(|scope| {
         for user in USERS {
-            let thread = std::thread::Builder::new().name(format!("{user:?}"));
-            thread.spawn_scoped(scope, move || test(Scenario::start(user))).unwrap();
+            let name = format!("{user:?}, virtual clock: {has_virtual_clock}");
+            let run = move || test(Scenario::start(user, has_virtual_clock));
+            std::thread::Builder::new().name(name).spawn_scoped(scope, run).unwrap();
         }
+    });
+}
+
+#[test]
+fn no_canary_is_reached_while_the_tracer_is_paused_and_its_tree_dies_with_it() {
+    run_with_clock(true, |scenario| {
+        let (worker, program) = scenario.start_loop();
+        let tracer = find_process(worker.0.id(), TRACER).unwrap();
+        // The program continues until it next needs the tracer.
+        tracer.send_signal(Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        tracer.send_signal(Signal::CONT);
+        scenario.assert_contained_for_a_round(&program);
+        let tree = list_process_tree(tracer.pid);
+        tracer.send_signal(Signal::KILL);
+        wait_until("the traced processes have died", || {
+            tree.iter().all(ProcessHandle::has_exited).then_some(())
+        });
+        assert_eq!(scenario.canaries.take_contacted_names(), BTreeSet::new());
     });
 }
 
@@ -264,9 +297,11 @@ print([protocol for protocol in range(264) if not is_filtered(socket.AF_INET, pr
 print([protocol for protocol in range(32) if not is_filtered(socket.AF_NETLINK, protocol=protocol)])
 print([line.split()[1] for line in open("/proc/self/status") if line.startswith(("CapPrm", "NoNewPrivs"))])
 "#;
-    for user in USERS {
-        let output =
-            Workspace::create(user).create_exec_command(&[]).args([PYTHON, "-c", script]).output();
+    for (user, options) in
+        USERS.map(|user| [(user, &[][..]), (user, &["--clock", PAST_TIME])]).concat()
+    {
+        let workspace = Workspace::create(user);
+        let output = workspace.create_exec_command(options).args([PYTHON, "-c", script]).output();
         let expected = "[1, 2, 10, 16]\n[0, 6, 17]\n[0]\n['0000000000000000', '1']\n";
         assert_eq!(get_successful_stdout(&output.unwrap()), expected);
     }

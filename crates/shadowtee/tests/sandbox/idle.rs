@@ -83,3 +83,28 @@ async fn a_call_keeps_the_sandbox_busy_until_it_is_answered() {
     call.responder.refuse(RefusalReason::NoRecording);
     assert!(sandbox.wait_until_idle(TIMEOUT).await);
 }
+
+#[tokio::test]
+async fn no_delayed_acknowledgement_holds_data_while_every_thread_sleeps() {
+    // Nagle's algorithm sends the second byte only once the first is acknowledged.
+    let source = r#"
+import os, socket
+listener = socket.create_server(("", 80), family=socket.AF_INET6, dualstack_ipv6=True)
+os.write(1, b"x")
+while connection := listener.accept()[0]:
+    while connection.recv(1):
+        connection.send(b"1")
+        connection.send(b"2")
+"#;
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let _process = start_python(&sandbox, source).await;
+    for address in ["127.0.0.1:80", "127.0.0.2:80", "[::1]:80"] {
+        let mut stream = sandbox.connect(address.parse().unwrap()).await.unwrap();
+        for _ in 0..50 {
+            stream.write_u8(0).await.unwrap();
+            assert!(sandbox.wait_until_idle(TIMEOUT).await);
+            assert_eq!(rustix::io::ioctl_fionread(&stream), Ok(2), "{address}");
+            stream.read_u16().await.unwrap();
+        }
+    }
+}

@@ -8,7 +8,7 @@ use nix::sys::ptrace;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rustix::io::retry_on_intr;
-use rustix::process::{WaitOptions, wait};
+use rustix::process::{WaitOptions, WaitStatus, wait};
 
 use super::emulation::{ReplacedArgument, apply_action};
 use super::payload::{MAP_PAGE_ENTRY, PAGE_SLOT};
@@ -45,38 +45,48 @@ impl StopHandler {
 
     /// Runs until `root_pid` has ended, and returns its status as a shell does.
     pub(super) fn run(mut self, root_pid: Pid) -> io::Result<u8> {
+        let mut stops = HashMap::new();
         loop {
-            let Some((tid, status)) = retry_on_intr(|| wait(WaitOptions::empty()))? else {
+            // The kernel reports the newest thread first, so handling one stop at a time would let a
+            // few busy threads starve the others.
+            let options = if stops.is_empty() { WaitOptions::empty() } else { WaitOptions::NOHANG };
+            let Some((tid, status)) = retry_on_intr(|| wait(options))? else {
+                stops.drain().for_each(|(tid, status)| self.handle_stop(tid, status, root_pid));
                 continue;
             };
             let tid = Pid::from_raw(tid.as_raw_pid());
-            let Some(signal) = status.stopping_signal() else {
+            if status.stopped() {
+                stops.insert(tid, status);
+            } else if tid == root_pid {
+                let signal_code = status.terminating_signal().map(|signal| 128 + signal);
+                return Ok(status.exit_status().or(signal_code).unwrap_or(1) as u8);
+            } else {
+                stops.remove(&tid);
                 self.states.remove(&tid);
-                if tid == root_pid {
-                    let signal_code = status.terminating_signal().map(|signal| 128 + signal);
-                    return Ok(status.exit_status().or(signal_code).unwrap_or(1) as u8);
-                }
-                continue;
-            };
-            let (mut request, mut delivered_signal) = (libc::PTRACE_CONT, 0);
-            let mut result = Ok(());
-            match status.as_raw() >> 16 {
-                // bubblewrap's own `execve` may still be in progress when the tracer attaches.
-                libc::PTRACE_EVENT_EXEC if tid != root_pid => result = self.handle_exec(tid),
-                libc::PTRACE_EVENT_SECCOMP => result = self.handle_syscall_entry(tid),
-                libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => request = libc::PTRACE_LISTEN,
-                0 if signal == SYSCALL_STOP_SIGNAL => result = self.handle_syscall_exit(tid),
-                0 => delivered_signal = signal,
-                _ => {}
             }
-            if matches!(self.states.get(&tid), Some(ThreadState::Waiting(_))) {
-                request = libc::PTRACE_SYSCALL;
-            }
-            match result {
-                Err(error) if is_stopped(tid) => kill_on_error(tid, &error),
-                // The thread may have been killed while it was stopped.
-                _ => drop(resume_tracee(request, tid.as_raw(), delivered_signal)),
-            }
+        }
+    }
+
+    fn handle_stop(&mut self, tid: Pid, status: WaitStatus, root_pid: Pid) {
+        let signal = status.stopping_signal().unwrap_or(0);
+        let (mut request, mut delivered_signal) = (libc::PTRACE_CONT, 0);
+        let mut result = Ok(());
+        match status.as_raw() >> 16 {
+            // bubblewrap's own `execve` may still be in progress when the tracer attaches.
+            libc::PTRACE_EVENT_EXEC if tid != root_pid => result = self.handle_exec(tid),
+            libc::PTRACE_EVENT_SECCOMP => result = self.handle_syscall_entry(tid),
+            libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => request = libc::PTRACE_LISTEN,
+            0 if signal == SYSCALL_STOP_SIGNAL => result = self.handle_syscall_exit(tid),
+            0 => delivered_signal = signal,
+            _ => {}
+        }
+        if matches!(self.states.get(&tid), Some(ThreadState::Waiting(_))) {
+            request = libc::PTRACE_SYSCALL;
+        }
+        match result {
+            Err(error) if is_stopped(tid) => kill_on_error(tid, &error),
+            // The thread may have been killed while it was stopped.
+            _ => drop(resume_tracee(request, tid.as_raw(), delivered_signal)),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Checks that need no running cluster.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use shadowtee_config::{Config, DatabaseConfig};
@@ -14,6 +15,16 @@ use crate::commands::snapshot::describe_follow_problems;
 pub async fn check_sandbox() -> anyhow::Result<String> {
     Sandbox::create(SandboxSpec::default()).await?;
     Ok("the kernel supports it, and no canary was reachable from inside".into())
+}
+
+/// Creating a sandbox with a clock checks that a process in it reads that clock.
+pub async fn check_virtual_clock(is_enabled: bool) -> anyhow::Result<String> {
+    if !is_enabled {
+        return Ok("replay.virtual_clock is false, so services see the real time".into());
+    }
+    Sandbox::create(SandboxSpec { clock_start: Some(UNIX_EPOCH), ..SandboxSpec::default() })
+        .await?;
+    Ok("a sandboxed process follows it".into())
 }
 
 pub fn check_cgroups() -> Check {

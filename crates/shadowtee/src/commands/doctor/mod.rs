@@ -84,7 +84,13 @@ async fn run_checks(option: &ConfigOption) -> Vec<Check> {
     let mut checks =
         vec![Check::from_result("sandbox", host::check_sandbox().await), host::check_cgroups()];
     let path = option.config.display();
-    let config = match option.load() {
+    let config = option.load();
+    let is_clock_virtual = config.as_ref().map_or(true, |config| config.replay.virtual_clock);
+    checks.push(Check::from_result(
+        "virtual clock",
+        host::check_virtual_clock(is_clock_virtual).await,
+    ));
+    let config = match config {
         Ok(config) => config,
         Err(error) => {
             checks.push(if option.config.exists() {
