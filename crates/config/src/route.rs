@@ -2,6 +2,8 @@
 
 use std::str::FromStr;
 
+use shadowtee_codec::route::{PathSegment, match_segments, matches_authority, split_path};
+
 /// `[METHOD ][HOST[:PORT]]/PATH`, such as `POST /carts/{id}/items` or `auth.example.com/oauth/*`.
 ///
 /// In the path, `{name}` matches one segment and a final `*` matches any number, including none.
@@ -10,8 +12,7 @@ use std::str::FromStr;
 pub struct RoutePattern {
     method: Option<String>,
     authority: Option<String>,
-    /// `None` matches any segment.
-    segments: Vec<Option<String>>,
+    segments: Vec<PathSegment>,
     is_prefix: bool,
 }
 
@@ -42,7 +43,7 @@ impl FromStr for RoutePattern {
         Ok(Self {
             method: method.map(String::from),
             authority: (!authority.is_empty()).then(|| authority.into()),
-            segments: segments.iter().map(|&s| (!is_parameter(s)).then(|| s.into())).collect(),
+            segments: segments.iter().map(|text| PathSegment::parse(text).into_owned()).collect(),
             is_prefix,
         })
     }
@@ -51,23 +52,12 @@ impl FromStr for RoutePattern {
 impl RoutePattern {
     /// Whether a request matches. `target` is its path and query.
     pub fn matches(&self, method: &[u8], authority: &[u8], target: &[u8]) -> bool {
-        let matches_authority = |expected: &String| {
-            authority.split_at_checked(expected.len()).is_some_and(|(start, rest)| {
-                start.eq_ignore_ascii_case(expected.as_bytes()) && matches!(rest, [] | [b':', ..])
-            })
-        };
+        let path = target.split(|&byte| byte == b'?').next().unwrap_or(target);
+        let segment_count = if self.is_prefix { self.segments.len() } else { usize::MAX };
+        let segments = split_path(path).filter(|segment| !segment.is_empty()).take(segment_count);
         self.method.as_ref().is_none_or(|expected| expected.as_bytes() == method)
-            && self.authority.as_ref().is_none_or(matches_authority)
-            && self.matches_path(target.split(|&byte| byte == b'?').next().unwrap_or(target))
-    }
-
-    fn matches_path(&self, path: &[u8]) -> bool {
-        let mut segments = path.split(|&byte| byte == b'/').filter(|segment| !segment.is_empty());
-        let has_every_segment = self.segments.iter().all(|expected| {
-            let matches = |segment| expected.as_ref().is_none_or(|text| text.as_bytes() == segment);
-            segments.next().is_some_and(matches)
-        });
-        has_every_segment && (self.is_prefix || segments.next().is_none())
+            && self.authority.as_ref().is_none_or(|pattern| matches_authority(pattern, authority))
+            && match_segments(&self.segments, segments).is_some()
     }
 }
 

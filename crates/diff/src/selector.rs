@@ -58,7 +58,7 @@ fn list_selector_keys<'a>(
         [root @ "body", ..] => {
             *root = body_root;
             match get_message_format(headers, body) {
-                Format::Html | Format::Text => keys.truncate(1),
+                Format::Html | Format::Text | Format::Binary => keys.truncate(1),
                 Format::Multipart => drop(keys.pop_if(|part| *part == "content")),
                 _ => {}
             }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use shadowtee_capture::{Capture, Request};
+use shadowtee_codec::route::match_template;
 use shadowtee_config::Origin;
 
 use crate::similarity::Features;
@@ -69,30 +70,6 @@ fn has_same_origin(left: &Request, right: &Request) -> bool {
     left.scheme == right.scheme
         && (left.authority == right.authority
             || get_origin(left).is_some_and(|origin| Some(origin) == get_origin(right)))
-}
-
-/// Returns the number of literal bytes in `template` if `path` matches it.
-///
-/// `{name}` stands for a segment or a part of one, and `{*name}` for the rest of the path.
-pub(crate) fn match_template(template: &str, path: &str) -> Option<usize> {
-    let mut path_segments = path.split('/');
-    let mut literal_count = 0;
-    for template_segment in template.split('/') {
-        let path_segment = path_segments.next()?;
-        if template_segment.starts_with("{*") {
-            return Some(literal_count);
-        }
-        literal_count += match (template_segment.split_once('{'), template_segment.rsplit_once('}'))
-        {
-            (Some((prefix, _)), Some((_, suffix))) => {
-                path_segment.strip_prefix(prefix)?.strip_suffix(suffix)?;
-                prefix.len() + suffix.len()
-            }
-            _ if template_segment == path_segment => path_segment.len(),
-            _ => return None,
-        };
-    }
-    path_segments.next().is_none().then_some(literal_count)
 }
 
 #[cfg(test)]

@@ -15,6 +15,26 @@ pub(crate) fn parse_json(text: &str) -> Result<Value<'_>, DecodeError> {
     })
 }
 
+/// Like [`parse_json`], for a `text` that does not outlive the call.
+pub(super) fn parse_owned_json(text: &str) -> Result<Value<'static>, DecodeError> {
+    parse_json(text).map(copy_value)
+}
+
+fn copy_value(value: Value<'_>) -> Value<'static> {
+    let copy_text = |text: Cow<str>| Cow::Owned(text.into_owned());
+    match value {
+        Value::Bool(value) => Value::Bool(value),
+        Value::Number(text) => Value::Number(copy_text(text)),
+        Value::String(text) => Value::String(copy_text(text)),
+        Value::Array(elements) => Value::Array(elements.into_iter().map(copy_value).collect()),
+        Value::Object(members) => Value::Object(
+            members.into_iter().map(|(key, value)| (copy_text(key), copy_value(value))).collect(),
+        ),
+        // JSON has no binary values.
+        Value::Null | Value::Binary(_) => Value::Null,
+    }
+}
+
 enum ParseError {
     Syntax(JiterError),
     TooDeep,

@@ -1,38 +1,21 @@
 //! Decodes bodies, so that formatting is not a difference.
 
+mod editable;
 mod elide;
+mod event_stream;
 mod json;
 mod xml;
 
 use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
+pub use shadowtee_codec::Format;
+use shadowtee_codec::{CodecError, MAX_DEPTH};
 
+pub(crate) use self::editable::EditableBody;
 pub(crate) use self::elide::elide_json_bodies;
 pub(crate) use self::json::parse_json;
 use crate::value::{Member, Value};
-
-/// The deepest nesting of JSON and XML that is decoded.
-const MAX_DEPTH: usize = 256;
-
-/// The syntax of a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
-    /// One JSON value.
-    Json,
-    /// One JSON value on each line.
-    JsonLines,
-    /// `application/x-www-form-urlencoded`.
-    Form,
-    /// Parts between boundary lines.
-    Multipart,
-    /// An XML document.
-    Xml,
-    /// Tags and text, with whitespace collapsed.
-    Html,
-    /// Lines of text, or binary data.
-    Text,
-}
 
 /// A body that is not valid in its format.
 #[derive(Debug, thiserror::Error)]
@@ -46,37 +29,21 @@ pub enum DecodeError {
     /// The body is not XML.
     #[error("invalid XML: {0}")]
     Xml(String),
+    /// The body is not valid in its binary format.
+    #[error(transparent)]
+    Binary(#[from] CodecError),
     /// The body is nested too deeply.
     #[error("nested deeper than the limit of {MAX_DEPTH} levels")]
     TooDeep,
 }
 
-impl Format {
-    /// Returns the format of a `Content-Type`.
-    pub fn from_content_type(content_type: &str) -> Self {
-        let media_type = content_type.split(';').next().unwrap_or_default().trim();
-        let has_suffix = |suffix: &str| {
-            let start = media_type.len().saturating_sub(suffix.len());
-            media_type.as_bytes()[start..].eq_ignore_ascii_case(suffix.as_bytes())
-        };
-        let suffixes = [
-            ("ndjson", Self::JsonLines),
-            ("jsonl", Self::JsonLines),
-            ("json", Self::Json),
-            ("/x-www-form-urlencoded", Self::Form),
-            ("multipart/form-data", Self::Multipart),
-            ("multipart/mixed", Self::Multipart),
-            ("xml", Self::Xml),
-            ("/html", Self::Html),
-        ];
-        suffixes.into_iter().find(|entry| has_suffix(entry.0)).map_or(Self::Text, |entry| entry.1)
-    }
-}
-
-/// Decodes `body`, which must be valid in `format`.
+/// Decodes `body`, which must be empty or valid in `format`.
 pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeError> {
     let to_text = || std::str::from_utf8(body).map(|text| text.trim_start_matches('\u{feff}'));
     Ok(match format {
+        // No document decodes to this, so it differs from `[]`, `""` and `null`.
+        Format::Json | Format::Xml if body.trim_ascii().is_empty() => Value::Binary(b""),
+        Format::MessagePack if body.is_empty() => Value::Binary(b""),
         Format::Json => parse_json(to_text()?)?,
         Format::JsonLines => {
             let lines = to_text()?.lines().filter(|line| !line.trim().is_empty());
@@ -86,7 +53,11 @@ pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeErr
         Format::Multipart => parse_multipart(body),
         Format::Xml => xml::parse_xml(to_text()?)?,
         Format::Html => parse_html(to_text()?),
-        Format::Text => to_text().map_or(Value::Binary(body), parse_lines),
+        Format::EventStream => event_stream::parse_event_stream(to_text()?),
+        _ => match format.get_codec() {
+            Some(codec) => json::parse_owned_json(&codec.decode(body)?)?,
+            None => to_text().map_or(Value::Binary(body), parse_lines),
+        },
     })
 }
 
@@ -94,7 +65,7 @@ pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeErr
 pub(crate) fn get_message_format(headers: &Headers, body: &[u8]) -> Format {
     let content_type = headers.get("content-type").unwrap_or_default();
     match Format::from_content_type(&String::from_utf8_lossy(content_type)) {
-        Format::Text if matches!(body.first(), Some(b'{' | b'[')) => Format::Json,
+        Format::Text | Format::Binary if matches!(body.first(), Some(b'{' | b'[')) => Format::Json,
         format => format,
     }
 }
@@ -144,9 +115,13 @@ fn parse_html(text: &str) -> Value<'_> {
     Value::Array(elements.collect())
 }
 
-/// Splits `body` at each repeat of its first line, which is the random boundary.
+/// Splits `body` at each repeat of its first delimiter line, which has the random boundary.
 fn parse_multipart(body: &[u8]) -> Value<'_> {
-    let body = body.trim_ascii_start();
+    let mut body = body.trim_ascii_start();
+    if !body.starts_with(b"--") {
+        // Readers ignore the preamble.
+        body = &body[memchr::memmem::find(body, b"\n--").map_or(0, |index| index + 1)..];
+    }
     let Some(boundary_length @ 3..) = memchr::memmem::find(body, b"\r\n") else {
         return Value::from_bytes(body);
     };

@@ -12,6 +12,7 @@ use shadowtee_capture::{Headers, Request, Response};
 use shadowtee_verdict::Side;
 
 use super::{FieldName, Generated, Namespace, NewMapping, SessionState};
+use crate::body::EditableBody;
 use crate::channel::list_changed_terms;
 use crate::input::Sides;
 use crate::value::is_digits;
@@ -99,15 +100,16 @@ impl<'a> Rewriter<'a> {
         let path_length = request.path().len();
         let target_edits = self.find_edits(request.target.as_bytes(), "", path_length);
         let header_edits = self.find_header_edits(&request.headers);
-        let body_edits = self.find_edits(&request.body, "", 0);
+        let body = EditableBody::new(&request.headers, &request.body);
+        let body_edits = self.find_edits(body.as_bytes(), "", 0);
         let build = |side| {
             let mut request = request.clone();
             if let Some(target) = self.apply(request.target.as_bytes(), &target_edits, side) {
                 request.target = String::from_utf8_lossy(&target).into_owned();
             }
             self.apply_to_headers(&mut request.headers, &header_edits, side);
-            if let Some(body) = self.apply(&request.body, &body_edits, side) {
-                request.body = body.into();
+            if let Some(edited) = self.apply(body.as_bytes(), &body_edits, side) {
+                request.body = body.encode(edited);
             }
             request
         };
@@ -117,9 +119,10 @@ impl<'a> Rewriter<'a> {
     pub(crate) fn rewrite_response(&mut self, response: &mut Response, side: Side) {
         let header_edits = self.find_header_edits(&response.headers);
         self.apply_to_headers(&mut response.headers, &header_edits, side);
-        let body_edits = self.find_edits(&response.body, "", 0);
-        if let Some(body) = self.apply(&response.body, &body_edits, side) {
-            response.body = body.into();
+        let body = EditableBody::new(&response.headers, &response.body);
+        let body_edits = self.find_edits(body.as_bytes(), "", 0);
+        if let Some(edited) = self.apply(body.as_bytes(), &body_edits, side) {
+            response.body = body.encode(edited);
         }
     }
 
@@ -369,5 +372,21 @@ pub fn echo_generated_values(recorded: &Request, shadow: &Request, response: &mu
     });
     if session.mapping_count() > 0 {
         Rewriter::new(&session, None).rewrite_response(response, Side::Candidate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identifier_in_a_binary_body_is_replaced_with_its_length() {
+        let mut session = SessionState::default();
+        session.learn(NewMapping::without_namespace("ord_a1", "", "ord_b22"));
+        let headers = Headers::from_iter([("content-type", "application/msgpack")]);
+        let mut response =
+            Response { headers, body: b"\x91\xa6ord_a1"[..].into(), ..Response::default() };
+        Rewriter::new(&session, None).rewrite_response(&mut response, Side::Candidate);
+        assert_eq!(response.body, b"\x91\xa7ord_b22"[..]);
     }
 }

@@ -78,7 +78,7 @@ fn values_are_exact() {
 
 #[test]
 fn invalid_and_too_deep_documents_are_refused() {
-    for body in ["", "{", "[1,]", "01", "NaN", "{} {}"] {
+    for body in ["{", "[1,]", "01", "NaN", "{} {}"] {
         assert!(
             matches!(Document::decode(Format::Json, body.as_bytes()), Err(DecodeError::Json(_))),
             "{body}"

@@ -11,6 +11,7 @@ use shadowtee_capture::{
     BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Response,
     Scheme,
 };
+use shadowtee_codec::route::match_template;
 use shadowtee_config::{Origin, Stub};
 
 use super::connection::Connection;
@@ -18,7 +19,6 @@ use super::delays::{MIN_ABANDONED_DELAY, Wait};
 use super::response::{ResponseBody, build_refusal, convert_response};
 use super::worker_link::{BytePermit, WorkerLink};
 use crate::RefusalReason;
-use crate::matching::match_template;
 use crate::protocol::{Reply, ServerMessage, WireContext};
 
 const MAX_REQUEST_BODY_BYTES: usize = 64 << 20;

@@ -4,7 +4,7 @@ use std::process::Command;
 
 /// Runs `shadowtee diff` with `arguments` in a directory with `files`. Returns the exit status, and
 /// stdout followed by stderr.
-fn run_diff(files: &[(&str, &str)], arguments: &str) -> (i32, String) {
+fn run_diff(files: &[(&str, impl AsRef<[u8]>)], arguments: &str) -> (i32, String) {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
@@ -28,6 +28,57 @@ fn exits_with_0_on_a_match_and_1_on_a_difference() {
     assert_eq!(run_diff(&files, "a b"), (0, "match\n".into()));
     let expected = "response: body.total changed\n  production  5\n  candidate   6\nmismatch\n";
     assert_eq!(run_diff(&files, "a c"), (1, expected.into()));
+}
+
+#[test]
+fn an_empty_body_differs_from_every_document() {
+    for document in ["{}", "[]", "null", "\"\""] {
+        let files = [("a", document), ("empty", "")];
+        assert_eq!(run_diff(&files, "a empty").0, 1, "{document}");
+        assert_eq!(run_diff(&files, "empty a").0, 1, "{document}");
+        assert_eq!(run_diff(&files, "empty empty").0, 0);
+    }
+}
+
+#[test]
+fn compares_each_media_type_by_field() {
+    let cases: [(_, [&[u8]; 3], _); 4] = [
+        (
+            "multipart/related",
+            [
+                b"--x\r\nA: b\r\n\r\n1\r\n--x--",
+                b"Preamble\r\n--yy\r\nA: b\r\n\r\n1\r\n--yy--",
+                b"--x\r\nA: b\r\n\r\n2\r\n--x--",
+            ],
+            "body.part.content",
+        ),
+        (
+            "text/event-stream",
+            [
+                b"event: a\ndata: {\"n\":1}\n\ndata: [DONE]\n\n",
+                b": ping\r\rdata:{\"n\":\r\ndata: 1}\r\nevent:a\r\n\r\ndata: [DONE]\n\n",
+                b"event: a\ndata: {\"n\":2}\n\ndata: [DONE]\n\n",
+            ],
+            "body[].n",
+        ),
+        (
+            "application/msgpack",
+            [b"\x82\xa1m\x05\xa1n\x01", b"\x82\xa1n\xcc\x01\xa1m\x05", b"\x82\xa1m\x05\xa1n\x02"],
+            "body.n",
+        ),
+        (
+            "application/x-protobuf",
+            [b"\x08\x01\x12\x02\x18\x05", b"\x12\x02\x18\x05\x08\x01", b"\x08\x01\x12\x02\x18\x06"],
+            "body.f2.f3",
+        ),
+    ];
+    for (content_type, [original, equivalent, changed], field) in cases {
+        let files = [("a", original), ("b", equivalent), ("c", changed)];
+        let run = |names| run_diff(&files, &format!("--content-type {content_type} {names}"));
+        assert_eq!(run("a b"), (0, "match\n".into()), "{content_type}");
+        let (status, output) = run("a c");
+        assert!(status == 1 && output.contains(&format!("{field} changed")), "{output}");
+    }
 }
 
 #[test]

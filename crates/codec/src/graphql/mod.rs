@@ -1,0 +1,56 @@
+//! GraphQL executable documents, as a flat list of the ranges that can hold data.
+
+mod lexer;
+mod parser;
+
+use std::ops::Range;
+
+pub use self::lexer::{decode_string, is_name};
+use crate::CodecError;
+
+const SYNTAX_ERROR: CodecError = CodecError::Invalid("GraphQL");
+
+/// What a range of a document is. The text between ranges is punctuation, keywords and white space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The name of a field, argument, input field, directive or defined variable. The items up to
+    /// the matching [`Role::End`] are below it.
+    Field,
+    /// Ends the last [`Role::Field`]. Its range is empty.
+    End,
+    /// Any other name: an alias, operation, fragment, type or variable.
+    Name,
+    /// A string, with its quotes.
+    String,
+    /// An integer or a float.
+    Number,
+    /// An enum value.
+    Enum,
+    /// `true` or `false`.
+    Boolean,
+    /// A comment, without its `#`.
+    Comment,
+}
+
+/// A parsed document.
+#[derive(Debug, Default)]
+pub struct Document<'t> {
+    /// In order of position.
+    pub items: Vec<(Role, Range<usize>)>,
+    /// The name of each operation, or else of its first root field.
+    pub operation_names: Vec<&'t str>,
+}
+
+impl<'t> Document<'t> {
+    /// Parses `text`, which must have at least one operation.
+    pub fn parse(text: &'t str) -> Result<Self, CodecError> {
+        parser::parse_document(text)
+    }
+}
+
+/// Whether `text` starts as a document does, and has a selection set.
+pub fn resembles_document(text: &str) -> bool {
+    let keywords = ["{", "#", "query", "mutation", "subscription", "fragment"];
+    let text = text.trim_start_matches(lexer::is_ignored);
+    keywords.iter().any(|keyword| text.starts_with(keyword)) && text.contains(['{', '('])
+}
