@@ -38,7 +38,8 @@ rows are from memory of RFC 9110, 9112 and 9113.
   The control differs there too, so the verdict is inconclusive until the field is ignored.
 - A request that Envoy retried is one capture, although production may have run it twice. A route's timeout that expires
   before the connection is made is saved as a timeout, although production never got the request.
-- Baggage within 48 bytes of a propagator's limit, usually 8,192, loses its last member to shadowtee's.
-- The proxy adds no `Via` and does not decrement `Max-Forwards`, because it must be transparent. It turns an upstream's
-  `REFUSED_STREAM` into a plain failure. Trailers are lost between HTTP/2 with a length and HTTP/1.1, and the tower layer does
+- Baggage within 48 bytes of a propagator's limit was assumed to lose only its last member to shadowtee's. That holds
+  for Python and Node.js, but Go discards the whole header, so the member is now omitted there.
+- The proxy adds no `Via` and does not decrement `Max-Forwards`, because it must be transparent.
+  Trailers are lost between HTTP/2 with a length and HTTP/1.1, and the tower layer does
   not copy trailers that follow a body with a length.

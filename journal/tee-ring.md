@@ -57,3 +57,23 @@ On an idle machine, p99 went from 4.4 µs (3.97, 4.54, 4.29, 4.90, 3.21, 5.46) t
 4.91, 3.69, 4.42), and p50 stayed at 0.9. The ranges overlap, and the target is still missed. Timings of
 the single changes were lost in noise. The benchmark spins between copies, so its caches are warmer than
 a proxy's: in the gateway, copying costs about 4 µs on average.
+
+## Slow exchanges
+
+5,000 stalled uploads of 15 KB held every chunk, and no other request was copied.
+
+| Option | Why not |
+|---|---|
+| A reserve that only small copies may use | 16,384 long polls are small too, and other sessions' larger responses would still be dropped. |
+| Move slow copies to the heap | It is unbounded, and not locked in memory. |
+| Evict the oldest copy | When every exchange is slow, each is evicted just before it would finish. |
+| **Evict the largest copies older than 500 ms, above three quarters of the ring** | Chosen. |
+
+A stalled copy runs no code, so another thread must be able to take its chunks. Between calls, the copy leaves a token
+in a table in the tee's own memory, and takes it back with one compare-and-swap. The background thread does the
+scanning and evicting. The shared layout is unchanged.
+
+A response whose body took longer than `closing_lag` was always `late`, because its timestamp was that of its head.
+Holding back the closed timestamp would let one event stream stop all replay. Stamping every capture at its end would
+reorder the requests of a client that acts on the head. So only a timestamp that would be more than half the lag old is
+moved. Its recorded latency grows by the same amount, which keeps the request's start, and so its calls, in place.

@@ -77,6 +77,8 @@ impl Producer {
             Ok(outbox) => outbox,
             Err(reason) => return Err(Box::new((reader, reason))),
         };
+        // The other half is for the way to the log.
+        reader.set_max_stamp_age(closing_lag / 2);
         reader.seek(outbox.state.cursor);
         reader.release(outbox.state.cursor);
         reader.release_dropped_requests(outbox.state.dropped_position);

@@ -68,6 +68,15 @@ impl CallContext {
             .collect();
         other_members.join(&b',').trim_ascii().to_vec()
     }
+
+    /// Whether shadowtee's member can be added to `other_members` within the limits that every W3C
+    /// propagator must support. Beyond its limits, OpenTelemetry for Go discards the whole header.
+    pub fn fits_in_baggage(other_members: &[u8]) -> bool {
+        const MAX_BAGGAGE_BYTES: usize = 8192;
+        const MAX_MEMBER_COUNT: usize = 64;
+        other_members.len() + 1 + Self::MAX_MEMBER_BYTES <= MAX_BAGGAGE_BYTES
+            && split_members(other_members).count() < MAX_MEMBER_COUNT
+    }
 }
 
 fn split_members(header_value: &[u8]) -> impl Iterator<Item = &[u8]> {

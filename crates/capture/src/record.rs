@@ -34,7 +34,8 @@ pub struct RawCapture {
     pub origin: RawOrigin,
     /// When the request head arrived.
     pub started_at: MonotonicTime,
-    /// When the response head arrived from upstream, or the exchange failed.
+    /// When the response head arrived from upstream, or the exchange failed. A slow body makes it
+    /// later, but never later than the end of the exchange.
     pub responded_at: MonotonicTime,
     /// The unmasked request and outcome.
     pub exchange: Exchange,

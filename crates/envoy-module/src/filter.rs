@@ -1,5 +1,6 @@
 //! The filter of one stream.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Failure, Scheme};
@@ -8,10 +9,21 @@ use shadowtee_tee::{Direction, ExchangeCopy, RequestHead};
 use crate::abi::{BodyType, EnvoyStream, Fields, HeaderType};
 use crate::config::FilterConfig;
 
+/// The router sets it on the stream that follows an internal redirect.
+const ORIGINAL_URL_HEADER: &str = "x-envoy-original-url";
+
+thread_local! {
+    /// The copy of a call that Envoy is redirecting internally. Envoy completes the first stream and
+    /// creates the filters of the next one in a single step.
+    static REDIRECTED_COPY: Cell<Option<ExchangeCopy>> = const { Cell::new(None) };
+}
+
 pub struct Filter {
     config: Arc<FilterConfig>,
     pub copy: ExchangeCopy,
     has_response_head: bool,
+    /// Whether `copy` already has the request, as the caller sent it before an internal redirect.
+    is_redirected: bool,
 }
 
 fn find_field<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a [u8]> {
@@ -35,11 +47,18 @@ fn build_request_head<'a>(
 
 impl Filter {
     pub fn new(config: Arc<FilterConfig>) -> Self {
-        Self { config, copy: ExchangeCopy::default(), has_response_head: false }
+        let copy =
+            (config.direction == Direction::Outbound).then(|| REDIRECTED_COPY.take()).flatten();
+        let is_redirected = copy.is_some();
+        Self { config, copy: copy.unwrap_or_default(), has_response_head: false, is_redirected }
     }
 
     pub fn handle_request_headers(&mut self, stream: &mut EnvoyStream, has_ended: bool) {
         let fields = stream.get_headers(HeaderType::Request);
+        if self.is_redirected && find_field(&fields, ORIGINAL_URL_HEADER).is_some() {
+            return;
+        }
+        self.is_redirected = false;
         if let Some(tee) = &self.config.tee {
             let head = build_request_head(&fields);
             self.copy = match self.config.direction {
@@ -62,7 +81,7 @@ impl Filter {
     }
 
     pub fn handle_request_body(&mut self, stream: &EnvoyStream, has_ended: bool) {
-        if self.copy.is_active() {
+        if self.copy.is_active() && !self.is_redirected {
             stream.visit_body(BodyType::Request, |bytes| self.copy.push_request_body(bytes));
         }
         if has_ended {
@@ -81,6 +100,7 @@ impl Filter {
 
     pub fn handle_response_headers(&mut self, stream: &EnvoyStream, has_ended: bool) {
         if !self.copy.needs_response_head() {
+            self.has_response_head = true;
             return;
         }
         self.record_routed_request_head(stream);
@@ -140,6 +160,15 @@ impl Filter {
     }
 
     pub fn handle_completion(&mut self, stream: &EnvoyStream) {
+        // A redirect that Envoy follows is stored in the stream, but passes no filter. The caller gets
+        // only the final response, and so must its replay.
+        if self.config.direction == Direction::Outbound
+            && !self.has_response_head
+            && find_field(&stream.get_headers(HeaderType::Response), ":status")
+                .is_some_and(|status| status.starts_with(b"3"))
+        {
+            return REDIRECTED_COPY.set(Some(std::mem::take(&mut self.copy)));
+        }
         self.copy.cancel();
         if let Some(id) =
             self.copy.outcome().and_then(|outcome| self.config.get_counter_id(outcome))

@@ -427,3 +427,63 @@ fn the_module_connects_and_copies_while_its_log_is_unwritable() {
         assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
     }
 }
+
+const REDIRECT_POLICY: &str = "internal_redirect_policy: \
+    {max_internal_redirects: 2, redirect_response_codes: [302, 303]}";
+
+fn build_redirect(status: u16, target: &str) -> String {
+    format!(
+        "HTTP/1.1 {status} A\r\nlocation: http://shop.test{target}\r\nconnection: close\r\n\r\n"
+    )
+}
+
+#[test]
+fn a_call_that_envoy_redirects_is_copied_once_as_its_caller_saw_it() {
+    let mut agent = TestAgent::start();
+    let config = EXAMPLE_CONFIG
+        .replace("{cluster: provider}", &format!("{{cluster: provider, {REDIRECT_POLICY}}}"));
+    let envoy = Envoy::start_with(&agent.socket, &config, &[]);
+    let mut reader = agent.accept(&build_config());
+    let context =
+        CallContext { parent: shadowtee_capture::CaptureId([1; 16]), slot: Default::default() };
+    for member in ["shadowtee=sampling".to_owned(), context.to_string()] {
+        let mut caller = Wire::connect(envoy.calls);
+        caller.send(&REQUEST.replace("host:", &format!("baggage: {member}\r\nhost:")));
+        let final_response = RESPONSE.replace("content-", "connection: close\r\ncontent-");
+        for response in [build_redirect(302, "/a"), build_redirect(302, "/b"), final_response] {
+            let mut provider = envoy.provider.accept();
+            assert!(!provider.read_until("ping").contains("baggage"));
+            provider.send(&response);
+        }
+        assert_contains(&caller.read_until("pong"), "HTTP/1.1 201");
+    }
+    let call = wait_for_capture(&mut reader);
+    assert!(call.origin == RawOrigin::Call(context));
+    let (request, response) = (call.exchange.request, call.exchange.outcome.response().unwrap());
+    assert_eq!((request.target.as_str(), &request.body[..]), ("/orders?a=%20", &b"ping"[..]));
+    assert_eq!((response.status, &response.body[..]), (201, &b"pong"[..]));
+    envoy.wait_for_counter("outbound.published", 1);
+    envoy.wait_for_counter("outbound.ineligible.sampling", 1);
+    assert_eq!(reader.read_counters().calls.copied, 1);
+}
+
+/// Envoy discards the redirect's body, so the response cannot be compared.
+#[test]
+fn a_request_that_envoy_redirects_leaves_a_gap_in_its_session() {
+    let mut agent = TestAgent::start();
+    let route = format!("route: {{cluster: service, {REDIRECT_POLICY}}}");
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, &route), &[]);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send(&REQUEST.replace("host:", "x-customer: 7\r\nhost:"));
+    for response in [&build_redirect(303, "/orders/1"), RESPONSE] {
+        let mut service = envoy.service.accept();
+        service.read_until(if response == RESPONSE { "\r\n\r\n" } else { "ping" });
+        service.send(response);
+    }
+    let request = wait_for_capture(&mut reader).exchange.request;
+    assert_eq!([&request.method, &request.target], ["GET", "/orders/1"]);
+    let session = reader.get_dropped_request(0).unwrap().session;
+    assert!(session == shadowtee_capture::SessionHash::from_key(b"7"));
+}

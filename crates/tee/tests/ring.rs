@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use std::io::IoSlice;
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use rustix::net::{self, AddressFamily, SendFlags, SocketAddrUnix, SocketType};
 use shadowtee_capture::{DropReason, Failure, Headers, Outcome, RawOrigin, SessionHash};
@@ -112,6 +113,62 @@ fn a_body_can_exceed_the_limit_before_the_request_head_is_set() {
         assert!(capture.is_oversized && capture.exchange.request.body.is_empty());
         assert_eq!(capture.exchange.request.target, "/upload");
     }
+}
+
+#[test]
+fn stalled_exchanges_do_not_keep_others_out_of_the_ring() {
+    // Uploads of several chunks, and long polls of one.
+    for (stalled_bytes, stalled_count) in [(15_000, 4), (0, SMALL_RING_CHUNK_COUNT)] {
+        let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), SMALL_RING_BYTES);
+        let start_stalled_copy = |index: usize| {
+            let mut copy = tee.start_copy(Inbound, build_head("/stalled", to_fields(&[])));
+            copy.push_request_body(&vec![index as u8; stalled_bytes]);
+            copy
+        };
+        let stalled_copies: Vec<_> = (0..stalled_count).map(start_stalled_copy).collect();
+        assert!(stalled_copies.iter().all(|copy| copy.is_active()));
+        wait_until("the ring has room", || {
+            copy_exchange(&tee, Inbound, "/other", &[], &[0xff; 7000]);
+            reader.read_next()
+        });
+        let other_drop_count = reader.read_counters().inbound.dropped.get(DropReason::RingFull);
+
+        // An evicted copy must not write to, or free, chunks that others now use.
+        reader.release(reader.cursor());
+        copy_exchange(&tee, Inbound, "/other", &[], &[0xff; 7000]);
+        for mut copy in stalled_copies {
+            copy.end_request();
+            copy.set_response_head(204, to_fields(&[]));
+            copy.end_response();
+        }
+        let bodies: Vec<_> =
+            drain_captures(&mut reader).into_iter().map(|it| it.exchange.request.body).collect();
+        assert_eq!(bodies[0], [0xff; 7000][..]);
+        assert_eq!(bodies.len() - 1, stalled_count * 3 / 4);
+        assert!(bodies[1..].iter().all(|body| body.iter().all(|&byte| byte == body[0])));
+        let drop_count = reader.read_counters().inbound.dropped.get(DropReason::RingFull);
+        assert_eq!(drop_count - other_drop_count, stalled_count as u64 / 4);
+        (0..100).for_each(|_| drop(copy_exchange(&tee, Inbound, "/", &[], b"")));
+        assert_eq!(drain_captures(&mut reader).len(), SMALL_RING_CHUNK_COUNT);
+    }
+}
+
+#[test]
+fn a_slow_body_moves_the_stamp_toward_the_end_of_the_exchange() {
+    const MAX_AGE: Duration = Duration::from_millis(10);
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), SMALL_RING_BYTES);
+    reader.set_max_stamp_age(MAX_AGE);
+    let mut copy = tee.start_copy(Outbound, build_head("/", to_fields(&[])));
+    copy.end_request();
+    copy.set_response_head(200, to_fields(&[]));
+    thread::sleep(MAX_AGE * 5);
+    let earliest_end = shadowtee_tee::read_monotonic_clock().0;
+    copy.fail(Failure::Reset);
+    let end_times = earliest_end..=shadowtee_tee::read_monotonic_clock().0;
+    let capture = reader.read_next().unwrap();
+    assert!(end_times.contains(&(capture.responded_at.0 + MAX_AGE.as_nanos() as u64)));
+    let Outcome::Partial(partial) = capture.exchange.outcome else { panic!("it is not partial") };
+    assert!(partial.body_duration <= MAX_AGE);
 }
 
 #[test]

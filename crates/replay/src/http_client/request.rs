@@ -54,7 +54,13 @@ impl WireRequest {
         if !body.is_empty() || matches!(method.as_str(), "POST" | "PUT" | "PATCH") {
             _ = write!(bytes, "\r\ncontent-length: {}", body.len());
         }
-        _ = write!(bytes, "\r\n{BAGGAGE_HEADER}: {context}");
+        // As in production, the context must not take the header past a propagator's limits.
+        if CallContext::fits_in_baggage(other_baggage.get(1..).unwrap_or_default()) {
+            _ = write!(bytes, "\r\n{BAGGAGE_HEADER}: {context}");
+        } else {
+            _ = write!(bytes, "\r\n{BAGGAGE_HEADER}: ");
+            other_baggage.remove(0);
+        }
         for part in [&other_baggage[..], b"\r\n\r\n", body] {
             bytes.extend_from_slice(part);
         }

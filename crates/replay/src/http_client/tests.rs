@@ -25,6 +25,10 @@ fn sets_the_framing_and_the_baggage_and_rejects_injection() {
         let expected = expected.replace("localhost", authority);
         assert_eq!(WireRequest::new(&request, context).unwrap().bytes, expected.as_bytes());
     }
+    let full_baggage = vec!["a=1"; 64].join(",");
+    let headers = Headers::from_iter([("baggage", full_baggage.as_str())]);
+    let bytes = WireRequest::new(&Request { headers, ..request.clone() }, context).unwrap().bytes;
+    assert!(bytes.ends_with(format!("\r\nbaggage: {full_baggage}\r\n\r\n{{}}").as_bytes()));
     for invalid in [
         Request { target: "/a b".into(), ..request.clone() },
         Request { method: String::new(), ..request.clone() },

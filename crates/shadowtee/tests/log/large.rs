@@ -1,7 +1,8 @@
-//! Exchanges that take the masker far longer than the others, at the default closing lag.
+//! Exchanges that take far longer than the others to transfer or to mask, at the default closing lag.
 
 use rustix::process::Signal;
 use shadowtee_capture::DropReason;
+use shadowtee_tee::Direction;
 use shadowtee_testing::wait_until_ok;
 
 use crate::cluster::Cluster;
@@ -77,4 +78,24 @@ async fn a_large_exchange_is_counted_if_the_agent_is_killed_while_it_masks_it() 
     cluster.spawn("agent-1");
     let ledger = cluster.wait_for_requests(2).await.cluster;
     assert_eq!(ledger.saved + ledger.dropped.get(DropReason::MaskingBacklog), 2, "{ledger:?}");
+}
+
+#[tokio::test]
+async fn a_response_body_that_outlasts_the_closing_lag_is_saved_in_order() {
+    let mut cluster = start_cluster("").await;
+    let tee = cluster.start_host("agent-1").await;
+    let cookie = build_cookie(0);
+    let mut copy = start_copy(&tee, Direction::Inbound, "/orders/0", ("cookie", cookie.as_bytes()));
+    copy.end_request();
+    copy.set_response_head(200, std::iter::empty());
+    let shard = cluster.log.shard_map().shards().next().unwrap();
+    let get_health = async || cluster.log.get_shard_status(shard).await.unwrap().health;
+    let closed_margin = get_health().await.now + std::time::Duration::from_secs(1);
+    wait_until_ok(async || {
+        (get_health().await.closed > closed_margin).then_some(()).ok_or("open".into())
+    })
+    .await;
+    copy.end_response();
+    (1..=SESSION_COUNT).for_each(|number| copy_request(&tee, number, 0));
+    assert_all_saved(&cluster, SESSION_COUNT + 1).await;
 }

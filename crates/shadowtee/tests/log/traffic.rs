@@ -39,7 +39,7 @@ fn build_body(number: u64) -> String {
     )
 }
 
-fn start_copy(
+pub fn start_copy(
     tee: &Tee,
     direction: Direction,
     target: &str,

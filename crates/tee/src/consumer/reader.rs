@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropReason, ProducerId, RawCapture};
+use shadowtee_capture::{DropReason, Outcome, ProducerId, RawCapture};
 use shadowtee_config::CaptureConfig;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -60,6 +60,7 @@ pub struct TeeReader {
     has_exited: bool,
     is_agent_region_mapped: bool,
     scratch: Vec<u8>,
+    max_stamp_age: Duration,
 }
 
 impl TeeReader {
@@ -73,6 +74,7 @@ impl TeeReader {
             has_exited: false,
             is_agent_region_mapped: false,
             scratch: Vec::new(),
+            max_stamp_age: Duration::MAX,
         }
     }
 
@@ -119,6 +121,12 @@ impl TeeReader {
         }
     }
 
+    /// Limits how long before the end of its exchange a capture's `responded_at` can be. A slow body
+    /// then does not make the capture late, and it still precedes whatever waited for that end.
+    pub fn set_max_stamp_age(&mut self, max_stamp_age: Duration) {
+        self.max_stamp_age = max_stamp_age;
+    }
+
     /// Returns the next capture, if one is complete.
     ///
     /// An exchange whose method, authority, target or a header name is not UTF-8 is skipped and
@@ -139,9 +147,11 @@ impl TeeReader {
             self.cursor.position += 1;
             self.cursor.chunk_count += byte_count.div_ceil(CHUNK_BYTES) as u64;
             let capture = decode_capture(&self.segment, first_chunk, byte_count, &mut self.scratch);
-            if capture.is_some() {
+            if let Some(mut capture) = capture {
                 self.cursor.read_counts[direction] += 1;
-                return capture;
+                let ended_at = descriptor.published_at.load(Relaxed);
+                limit_stamp_age(&mut capture, ended_at, self.max_stamp_age);
+                return Some(capture);
             }
             let undecodable_count = &mut self.cursor.undecodable_counts[direction];
             *undecodable_count = undecodable_count.saturating_add(1);
@@ -267,6 +277,15 @@ impl TeeReader {
             let published_at = descriptor.published_at.load(Relaxed);
             Duration::from_nanos(read_monotonic_clock().0.saturating_sub(published_at))
         })
+    }
+}
+
+fn limit_stamp_age(capture: &mut RawCapture, ended_at: u64, max_age: Duration) {
+    let age = Duration::from_nanos(ended_at.saturating_sub(capture.responded_at.0));
+    let excess = age.saturating_sub(max_age);
+    capture.responded_at.0 += excess.as_nanos() as u64;
+    if let Outcome::Partial(partial) = &mut capture.exchange.outcome {
+        partial.body_duration = partial.body_duration.saturating_sub(excess);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The tee's background thread, which does everything that needs a system call or an allocation:
-//! it connects to the agent, applies its configuration, watches the local kill switch and writes
-//! the counter file.
+//! it connects to the agent, applies its configuration, watches the local kill switch, writes the
+//! counter file and evicts slow copies.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -64,6 +64,7 @@ pub(super) fn spawn_thread(
 
 impl Control {
     fn poll(&mut self, shared: &Shared) {
+        shared.open_copies.evict_copies(&shared.ring);
         let is_disabled = self.kill_switch_path.exists();
         if shared.is_disabled_locally.swap(is_disabled, Relaxed) != is_disabled {
             tracing::warn!(is_disabled, path = ?self.kill_switch_path, "local kill switch changed");

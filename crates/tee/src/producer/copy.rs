@@ -1,5 +1,6 @@
 //! The copy of one exchange, written as the exchange streams.
 
+use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -53,7 +54,9 @@ impl From<Skip> for CopyOutcome {
 struct Writer {
     shared: Arc<Shared>,
     direction: Direction,
+    /// Parked between calls, under `token`.
     chain: Chain,
+    token: NonZeroU64,
     /// The start of `chain`, with the request line and the authority.
     route_prefix: Chain,
     summary: Summary,
@@ -273,9 +276,17 @@ impl ExchangeCopy {
     #[inline]
     fn update(&mut self, operation: impl FnOnce(&mut Writer) -> Result<(), Stop>) {
         let Some(writer) = &mut self.writer else { return };
+        if !writer.shared.open_copies.unpark_chain(&writer.chain, writer.token) {
+            writer.chain = Chain::EMPTY;
+            return self.stop(RingFull.into());
+        }
         let result = catch_unwind(AssertUnwindSafe(|| operation(writer)));
-        if let Err(stop) = result.unwrap_or(Err(Stop::Dropped(DropReason::TeePanic))) {
-            self.stop(stop);
+        match result.unwrap_or(Err(Stop::Dropped(DropReason::TeePanic))) {
+            Ok(()) => {
+                let Writer { shared, chain, token, summary, .. } = writer;
+                shared.open_copies.park_chain(chain, *token, summary.started_at);
+            }
+            Err(stop) => self.stop(stop),
         }
     }
 
@@ -304,9 +315,7 @@ impl ExchangeCopy {
 impl Drop for ExchangeCopy {
     #[inline]
     fn drop(&mut self) {
-        if self.is_active() {
-            self.stop(Stop::Dropped(DropReason::Aborted));
-        }
+        self.update(|_| Err(Stop::Dropped(DropReason::Aborted)));
     }
 }
 
@@ -340,7 +349,7 @@ impl Writer {
             return Err(Skip::Ineligible(IneligibleReason::Upgrade));
         }
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
-        let id = shared.allocate_id();
+        let (id, token) = shared.allocate_id();
         let has_cookie_key = matches!(rules.session_key, Some(SessionKey::Cookie(_)));
         let (mut is_provisional, mut admission) = (false, Ok(()));
         let origin = if direction == Direction::Outbound {
@@ -368,6 +377,7 @@ impl Writer {
             shared: Arc::clone(shared),
             direction,
             chain: Chain::EMPTY,
+            token,
             route_prefix: Chain::EMPTY,
             summary: Summary {
                 id,

@@ -4,6 +4,7 @@ mod admission;
 mod baggage;
 mod control;
 mod copy;
+mod open_copies;
 mod ring;
 mod rotation;
 mod session;

@@ -27,11 +27,11 @@ pub(super) struct Ring {
 /// The chunks of one unpublished copy.
 #[derive(Clone, Copy)]
 pub(super) struct Chain {
-    first: u32,
-    last: u32,
+    pub first: u32,
+    pub last: u32,
     /// The number of bytes used in `last`.
     offset: usize,
-    chunk_count: u32,
+    pub chunk_count: u32,
 }
 
 impl Chain {
@@ -150,7 +150,8 @@ impl Ring {
         }
     }
 
-    fn push_chunks(&self, first: u32, last: u32) {
+    /// Returns a list of chunks that the caller owns to the pool.
+    pub fn push_chunks(&self, first: u32, last: u32) {
         let Some(last_link) = self.segment.links().get(last as usize) else { return };
         let _ = self.free_top.fetch_update(AcqRel, Acquire, |top| {
             last_link.store(top as u32, Relaxed);

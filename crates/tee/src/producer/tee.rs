@@ -1,6 +1,7 @@
 //! The state that all of a process's copies share.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -13,6 +14,7 @@ use shadowtee_config::{DEFAULT_RING_BYTES, RING_BYTES_RANGE};
 use super::admission::Rules;
 use super::baggage::Skip;
 use super::control;
+use super::open_copies::OpenCopies;
 use super::ring::Ring;
 use super::rotation::RotationTable;
 use crate::counter_file::CounterWriter;
@@ -75,6 +77,7 @@ pub struct Tee(Arc<Shared>);
 
 pub(super) struct Shared {
     pub ring: Ring,
+    pub open_copies: OpenCopies,
     /// `None` until the agent has sent a configuration, and while that forbids a swappable ring.
     pub rules: ArcSwapOption<Rules>,
     pub is_disabled_locally: AtomicBool,
@@ -102,6 +105,7 @@ impl Tee {
         let counter_writer = CounterWriter::new(&options.agent_socket, producer, &options.name);
         let shared = Arc::new(Shared {
             counter_writer: Mutex::new(counter_writer),
+            open_copies: OpenCopies::new(segment.chunk_count()),
             ring: Ring::new(segment),
             rules: ArcSwapOption::empty(),
             is_disabled_locally: AtomicBool::new(false),
@@ -163,8 +167,10 @@ impl Shared {
         }
     }
 
-    pub fn allocate_id(&self) -> CaptureId {
-        CaptureId::new(self.producer, self.next_sequence.fetch_add(1, Relaxed))
+    /// Returns a new ID, and a token that is unique in this tee.
+    pub fn allocate_id(&self) -> (CaptureId, NonZeroU64) {
+        let sequence = self.next_sequence.fetch_add(1, Relaxed);
+        (CaptureId::new(self.producer, sequence), NonZeroU64::MIN.saturating_add(sequence))
     }
 
     /// Returns the table of replaced cookies if this tee is the cluster's sole gateway.
