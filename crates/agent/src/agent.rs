@@ -224,7 +224,7 @@ impl Agent {
         }
         let received = self.control.settings.borrow_and_update().clone();
         let Some((version, settings)) = received else { return Ok(()) };
-        match Policy::parse(&settings.policy.text) {
+        match Policy::parse_stored(&settings.policy.text) {
             Ok(policy) => {
                 self.encoder = Some(Encoder::new(&self.key, &policy, self.storage.max_clock_error));
                 (self.policy_error, self.dictionary_id) = (None, None);

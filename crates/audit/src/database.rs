@@ -2,7 +2,7 @@
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::SqlContext;
-use shadowtee_masking::{ColumnMasker, ColumnType, FieldSample, Masker, format_table_name};
+use shadowtee_masking::{ColumnMasker, ColumnType, Masker, SampledFields, format_table_name};
 use shadowtee_snapshot::{
     Column, QualifiedName, Source, Table, ValueType, quote_identifier, read_schema,
 };
@@ -72,15 +72,15 @@ impl TableSample {
     }
 }
 
-/// Lists the leaves of the sampled `values` of `column`, if it is not an array or the like.
-pub(crate) fn list_leaves(
+/// Lists the fields of each of the sampled `values` of `column`, if it is not an array or the like.
+pub(crate) fn list_fields(
     masker: &mut ColumnMasker,
     column: &Column,
     values: &[Option<String>],
-) -> Vec<FieldSample> {
+) -> Vec<SampledFields> {
     let values =
         values.iter().flatten().filter(|_| matches!(column.value_type, ValueType::Scalar(_)));
-    values.filter_map(|value| masker.list_fields(value).ok()).flatten().collect()
+    values.filter_map(|value| masker.list_fields(value).ok()).collect()
 }
 
 pub(crate) fn get_scalar_type(value_type: &ValueType) -> ColumnType {

@@ -5,6 +5,7 @@
 mod check;
 mod database;
 mod joins;
+mod migration_history;
 mod sample;
 mod scan;
 mod snapshots;

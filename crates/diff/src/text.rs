@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use shadowtee_masking::is_symbol;
+
 use crate::identifier::looks_random;
 use crate::timestamp::Time;
 
@@ -47,6 +49,10 @@ pub(crate) fn get_common_length(left: &[u8], right: &[u8]) -> usize {
 
 /// Returns the length of the term at the start of `text`, which is 0 at a separator.
 fn get_term_length(text: &str) -> usize {
+    // Masking gives a run of emoji one token.
+    if text.starts_with(is_symbol) {
+        return text.find(|character| !is_symbol(character)).unwrap_or(text.len());
+    }
     let bytes = text.as_bytes();
     let is_digit_at = |index: usize| bytes.get(index).is_some_and(u8::is_ascii_digit);
     let is_separator = |&(index, character): &(usize, char)| match character {

@@ -1,7 +1,7 @@
 //! The checks that the fuzz target and the seeded mutation test apply to each input.
 
 use shadowtee_capture::{Exchange, Failure, Headers, Outcome, Request};
-use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy};
+use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy, substitute_lone_surrogates};
 
 const POLICY: &str = r#"
     shared = { keep = ["body.**.id", "header.x"], redact = ["body.r"], tokenize_keys = ["body.m"] }
@@ -31,6 +31,7 @@ const HEADER_NAMES: &[&str] = &[
 pub const SEEDS: &[&str] = &[
     r#"{"id":[1.5e3,"+44 (0)7700 900123"],"m":{"é":true},"r":-1,"s":"{\"a\":\"\u00e9%41\"}"}"#,
     "{\"m\" :\t{\"a\\\"\":null, \"a\":[ ],\"id\":{}},\r\n\"id\":0, \"id\":-0.5E+2,\"ids\":[10,false,NaN], \"id\": \"12345678\"} ",
+    r#"{"\ud83d":"a\udc8a\ud83d\udc8a\\ud83d 🏥","id":"\ud83d"}"#,
     "a%5B0%5D[id]=7+%C3%A9&m[k]=%FC&r=1&flag",
     "--B\r\nContent-Disposition: form-data; name=\"a\"; filename=\"é.txt\"\r\n\r\nAnn\r\n--B--\r\n",
     "<?xml version='1.0' encoding='latin1'?><m x:a='&amp;'><id>1<![CDATA[<]]>&#65;</id><!--c--><e/></m>",
@@ -56,7 +57,9 @@ pub fn check_input(masker: &mut Masker, input: &[u8]) {
         let request = Request { headers, body: input.to_vec().into(), ..Request::default() };
         let masked = mask_request(masker, request);
         if content_type.ends_with("/json") && input.first().is_some_and(u8::is_ascii) {
-            let is_valid = jiter::JsonValue::parse(input, true).is_ok();
+            let is_valid = str::from_utf8(input).is_ok_and(|text| {
+                jiter::JsonValue::parse(substitute_lone_surrogates(text).as_bytes(), true).is_ok()
+            });
             let is_within_limits = input.len() < 200;
             assert!(!is_within_limits || masked.is_some() == is_valid, "jiter disagrees");
         }

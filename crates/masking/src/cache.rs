@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::json_reader::needs_escape;
+use crate::format::protocol::Grammar;
 use crate::policy::{Cursor, Origin, Step};
 use crate::token::TokenCache;
 
@@ -58,8 +59,10 @@ pub struct Caches {
     /// The entry that was used last, and the one that is expected next.
     last_index: usize,
     predicted_index: usize,
-    /// Direct-mapped kept texts, such as user agents, in which the detectors found nothing.
-    clean_texts: Vec<String>,
+    /// Kept texts in which the detectors found nothing.
+    pub clean_texts: TextSet,
+    /// Protocol headers' values that need no masking, by [`Grammar`].
+    pub clean_headers: [TextSet; Grammar::COUNT],
 }
 
 impl Caches {
@@ -116,17 +119,22 @@ impl Caches {
         (self.last_index, self.predicted_index) = (index, self.steps[index].next_index);
         self.steps[index].step
     }
+}
 
-    /// Whether `text` was passed to [`Self::remember_clean_text`] recently.
-    pub fn is_clean_text(&self, text: &str) -> bool {
+/// A direct-mapped set of recent texts.
+#[derive(Default)]
+pub struct TextSet(Vec<String>);
+
+impl TextSet {
+    pub fn contains(&self, text: &str) -> bool {
         text.len() <= MAX_CLEAN_TEXT_LENGTH
-            && self.clean_texts.get(get_clean_text_index(text)).is_some_and(|clean| clean == text)
+            && self.0.get(get_clean_text_index(text)).is_some_and(|clean| clean == text)
     }
 
-    pub fn remember_clean_text(&mut self, text: &str) {
+    pub fn insert(&mut self, text: &str) {
         if text.len() <= MAX_CLEAN_TEXT_LENGTH {
-            self.clean_texts.resize(CLEAN_TEXT_COUNT, String::new());
-            text.clone_into(&mut self.clean_texts[get_clean_text_index(text)]);
+            self.0.resize(CLEAN_TEXT_COUNT, String::new());
+            text.clone_into(&mut self.0[get_clean_text_index(text)]);
         }
     }
 }

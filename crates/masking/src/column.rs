@@ -82,7 +82,11 @@ impl ColumnMasker {
         let cursor = root.apply_step(step);
         let decision = cursor.get_decision();
         let action = match decision {
-            None if column_type == ColumnType::Boolean => Action::Tokenize,
+            _ if column_type != ColumnType::Boolean => cursor.get_action(),
+            _ if cursor.is_special_category() && cursor.get_action() != Action::Keep => {
+                Action::Redact
+            }
+            None => Action::Tokenize,
             _ => cursor.get_action(),
         };
         let is_classified = decision.is_some()
@@ -187,6 +191,7 @@ impl<'a> Column<'a> {
             (Boolean, _) | (Uuid | DateTime | Inet | Enum(_), Action::Keep) => {
                 output.push_str(value)
             }
+            (Other(_), Action::Generalize) => self.write_generalized(value, output)?,
             (Other(_), Action::Keep) => walker.write_text(value, true, output)?,
             (Uuid, _) => walker.write_text(value, false, output)?,
             // The suffix of ` BC` and the word `infinity` are syntax.
@@ -209,6 +214,18 @@ impl<'a> Column<'a> {
             (Other(type_name), _) => self.write_other(walker, type_name, value, output)?,
         }
         Ok(())
+    }
+
+    fn write_generalized(&self, value: &str, output: &mut String) -> Result<()> {
+        let is_binary =
+            matches!(self.column_type, ColumnType::Other(name) if name.starts_with("geo"));
+        let is_written = self.cursor.get_grid().is_some_and(|grid| match is_binary {
+            true => grid.write_geometry(value, output),
+            false => grid.write_coordinates(value, output),
+        });
+        is_written.then_some(()).ok_or_else(|| {
+            MaskError::undecodable("`generalize` selects it, but a value is not coordinates")
+        })
     }
 
     fn get_redacted_value(&self, value: &str) -> &'a str {
@@ -283,7 +300,7 @@ impl<'a> Column<'a> {
             }
             _ => {
                 return Err(MaskError::undecodable(format!(
-                    "the type {type_name} has no tokens; list the column under `keep` or `redact_as`"
+                    "the type {type_name} has no tokens; list the column under `keep`, `generalize` or `redact_as`"
                 )));
             }
         }

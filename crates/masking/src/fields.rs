@@ -1,15 +1,19 @@
 //! Records the fields that the walker visits.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::names::is_data_like;
+use crate::names::is_plain_name;
 use crate::policy::format_selector;
 use crate::{Action, has_sensitive_value};
 
 /// Separates the keys of a field path.
 pub const KEY_SEPARATOR: char = '\0';
+/// Starts a key that is tokenized, in the path of a sample. Any other path has `*` for such a key.
+pub const DATA_KEY_MARKER: char = '\u{1}';
 const MAX_UNCLASSIFIED_FIELD_COUNT: usize = 1024;
 /// An object with more unclassified keys than this is reported as a map, with `*` for its keys.
 const MAX_SIBLING_COUNT: usize = 64;
@@ -30,14 +34,32 @@ pub struct UnclassifiedField {
 /// One unmasked leaf, for the set-up tools. It implements neither `Debug` nor `Serialize`.
 #[derive(Clone)]
 pub struct FieldSample {
-    /// The keys from the root, such as `request`, or from the column.
+    /// The keys from the root, such as `request`, or from the column. A tokenized key is `*`.
     pub keys: Vec<String>,
+    /// The same keys, unmasked.
+    pub raw_keys: Vec<String>,
     /// The decoded text, or the literal of a number or boolean.
     pub value: String,
     /// What the policy does with it.
     pub action: Action,
     /// Whether a rule selects it.
     pub is_classified: bool,
+}
+
+/// The unmasked fields of an exchange or a column's value.
+#[derive(Clone, Default)]
+pub struct SampledFields {
+    /// The leaves, in order.
+    pub leaves: Vec<FieldSample>,
+    /// The unmasked keys of every field, also of objects, empty arrays and nulls.
+    pub key_paths: BTreeSet<Vec<String>>,
+    /// The unmasked keys of each body or part for which an agent drops the exchange, and why.
+    pub undecodable_fields: Vec<(Vec<String>, String)>,
+}
+
+fn split_raw_keys(path: &str) -> Vec<String> {
+    let keys = path.split(KEY_SEPARATOR).skip(1);
+    keys.map(|key| key.strip_prefix(DATA_KEY_MARKER).unwrap_or(key).into()).collect()
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +71,7 @@ pub struct FieldLog {
     /// The hashes of the reported keys of each object, by the hash of its path. Empty for a map.
     siblings: FxHashMap<u64, FxHashSet<u64>>,
     /// Collects every leaf if present.
-    pub samples: Option<Vec<FieldSample>>,
+    pub samples: Option<SampledFields>,
 }
 
 impl FieldLog {
@@ -60,10 +82,24 @@ impl FieldLog {
         }
     }
 
+    pub fn record_key_path(&mut self, path: &str) {
+        if let Some(samples) = &mut self.samples {
+            samples.key_paths.insert(split_raw_keys(path));
+        }
+    }
+
+    pub fn record_undecodable_field(&mut self, path: &str, detail: &str) {
+        if let Some(samples) = &mut self.samples {
+            samples.undecodable_fields.push((split_raw_keys(path), detail.into()));
+        }
+    }
+
     fn record_leaf(&mut self, path: &str, value: &str, action: Action, is_classified: bool) {
         if let Some(samples) = &mut self.samples {
-            let keys = path.split(KEY_SEPARATOR).skip(1).map(str::to_owned).collect();
-            samples.push(FieldSample { keys, value: value.into(), action, is_classified });
+            let hide = |key: &str| if key.starts_with(DATA_KEY_MARKER) { "*" } else { key }.into();
+            let keys = path.split(KEY_SEPARATOR).skip(1).map(hide).collect();
+            let (raw_keys, value) = (split_raw_keys(path), value.into());
+            samples.leaves.push(FieldSample { keys, raw_keys, value, action, is_classified });
         } else {
             self.count_unclassified(path);
         }
@@ -125,12 +161,11 @@ impl FieldLog {
 
 /// Returns `key` if it looks like an identifier in a program, and otherwise `*`.
 pub fn scrub_key(key: &str) -> &str {
-    let name = key.strip_prefix(['@', '$']).unwrap_or(key);
-    let is_identifier = name.len() <= MAX_KEY_LENGTH
-        && !name.starts_with(|first: char| first.is_ascii_digit())
-        && name.bytes().filter(u8::is_ascii_digit).count() <= 3
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
-        && !is_data_like(name)
-        && !has_sensitive_value(name);
+    let is_identifier = key.len() <= MAX_KEY_LENGTH
+        && !key.starts_with(|first: char| first.is_ascii_digit())
+        && key.bytes().filter(u8::is_ascii_digit).count() <= 3
+        && key.bytes().all(|byte| byte.is_ascii_graphic())
+        && is_plain_name(key)
+        && !has_sensitive_value(key);
     if is_identifier { key } else { "*" }
 }

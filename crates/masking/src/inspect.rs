@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use shadowtee_capture::{Exchange, Request};
 
-use crate::fields::FieldSample;
+use crate::fields::SampledFields;
 use crate::jwt::SIGNATURE_FILLER;
 use crate::policy::{ANY_TABLE, Level, Rule, RuleSet, is_match};
 use crate::token::{SpanKind, split_spans};
-use crate::{Action, ColumnMasker, Direction, MaskError, Masker, Policy};
+use crate::{ColumnMasker, Direction, MaskError, Masker, Policy};
 
 /// Finds the values in `text` that cannot be tokens, and names their kind. Cards are found only
 /// with a `masker`. Emails, phones and IBANs look like their tokens, so they are never found.
@@ -43,8 +43,8 @@ impl Masker {
         &mut self,
         direction: Direction,
         exchange: &Exchange,
-    ) -> Result<Vec<FieldSample>, MaskError> {
-        self.log.samples = Some(Vec::new());
+    ) -> Result<SampledFields, MaskError> {
+        self.log.samples = Some(SampledFields::default());
         let result = self.mask_exchange(direction, exchange);
         let samples = self.log.samples.take();
         result.map(|_| samples.unwrap_or_default())
@@ -53,8 +53,8 @@ impl Masker {
 
 impl ColumnMasker {
     /// Lists the unmasked leaves of a text, number, JSON or XML `value`, with their actions.
-    pub fn list_fields(&mut self, value: &str) -> Result<Vec<FieldSample>, MaskError> {
-        self.masker.log.samples = Some(Vec::new());
+    pub fn list_fields(&mut self, value: &str) -> Result<SampledFields, MaskError> {
+        self.masker.log.samples = Some(SampledFields::default());
         let result = self.mask_value(value, &mut String::new());
         let samples = self.masker.log.samples.take();
         result.map(|()| samples.unwrap_or_default())
@@ -94,12 +94,12 @@ impl RuleUsage {
         &mut self,
         direction: Direction,
         request: &Request,
-        fields: &[FieldSample],
+        fields: &SampledFields,
     ) {
         let policy = self.policy.clone();
         let route_rules = policy.find_route(direction, request).map(|route| &route.rules);
         for rules in route_rules.into_iter().chain([&policy.0.shared]) {
-            self.record_paths(rules, &fields.iter().map(|field| &field.keys[..]).collect());
+            self.record_paths(rules, &fields.key_paths.iter().map(Vec::as_slice).collect());
         }
     }
 
@@ -116,7 +116,7 @@ impl RuleUsage {
         for (index, rule) in rules.rules.iter().enumerate().filter(|(_, rule)| is_users_rule(rule))
         {
             let allows_descendants =
-                rule.decision.as_ref().is_none_or(|decision| decision.action != Action::Keep);
+                rule.decision.as_ref().is_none_or(|decision| !decision.action.is_leaf_only());
             let selects = |keys: &&[String]| {
                 rule.patterns.iter().any(|pattern| is_match(pattern, keys, allows_descendants))
             };

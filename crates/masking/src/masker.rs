@@ -23,7 +23,7 @@ use crate::{
     ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
 };
 
-/// Increment this whenever a key, policy and value give another result than before.
+/// Increment this whenever a token changes. Masking more than before needs no new version.
 const ALGORITHM_VERSION: u32 = 3;
 const STANDARD_METHODS: &[&str] =
     &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
@@ -240,6 +240,11 @@ impl Masker {
         self.write_string(|walker, output| walker.write_text(text, true, output))
     }
 
+    /// Returns `HOST[:PORT]` as a capture has it.
+    pub(crate) fn mask_authority(&self, authority: &str) -> String {
+        self.write_string(|walker, output| walker.write_authority(authority, output))
+    }
+
     fn write_string<'a>(
         &'a self,
         write: impl FnOnce(&mut Walker<'a>, &mut String) -> Result<()>,
@@ -271,9 +276,10 @@ impl<'a> Walker<'a> {
         &mut self,
         direction: Direction,
         route: Option<&'a Route>,
-        exchange: &Exchange,
+        exchange: &'a Exchange,
     ) -> Result<Exchange> {
         let request = &exchange.request;
+        self.base = (direction, &request.authority);
         self.path.reserve(128);
         let (mut method, mut authority) = (String::new(), String::new());
         let mut target = String::with_capacity(request.target.len());
@@ -283,7 +289,6 @@ impl<'a> Walker<'a> {
         let root = self.policy.create_cursor(route);
         let message = Message {
             root,
-            direction,
             request,
             masked_target: &target,
             body: None,

@@ -1,8 +1,9 @@
 //! Judges a key by its text: whether it names a sensitive field, and whether it is itself data.
 
-use heck::ToSnakeCase;
-
 use crate::detect::decode_word;
+use crate::vocabulary::{
+    IDENTITY, NEUTRAL, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
+};
 
 /// Endings of names of secrets, in lower case and without punctuation.
 const SECRET_SUFFIXES: &[&str] = &[
@@ -70,14 +71,16 @@ const PERSONAL_WORDS: &[&str] = &[
     "zip",
     "zipcode",
 ];
-/// Words that make a field and everything below it personal, even if its name ends in `id`.
-const SENSITIVE_WORDS: &str = "birth birthday device diagnosis dob ethnicity gender health iban \
-    income licence license medical national passport religion salary secret session sex sid ssn \
-    token vat";
-/// Words that are too common for [`NameClass::Personal`], but rule out advice to keep a field.
-const DOUBTFUL_WORDS: &str = "account address authorization card city comment cvc email firstname \
-    ip lastname lat latitude lng login lon longitude message mobile name note notes otp password \
-    phone postal postcode street surname text username zip";
+/// Common words that also end the names of hosts and files.
+const DOMAIN_AND_FILE_SUFFIXES: &[&str] = &[
+    "app", "blog", "cloud", "com", "css", "dev", "email", "html", "internal", "json", "link",
+    "local", "log", "net", "online", "org", "page", "shop", "site", "store", "test", "xml", "zip",
+];
+const MAX_NAME_LENGTH: usize = 64;
+/// A longer run of letters of one case is not a word.
+const MAX_WORD_LENGTH: usize = 24;
+/// A shorter run of letters and digits can be random or a name, with no way to tell.
+const MIN_RANDOM_LENGTH: usize = 10;
 /// Only this many bytes at the end of a name are examined.
 const MAX_ENDING_LENGTH: usize = 32;
 /// A phone number, a date or a national ID has at least this many digits.
@@ -121,27 +124,59 @@ pub fn is_secret_name(name: &str) -> bool {
     classify_name(name) == NameClass::Secret
 }
 
-fn has_listed_word(list: &str, name: &str) -> bool {
-    name.to_snake_case().split('_').any(|word| list.split(' ').any(|listed| listed == word))
+/// Whether any word of `name` is about health, beliefs, origin, sexuality or the like.
+pub fn is_special_category(name: &str) -> bool {
+    split_name_words(name).any(|word| SPECIAL_CATEGORY.contains(word))
 }
 
-/// Whether any word of `name` makes the field personal, whatever its type and its other words.
-pub fn is_sensitive_name(name: &str) -> bool {
-    has_listed_word(SENSITIVE_WORDS, name)
+fn is_common_word(word: &str) -> bool {
+    [&NEUTRAL, &PERSONAL, &IDENTITY, &PROTOCOL].iter().any(|list| list.contains(word))
 }
 
-/// Whether a field with `name` may be personal, so that no tool should propose to keep it.
-pub fn may_be_personal(name: &str) -> bool {
-    classify_name(name) != NameClass::Ordinary
-        || is_sensitive_name(name)
-        || has_listed_word(DOUBTFUL_WORDS, name)
+/// Whether `name` is plain and has only words that programs use, such as `error_message`.
+pub fn is_common_name(name: &str) -> bool {
+    let mut words = split_name_words(name).peekable();
+    words.peek().is_some()
+        && words.all(|word| is_common_word(word) || (word.len() == 1 && word.is_ascii()))
+        && is_plain_name(name)
 }
 
-/// Whether `key` is more likely a value than the name of a field: it has inner white space, as a
-/// name or an address does, or the digits of a phone number or date, or it is encoded text.
-pub fn is_data_like(key: &str) -> bool {
-    let key = key.trim();
-    key.contains(char::is_whitespace)
-        || key.bytes().filter(u8::is_ascii_digit).count() >= MIN_DATA_DIGIT_COUNT
-        || decode_word(key).is_some()
+/// Whether `key` is like an identifier in a program. Any other key is more likely a value: a name,
+/// an address, a file name, a number or a credential.
+pub fn is_plain_name(key: &str) -> bool {
+    let name = key.trim().trim_start_matches(['@', '$', '#', '.', ':', '_']);
+    let is_qualifier = |symbol: char| ".:/".contains(symbol);
+    // `prénom` is a field, and `Müller` or `山田` is a person.
+    let allows_accents = name.starts_with(char::is_lowercase);
+    let is_member = |symbol: char| match symbol {
+        '\u{c0}'..='\u{17f}' => allows_accents && symbol.is_alphabetic(),
+        _ => symbol.is_ascii_alphanumeric() || "_-$".contains(symbol) || is_qualifier(symbol),
+    };
+    name.len() <= MAX_NAME_LENGTH
+        && name.chars().all(is_member)
+        && name.bytes().filter(u8::is_ascii_digit).count() < MIN_DATA_DIGIT_COUNT
+        && name.rsplit_once(is_qualifier).is_none_or(|(_, last)| ends_like_a_field(name, last))
+        && !name.split(|symbol: char| !symbol.is_alphanumeric()).any(is_random)
+        && decode_word(name).is_none()
+}
+
+/// Whether the qualified `name`, whose last part is `last`, is like `user.city` and not `ann.lee`.
+fn ends_like_a_field(name: &str, last: &str) -> bool {
+    // In `items.0`, the index belongs to the word before it.
+    let word = split_name_words(last).last().or_else(|| split_name_words(name).last());
+    let is_known = |word: &str| word.len() == 1 || is_common_word(word);
+    // One unknown word is a namespace, as in `@odata.context`, unless the name is like a host's.
+    let is_host_or_file = DOMAIN_AND_FILE_SUFFIXES.iter().any(|it| it.eq_ignore_ascii_case(last));
+    let unknown_count = split_name_words(name).filter(|word| !is_known(word)).count();
+    word.is_some_and(is_known) && unknown_count <= usize::from(!is_host_or_file)
+}
+
+/// Whether the letters and digits of `run` alternate more often than those of words do.
+fn is_random(run: &str) -> bool {
+    let words = || split_name_words(run);
+    let number_count = run.split(char::is_alphabetic).filter(|digits| !digits.is_empty()).count();
+    let unknown_count = words().filter(|word| word.len() <= 3 && !NEUTRAL.contains(word)).count();
+    words().any(|word| word.len() > MAX_WORD_LENGTH)
+        || (run.len() >= MIN_RANDOM_LENGTH && (unknown_count + number_count) * 3 >= run.len())
+        || (run.len() >= MIN_RANDOM_LENGTH && unknown_count + number_count >= 6)
 }

@@ -9,13 +9,13 @@ use crate::detect::{
     decode_character_escapes, find_sensitive_spans, has_sensitive_value, may_be_sensitive,
 };
 use crate::error::Result;
-use crate::fields::{FieldLog, KEY_SEPARATOR};
+use crate::fields::{DATA_KEY_MARKER, FieldLog, KEY_SEPARATOR};
 use crate::format::percent::{self, Dialect};
 use crate::policy::{Cursor, KeyKind, Step};
 use crate::token::{
     MIN_CARD_LENGTH, SpanKind, TokenBatch, Tokenizer, split_email, split_plain_words, split_spans,
 };
-use crate::{Action, MAX_BODY_BYTES, MaskError, Policy, redact_text};
+use crate::{Action, Direction, MAX_BODY_BYTES, MaskError, Policy, redact_text};
 
 /// The most levels of objects, arrays, elements, parts and embedded documents.
 pub const MAX_DEPTH: usize = 256;
@@ -33,6 +33,10 @@ pub struct Walker<'a> {
     pub caches: Option<&'a mut Caches>,
     /// The keys of the current field, each after a [`KEY_SEPARATOR`].
     pub path: String,
+    /// Whether `log` collects samples.
+    pub is_sampling: bool,
+    /// The direction and authority of the exchange, to which a relative URL belongs.
+    pub base: (Direction, &'a str),
     depth: usize,
     /// How many more bytes may be decoded from nested encodings.
     pub nested_byte_budget: usize,
@@ -47,6 +51,8 @@ impl<'a> Walker<'a> {
         Self {
             tokenizer,
             policy,
+            is_sampling: log.as_ref().is_some_and(|log| log.samples.is_some()),
+            base: (Direction::Inbound, ""),
             log,
             caches: None,
             path: String::new(),
@@ -100,7 +106,19 @@ impl<'a> Walker<'a> {
     #[inline(always)]
     pub fn extend_path(&mut self, step: Step, key: &str) {
         self.path.push(KEY_SEPARATOR);
+        if self.is_sampling {
+            return self.extend_sampled_path(step, key);
+        }
         self.path.push_str(if step.key_kind == KeyKind::Data { "*" } else { key });
+    }
+
+    #[cold]
+    fn extend_sampled_path(&mut self, step: Step, key: &str) {
+        self.path.extend((step.key_kind == KeyKind::Data).then_some(DATA_KEY_MARKER));
+        self.path.push_str(key);
+        if let Some(log) = &mut self.log {
+            log.record_key_path(&self.path);
+        }
     }
 
     /// Appends `key` to the path, and returns the cursor of that field and the kind of `key`.
@@ -119,7 +137,9 @@ impl<'a> Walker<'a> {
     /// Makes `root`, such as `query`, the whole path.
     pub fn enter_root(&mut self, cursor: Cursor<'a>, root: &str) -> Cursor<'a> {
         self.path.clear();
-        self.enter_field(cursor, root)
+        let step = self.get_step(&cursor, root).into_root(root);
+        self.extend_path(step, root);
+        cursor.apply_step(step)
     }
 
     /// Returns the action on the leaf `value` at `cursor`, and records the leaf.
@@ -167,7 +187,18 @@ impl<'a> Walker<'a> {
                 output.push_str(get_constant(cursor).unwrap_or(redact_text(text)));
                 Ok(true)
             }
-            action => self.mask_text(text, action == Action::Keep, output),
+            Action::Keep => self.mask_text(text, true, output),
+            Action::Generalize
+                if cursor.get_grid().is_some_and(|grid| grid.write_coordinates(text, output)) =>
+            {
+                Ok(true)
+            }
+            Action::MaskAsUrl => self.write_nested_url(text, output).map(|()| true),
+            _ if cursor.is_special_category() && text.eq_ignore_ascii_case("true") => {
+                output.push_str("false");
+                Ok(true)
+            }
+            _ => self.mask_text(text, false, output),
         }
     }
 
@@ -182,6 +213,7 @@ impl<'a> Walker<'a> {
         output: &mut String,
     ) -> Result<Option<bool>> {
         if cursor.get_action() != Action::Tokenize
+            || cursor.is_special_category()
             || may_be_json(text)
             || text.as_bytes().contains(&b'%')
         {
@@ -212,7 +244,10 @@ impl<'a> Walker<'a> {
         let is_card = || matches!(split_spans(literal).next(), Some((_, SpanKind::Card)));
         match self.choose_action(cursor, literal) {
             Action::Keep if literal.len() < MIN_CARD_LENGTH || !is_card() => return false,
-            Action::Keep | Action::Tokenize => self.tokenizer.write_number(literal, output),
+            Action::Generalize
+                if !is_card()
+                    && cursor.get_grid().is_some_and(|grid| grid.write_number(literal, output)) => {
+            }
             Action::Redact => {
                 let constant = get_constant(cursor).unwrap_or(redact_text(literal));
                 output.push_str(if constant.parse::<serde_json::Number>().is_ok() {
@@ -221,6 +256,7 @@ impl<'a> Walker<'a> {
                     "0"
                 });
             }
+            _ => self.tokenizer.write_number(literal, output),
         }
         true
     }
@@ -233,7 +269,7 @@ impl<'a> Walker<'a> {
         }
         let is_replaced = self.mask_suspect_text(text, is_kept, output)?;
         if let (Some(caches), false, true) = (&mut self.caches, is_replaced, is_kept) {
-            caches.remember_clean_text(text);
+            caches.clean_texts.insert(text);
         }
         Ok(is_replaced)
     }
@@ -241,7 +277,8 @@ impl<'a> Walker<'a> {
     /// A quick test that is true only if the detectors find nothing in `text`.
     #[inline]
     pub fn is_known_clean(&self, text: &str) -> bool {
-        !may_be_sensitive(text) || self.caches.as_ref().is_some_and(|all| all.is_clean_text(text))
+        !may_be_sensitive(text)
+            || self.caches.as_ref().is_some_and(|all| all.clean_texts.contains(text))
     }
 
     fn mask_suspect_text(
@@ -277,7 +314,7 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    fn mask_spans(
+    pub fn mask_spans(
         &mut self,
         text: &str,
         spans: impl Iterator<Item = (Range<usize>, SpanKind)>,

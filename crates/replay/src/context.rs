@@ -12,7 +12,7 @@ use shadowtee_cluster::{NamedService, Run};
 use shadowtee_database::ClockReading;
 use shadowtee_diff::{Comparator, Production};
 use shadowtee_interceptor::ContextFreeRecordings;
-use shadowtee_masking::{Masker, Policy};
+use shadowtee_masking::{DeclaredHosts, Masker, Policy};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
@@ -47,6 +47,7 @@ pub(crate) struct RunContext {
     /// Precedes every sandbox and every request.
     initial_clock: ClockReading,
     decoder: RefCell<PayloadDecoder>,
+    declared_hosts: DeclaredHosts,
     failure: RefCell<Option<ReplayError>>,
     failure_signal: Notify,
 }
@@ -59,7 +60,7 @@ impl RunContext {
         name: &str,
         keeps_all_evidence: bool,
     ) -> Result<Rc<Self>, ReplayError> {
-        let masker = Masker::new(&host.key, &Policy::parse(&run.policy.text)?);
+        let masker = Masker::new(&host.key, &Policy::parse_stored(&run.policy.text)?);
         if masker.fingerprint() != run.policy.fingerprint {
             return Err(ReplayError::FingerprintMismatch {
                 key_file: host.key_file.clone(),
@@ -72,6 +73,7 @@ impl RunContext {
         Ok(Rc::new(Self {
             name: name.into(),
             decoder: RefCell::new(host.log.create_decoder()?),
+            declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),
             host,
             masker,
             comparator: if keeps_all_evidence {
@@ -106,7 +108,9 @@ impl RunContext {
     }
 
     pub fn decode_record(&self, record: &Record) -> Result<Capture, FormatError> {
-        self.decoder.borrow_mut().decode(record)
+        let mut capture = self.decoder.borrow_mut().decode(record)?;
+        self.declared_hosts.restore_host(&mut capture);
+        Ok(capture)
     }
 
     /// Decodes a request and its calls. A call that cannot be decoded is left out.

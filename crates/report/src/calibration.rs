@@ -10,7 +10,10 @@ use serde::Serialize;
 use shadowtee_capture::{Exchange, Failure, Outcome, Request};
 use shadowtee_cluster::Run;
 use shadowtee_diff::{is_quantity_name, matches_pattern, split_name};
-use shadowtee_masking::{Direction, Key, Masker, Policy, may_be_personal};
+use shadowtee_masking::{
+    Direction, FieldSample, Key, Masker, Policy, SafeKind, Sensitivity, classify_path,
+    find_safe_kind, format_selector, is_label, scrub_key,
+};
 use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
 
 use crate::{FirstCause, Group};
@@ -20,8 +23,6 @@ const MAX_SUSPECT_COUNT: usize = 3;
 const FREQUENT_RATIO: f64 = 0.25;
 /// A longer body is a page, which contains many names by chance.
 const MAX_ERROR_MESSAGE_BYTES: usize = 1024;
-/// A name with one of these words is not proposed for `keep`, since no sample shows its values.
-const OPAQUE_WORDS: &[&str] = &["body", "cookie", "number"];
 /// A service usually branches on a value whose name ends with one of these words.
 const ENUM_WORDS: &[&str] = &[
     "code", "currency", "format", "id", "kind", "mode", "plan", "role", "sort", "state", "status",
@@ -225,8 +226,13 @@ fn get_last_key(field: &str) -> &str {
         .unwrap_or_default()
 }
 
-/// Lists the fields of the example's request that no rule selects.
-fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -> Vec<MaskedField> {
+/// Lists the fields of the example's request, each with whether a rule selects it and whether its
+/// value is like a label or a number.
+fn list_inputs(
+    policy: &Policy,
+    route: &str,
+    evidence: &Evidence,
+) -> Vec<(MaskedField, bool, bool)> {
     let message = &evidence.request;
     let (method, target) = message.start_line.split_once(' ').unwrap_or_default();
     let request = Request {
@@ -236,26 +242,48 @@ fn list_unclassified_inputs(policy: &Policy, route: &str, evidence: &Evidence) -
         body: message.body.clone().into(),
         ..Request::default()
     };
-    // Only the masker's record of field names is used, so any key will do.
+    // Only the names of the fields and the shapes of their values are used, so any key will do.
     let mut masker = Masker::new(&Key::from_bytes([0; 32]), policy);
-    drop(masker.mask_exchange(
-        Direction::Inbound,
-        &Exchange { request, outcome: Outcome::Failure(Failure::Reset) },
-    ));
+    let exchange = Exchange { request, outcome: Outcome::Failure(Failure::Reset) };
+    let leaves = masker.list_fields(Direction::Inbound, &exchange).unwrap_or_default().leaves;
     let section = format!("inbound.{}", quote(route));
-    let fields = masker.get_unclassified_fields().into_iter();
-    let to_field = |selector| MaskedField { section: section.clone(), selector, is_listed: false };
-    fields.map(|field| to_field(field.selector)).collect()
+    let to_field = |leaf: FieldSample| {
+        let selector = format_selector(leaf.keys.iter().map(|key| scrub_key(key)));
+        let field = MaskedField { section: section.clone(), selector, is_listed: false };
+        (field, leaf.is_classified, is_label(&leaf.value))
+    };
+    leaves.into_iter().map(to_field).collect()
+}
+
+/// Returns the names on the path of `field`, which starts with its table if it is a column.
+fn list_path_keys(field: &MaskedField) -> Vec<&str> {
+    let table = field.section.strip_prefix("table.");
+    table.into_iter().chain(field.selector.split('.')).collect()
 }
 
 /// Whether `field` is an input of the service whose name does not suggest personal data.
 pub(crate) fn may_be_kept(field: &MaskedField) -> bool {
+    is_input(field) && classify_path(&list_path_keys(field)) == Sensitivity::Unknown
+}
+
+fn is_input(field: &MaskedField) -> bool {
     let output_root = if field.section.starts_with("outbound") { "request" } else { "response" };
-    let is_personal = may_be_personal(get_last_key(&field.selector))
-        || list_name_words(&field.selector)
-            .iter()
-            .any(|word| OPAQUE_WORDS.contains(&word.as_str()));
-    !is_personal && !field.selector.starts_with(output_root)
+    !field.selector.starts_with(output_root)
+}
+
+/// Whether `field` is an input whose name shows it to be an ID, a number, a label or a time. No
+/// sample shows its real values, so any other name could be personal.
+fn is_safe_to_propose(field: &MaskedField) -> bool {
+    let keys = list_path_keys(field);
+    let is_safe = match find_safe_kind(&keys, |_| false) {
+        None | Some(SafeKind::Other | SafeKind::EnumOrText) => false,
+        // A cookie that holds an ID or a state is often a credential.
+        Some(kind) if keys[0] == "cookie" => {
+            kind == SafeKind::Enum && !get_last_key(&field.selector).ends_with("state")
+        }
+        Some(_) => !field.selector.contains('*'),
+    };
+    is_safe && is_input(field)
 }
 
 pub(crate) fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = MaskedField> {
@@ -271,8 +299,13 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
     let evidence = group.examples.iter().find_map(|example| example.evidence.as_deref());
     let listed =
         list_tokenized_fields(policy).filter(|field| is_reachable(policy, field, route, evidence));
-    let unlisted =
-        evidence.into_iter().flat_map(|evidence| list_unclassified_inputs(policy, route, evidence));
+    let inputs = evidence.map(|evidence| list_inputs(policy, route, evidence)).unwrap_or_default();
+    let unlisted = inputs.iter().filter(|(_, is_classified, _)| !is_classified);
+    let unlisted = unlisted.map(|(field, ..)| field.clone());
+    let has_free_text = |field: &MaskedField| {
+        let key = get_last_key(&field.selector);
+        inputs.iter().any(|(input, _, is_label)| !is_label && get_last_key(&input.selector) == key)
+    };
     let is_status = group.location.field == "status";
     let error_message = evidence
         .and_then(|evidence| evidence.control.as_ref())
@@ -283,7 +316,7 @@ fn rank_masked_fields(policy: &Policy, group: &Group, ratio: f64) -> Vec<MaskedF
     let is_frequent = ratio > FREQUENT_RATIO;
     let compute_score = |field: &MaskedField| {
         let words = list_name_words(&field.selector);
-        if !may_be_kept(field) {
+        if !is_safe_to_propose(field) || has_free_text(field) {
             return 0;
         }
         let key = get_last_key(&field.selector);

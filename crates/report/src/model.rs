@@ -186,7 +186,7 @@ impl Report {
         let input = ReportInput { run, summary, cluster_ledger, compare };
         let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &compare.rules);
         // The policy was valid when the run started.
-        let policy = Policy::parse(&run.policy.text).unwrap_or_default();
+        let policy = Policy::parse_stored(&run.policy.text).unwrap_or_default();
         let routes = list_routes(&policy, summary);
         let mut report = Self {
             run: describe_run(run, summary),

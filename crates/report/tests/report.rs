@@ -276,6 +276,32 @@ fn calibration_names_the_masked_input_but_never_a_personal_one() {
 }
 
 #[test]
+fn calibration_proposes_no_free_text_credential_or_field_below_a_personal_one() {
+    let headers =
+        [("content-type", "application/json"), ("baggage", "tier=x"), ("cookie", "state=x")];
+    for (key, body) in [
+        ("line1", r#"{"address":{"line1":"x"}}"#),
+        ("type", r#"{"address":{"type":"x"}}"#),
+        ("instructions", r#"{"instructions":"x"}"#),
+        ("status", r#"{"status":"xq zk pv"}"#),
+        ("lupus_stage", r#"{"lupus_stage":"x"}"#),
+        ("tier", "{}"),
+        ("state", "{}"),
+    ] {
+        let request = MessageView {
+            start_line: CHECKOUT.into(),
+            headers: headers.map(|(name, value)| (name.into(), value.into())).into(),
+            body: body.into(),
+        };
+        let response = MessageView { body: format!("invalid {key}"), ..MessageView::default() };
+        let control = Some(SideView { response, ..SideView::default() });
+        let evidence = Evidence { request, control, ..Evidence::default() };
+        let change = propose_change("status", Suspect::Masking, evidence);
+        assert!(!change.contains(key), "{change}");
+    }
+}
+
+#[test]
 fn calibration_names_only_calls_that_the_request_made_and_says_which_rule_to_remove() {
     let propose = |calls| {
         let production = SideView { calls, ..SideView::default() };

@@ -30,3 +30,4 @@ pub use crate::schema::{
     read_schema,
 };
 pub use crate::source::Source;
+pub use masking::mask_column_values;

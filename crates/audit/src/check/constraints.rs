@@ -2,161 +2,295 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use shadowtee_masking::{Action, ColumnType, Masker};
-use shadowtee_snapshot::{Constraint, ConstraintKind, ValueType, quote_identifier};
+use shadowtee_database::SqlContext;
+use shadowtee_masking::{Action, Masker};
+use shadowtee_snapshot::{
+    Constraint, ConstraintKind, QualifiedName, mask_column_values, quote_identifier,
+};
+use tokio_postgres::{Client, Row};
 
-use super::{Checker, FindingKind};
+use super::FindingKind;
 use crate::database::{TableSample, get_policy_name};
 use crate::{AuditError, DatabaseSample};
 
+/// Columns whose masked values would fail a snapshot.
+pub(crate) struct Violation {
+    pub kind: FindingKind,
+    pub table: QualifiedName,
+    pub columns: Vec<String>,
+    pub requirement: Requirement,
+    pub message: String,
+}
+
+/// What the masked values fail to be.
+pub(crate) enum Requirement {
+    Distinct,
+    /// Such that this SQL expression holds.
+    Expression(String),
+    Other,
+}
+
 struct MaskedColumn<'a> {
+    name: &'a String,
     type_name: &'a str,
     action: Action,
     raw_values: &'a [Option<String>],
     values: Vec<Option<String>>,
 }
 
-/// The columns of a table that are stored scalars, by name.
-type MaskedColumns<'a> = BTreeMap<&'a String, MaskedColumn<'a>>;
+struct TableChecker<'a> {
+    client: &'a Client,
+    sample: &'a TableSample,
+    /// The stored columns that can be masked, by name.
+    columns: BTreeMap<&'a String, MaskedColumn<'a>>,
+}
 
-impl Checker {
-    pub(super) async fn check_constraints(
-        &mut self,
-        database: &DatabaseSample,
-    ) -> Result<(), AuditError> {
-        let client = database.source.connect().await?;
-        for sample in &database.tables {
-            let (table, columns) = (get_policy_name(&sample.table.name), self.mask_sample(sample));
-            for Constraint { name, columns: names, kind } in &sample.table.constraints {
-                let subject = format!("constraint {name} on {table} ({})", names.join(", "));
-                let Some(columns) =
-                    names.iter().map(|name| columns.get(name)).collect::<Option<Vec<_>>>()
-                else {
-                    self.report(
-                        FindingKind::NotChecked,
-                        format!("{subject} has a generated or non-scalar column"),
-                    );
-                    continue;
-                };
-                match kind {
-                    ConstraintKind::ForeignKey { table: other_table, columns: other_names } => {
-                        for ((own_name, own), other_name) in
-                            names.iter().zip(&columns).zip(other_names)
-                        {
-                            let text = ColumnType::Text { max_length: None };
-                            let other = self
-                                .masker
-                                .create_column_masker(
-                                    &other_table.schema,
-                                    &other_table.name,
-                                    other_name,
-                                    text,
-                                )
-                                .action();
-                            if own.action != other {
-                                let other_table = get_policy_name(other_table);
-                                let message = format!(
-                                    "{table}.{own_name} has the action {}, but references {other_table}.{other_name}, which has {other}",
-                                    own.action
-                                );
-                                self.report(FindingKind::BrokenJoin, message);
-                            }
-                        }
-                    }
-                    ConstraintKind::PrimaryKey | ConstraintKind::Unique => {
-                        if has_new_duplicates(&columns) {
-                            self.report(
-                                FindingKind::ViolatedConstraint,
-                                format!(
-                                    "{subject} is unique, but masking makes distinct values equal"
-                                ),
-                            );
-                        }
-                    }
-                    ConstraintKind::Check { expression } if !columns.is_empty() => {
-                        let parameters: Vec<_> =
-                            columns.iter().map(|column| &column.values as _).collect();
-                        let result = client
-                            .query_one(&build_check_query(names, &columns, expression), &parameters)
-                            .await;
-                        // The error's text may quote a value.
-                        let problem = match result.map(|row| row.get::<_, i64>(0)) {
-                            Ok(0) => continue,
-                            Ok(count) => format!(
-                                "fails for {count} of {} sampled rows",
-                                columns[0].values.len()
-                            ),
-                            Err(error) => format!(
-                                "raises SQLSTATE {}",
-                                error.code().map_or("unknown", |state| state.code())
-                            ),
-                        };
-                        self.report(
-                            FindingKind::ViolatedConstraint,
-                            format!("after masking, {subject} {problem}"),
-                        );
-                    }
-                    ConstraintKind::Check { .. } => {}
-                }
+/// Whether a constraint limits a column to a list of values.
+pub(crate) fn is_enum_check(kind: &ConstraintKind) -> bool {
+    matches!(kind, ConstraintKind::Check { expression } if expression.contains("= ANY"))
+}
+
+/// Lists the constraints of `database` that `masker` violates.
+pub(crate) async fn list_violations(
+    masker: &Masker,
+    database: &DatabaseSample,
+) -> Result<Vec<Violation>, AuditError> {
+    let client = database.source.connect().await?;
+    let indexes = client.query(include_str!("indexes.sql"), &[]).await;
+    let indexes = indexes.describe_sql("list the exclusion constraints and unique indexes")?;
+    let mut violations = Vec::new();
+    for sample in &database.tables {
+        let QualifiedName { schema, name } = &sample.table.name;
+        let is_own = |index: &&Row| {
+            (index.get("schema_name"), index.get("table_name")) == (&**schema, &**name)
+        };
+        let indexes = Vec::from_iter(indexes.iter().filter(is_own));
+        let checker = TableChecker::create(&client, masker, sample, &mut violations);
+        for constraint in &sample.table.constraints {
+            if indexes.iter().all(|index| index.get::<_, &str>("name") != constraint.name) {
+                violations.extend(checker.check_constraint(constraint).await);
             }
-            // A domain's constraints apply when a value is cast to it.
-            for (name, column) in
-                columns.iter().filter(|(_, column)| column.values != column.raw_values)
-            {
-                let query = format!(
-                    "SELECT count(value::{}) FROM unnest($1::text[]) AS value",
-                    column.type_name
-                );
-                if client.query_one(&query, &[&column.values]).await.is_err() {
-                    let message = format!(
-                        "after masking, {table}.{name} has a value that is not a valid {}",
-                        column.type_name
+        }
+        for index in indexes {
+            violations.extend(checker.check_index(index).await);
+        }
+        violations.extend(checker.check_columns().await);
+    }
+    Ok(violations)
+}
+
+impl<'a> TableChecker<'a> {
+    fn create(
+        client: &'a Client,
+        masker: &Masker,
+        sample: &'a TableSample,
+        violations: &mut Vec<Violation>,
+    ) -> Self {
+        let mut checker = Self { client, sample, columns: BTreeMap::new() };
+        for (column, raw_values) in sample.list_columns().filter(|(it, _)| !it.is_generated) {
+            let (name, type_name) = (&column.name, &column.type_name);
+            match mask_column_values(masker, &sample.table, column, raw_values) {
+                Ok(values) => {
+                    let action = sample.create_masker(masker, column).action();
+                    checker
+                        .columns
+                        .insert(name, MaskedColumn { name, type_name, action, raw_values, values });
+                }
+                Err(message) => {
+                    let violation = checker.build_violation(
+                        std::slice::from_ref(name),
+                        Requirement::Other,
+                        message,
                     );
-                    self.report(FindingKind::ViolatedConstraint, message);
+                    violations.push(Violation { kind: FindingKind::Unmaskable, ..violation });
                 }
             }
         }
-        Ok(())
+        checker
     }
 
-    fn mask_sample<'a>(&mut self, sample: &'a TableSample) -> MaskedColumns<'a> {
-        let masker: Masker = self.masker.clone();
-        let mut columns = MaskedColumns::new();
-        for (column, raw_values) in sample.list_columns() {
-            if column.is_generated || !matches!(column.value_type, ValueType::Scalar(_)) {
-                continue;
-            }
-            let mut masker = sample.create_masker(&masker, column);
-            let mask_value = |value: &Option<String>| {
-                let mut output = String::new();
-                value
-                    .as_ref()
-                    .map(|value| masker.mask_value(value, &mut output).map(|()| output))
-                    .transpose()
-            };
-            match raw_values.iter().map(mask_value).collect() {
-                Ok(values) => {
-                    columns.insert(
-                        &column.name,
-                        MaskedColumn {
-                            type_name: &column.type_name,
-                            action: masker.action(),
-                            raw_values,
-                            values,
-                        },
-                    );
-                }
-                Err(error) => self.report(FindingKind::Unmaskable, error.detail),
-            }
+    fn build_violation(
+        &self,
+        columns: &[String],
+        requirement: Requirement,
+        message: String,
+    ) -> Violation {
+        let (kind, table) = (FindingKind::ViolatedConstraint, self.sample.table.name.clone());
+        Violation { kind, table, columns: columns.into(), requirement, message }
+    }
+
+    fn describe_constraint(&self, name: &str, columns: &[String]) -> String {
+        format!(
+            "constraint {name} on {} ({})",
+            get_policy_name(&self.sample.table.name),
+            columns.join(", ")
+        )
+    }
+
+    /// Returns the columns called `names`, if all are stored and masking can change one.
+    fn find_masked_columns(&self, names: &[String]) -> Option<Vec<&MaskedColumn<'a>>> {
+        let columns: Vec<_> =
+            names.iter().map(|name| self.columns.get(name)).collect::<Option<_>>()?;
+        columns.iter().any(|column| column.is_masked()).then_some(columns)
+    }
+
+    async fn check_constraint(
+        &self,
+        Constraint { name, columns: names, kind }: &Constraint,
+    ) -> Option<Violation> {
+        let subject = self.describe_constraint(name, names);
+        if !names.iter().all(|name| self.columns.contains_key(name)) {
+            let message = format!("{subject} has a generated or unmaskable column");
+            let violation = self.build_violation(&[], Requirement::Other, message);
+            return Some(Violation { kind: FindingKind::NotChecked, ..violation });
         }
-        columns
+        let columns = self.find_masked_columns(names)?;
+        let (requirement, message) = match kind {
+            ConstraintKind::PrimaryKey | ConstraintKind::Unique if has_new_duplicates(&columns) => {
+                (
+                    Requirement::Distinct,
+                    format!("{subject} is unique, but masking makes distinct values equal"),
+                )
+            }
+            ConstraintKind::Check { expression } => {
+                let query = format!("SELECT count(*) FROM masked WHERE NOT ({expression})");
+                let has_no_value = columns[0].raw_values.iter().all(Option::is_none);
+                let problem = match self.count_failures(&columns, &query).await {
+                    None if has_no_value
+                        && is_enum_check(kind)
+                        && columns[0].action == Action::Tokenize =>
+                    {
+                        "allows no token".into()
+                    }
+                    problem => problem?,
+                };
+                (
+                    Requirement::Expression(expression.clone()),
+                    format!("after masking, {subject} {problem}"),
+                )
+            }
+            _ => return None,
+        };
+        Some(self.build_violation(names, requirement, message))
+    }
+
+    /// Checks a row of `indexes.sql`.
+    async fn check_index(&self, index: &Row) -> Option<Violation> {
+        let [names, elements, equal_names]: [Vec<String>; 3] =
+            ["columns", "elements", "equal_columns"].map(|name| index.get(name));
+        let (subject, columns) = (
+            self.describe_constraint(index.get("name"), &names),
+            self.find_masked_columns(&names)?,
+        );
+        if index.get("is_exclusion") {
+            // Tokens keep equality but no order, so rows outside the sample would conflict too.
+            let is_unsafe = |column: &&&MaskedColumn| {
+                column.is_masked()
+                    && (column.action != Action::Tokenize || !equal_names.contains(column.name))
+            };
+            let names =
+                Vec::from_iter(columns.iter().filter(is_unsafe).map(|column| column.name.clone()));
+            let message = format!(
+                "{subject} excludes overlapping rows, and masking moves the values of {}",
+                names.join(", ")
+            );
+            return (!names.is_empty())
+                .then(|| self.build_violation(&names, Requirement::Other, message));
+        }
+        let key = format!("ROW({})", elements.join(", "));
+        let predicate = index.get::<_, Option<&str>>("predicate").unwrap_or("true");
+        let query = format!(
+            "SELECT count(*) - count(DISTINCT {key}) FROM masked WHERE ({predicate}) AND {key} IS NOT NULL"
+        );
+        let problem = match self.count_failures(&columns, &query).await {
+            None if columns
+                .iter()
+                .any(|it| it.action == Action::Redact && it.type_name != "boolean")
+                && elements.len() == 1
+                && predicate == "true" =>
+            {
+                "gets one value for every row".into()
+            }
+            problem => problem?,
+        };
+        let message = format!("{subject} is unique, but after masking it {problem}");
+        Some(self.build_violation(&names, Requirement::Distinct, message))
+    }
+
+    /// Checks each column's type, which includes a domain's constraints, and the partition key.
+    async fn check_columns(&self) -> Vec<Violation> {
+        let table = get_policy_name(&self.sample.table.name);
+        let mut violations = Vec::new();
+        for column in self.sample.table.columns.iter() {
+            let Some(masked) = self.columns.get(&column.name).filter(|it| it.is_masked()) else {
+                continue;
+            };
+            let (name, type_name) = (&column.name, masked.type_name);
+            let query =
+                format!("SELECT count(value::{type_name}) FROM unnest($1::text[]) AS value");
+            let message = if column.is_partition_key && !self.accepts_any_key().await {
+                format!("{table}.{name} is a masked partition key, so a row may fit no partition")
+            } else if self.client.query_one(&query, &[&masked.values]).await.is_err() {
+                format!("after masking, {table}.{name} has a value that is not a valid {type_name}")
+            } else {
+                continue;
+            };
+            violations.push(self.build_violation(
+                std::slice::from_ref(name),
+                Requirement::Other,
+                message,
+            ));
+        }
+        violations
+    }
+
+    /// Whether the partitioned table has a partition for every key.
+    async fn accepts_any_key(&self) -> bool {
+        let query = "SELECT FROM pg_partitioned_table \
+            WHERE partrelid = $1::text::regclass AND (partstrat = 'h' OR partdefid <> 0)";
+        self.client.query_one(query, &[&self.sample.table.name.quote()]).await.is_ok()
+    }
+
+    /// Runs `query`, which counts the failing rows of the relation `masked`, and describes them.
+    async fn count_failures(&self, columns: &[&MaskedColumn<'_>], query: &str) -> Option<String> {
+        let format_column = |(index, column): (usize, &&MaskedColumn)| {
+            let name = quote_identifier(column.name);
+            format!("unnest(${}::text[])::{} AS {name}", index + 1, column.type_name)
+        };
+        let list = Vec::from_iter(columns.iter().enumerate().map(format_column)).join(", ");
+        let query = format!("WITH masked AS (SELECT {list}) {query}");
+        let parameters: Vec<_> = columns.iter().map(|column| &column.values as _).collect();
+        // The error's text may quote a value.
+        match self.client.query_one(&query, &parameters).await.map(|row| row.get::<_, i64>(0)) {
+            Ok(0) => None,
+            Ok(count) => {
+                Some(format!("fails for {count} of {} sampled rows", columns[0].values.len()))
+            }
+            Err(error) => Some(format!(
+                "raises SQLSTATE {}",
+                error.code().map_or("unknown", |state| state.code())
+            )),
+        }
+    }
+}
+
+impl MaskedColumn<'_> {
+    /// Whether masking changes a sampled value, or would change a later one.
+    fn is_masked(&self) -> bool {
+        let is_scalar = |value: &String| !value.starts_with(['[', '(', '{']);
+        let has_changed = |(masked, raw): (&Option<String>, &Option<String>)| {
+            masked != raw && raw.as_ref().is_some_and(is_scalar)
+        };
+        match self.action {
+            // The masker quotes the bounds of a range and the elements of an array.
+            Action::Keep => self.values.iter().zip(self.raw_values).any(has_changed),
+            Action::Tokenize => self.type_name != "boolean",
+            _ => true,
+        }
     }
 }
 
 fn has_new_duplicates(columns: &[&MaskedColumn]) -> bool {
-    let Some(first) = columns.first() else {
-        return false;
-    };
     let count_distinct = |is_masked: bool| {
         let get_key = |row: usize| -> Vec<_> {
             columns
@@ -164,22 +298,8 @@ fn has_new_duplicates(columns: &[&MaskedColumn]) -> bool {
                 .map(|column| if is_masked { &column.values[row] } else { &column.raw_values[row] })
                 .collect()
         };
-        (0..first.values.len()).map(get_key).collect::<HashSet<_>>().len()
+        (0..columns[0].values.len()).map(get_key).collect::<HashSet<_>>().len()
     };
-    columns.iter().all(|column| column.action == Action::Redact)
+    columns.iter().all(|column| matches!(column.action, Action::Redact | Action::Generalize))
         || count_distinct(true) < count_distinct(false)
-}
-
-/// Returns a query that counts the rows, given as one text array per column, that fail `expression`.
-fn build_check_query(names: &[String], columns: &[&MaskedColumn], expression: &str) -> String {
-    let format_column = |(index, (name, column)): (usize, (&String, &&MaskedColumn))| {
-        format!(
-            "unnest(${}::text[])::{} AS {}",
-            index + 1,
-            column.type_name,
-            quote_identifier(name)
-        )
-    };
-    let list: Vec<_> = names.iter().zip(columns).enumerate().map(format_column).collect();
-    format!("SELECT count(*) FROM (SELECT {}) AS masked WHERE NOT ({expression})", list.join(", "))
 }

@@ -1,22 +1,29 @@
 //! Checks a policy against sample traffic and the database.
 
 mod constraints;
+mod kept;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use constraints::{Requirement, Violation, is_enum_check, list_violations};
 use serde::Serialize;
 use shadowtee_masking::{
-    Action, Direction, Key, Masker, Policy, RuleUsage, UnusedRule, format_selector, scrub_key,
+    Action, ColumnType, Direction, Key, Masker, Policy, RuleUsage, SampledFields, UnusedRule,
+    format_selector, format_table_name, scrub_key,
 };
+use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
-use crate::database::{get_policy_name, list_leaves};
+use crate::database::{TableSample, get_policy_name, list_fields};
 use crate::joins::{BrokenJoin, JoinIndex};
+use crate::migration_history::is_migration_history;
 use crate::{AuditError, DatabaseSample, Sample};
 
 /// What is wrong. The variants up to `UnusedRule` are errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FindingKind {
+    /// A `keep` rule selects a credential, special-category data or other personal data.
+    KeptSensitiveData,
     /// Masked rows violate a constraint, so a snapshot would fail.
     ViolatedConstraint,
     /// Fields that hold the same data have different actions.
@@ -27,6 +34,10 @@ pub enum FindingKind {
     UndeclaredRoute,
     /// A rule selects no field or column.
     UnusedRule,
+    /// A `keep` rule selects free text, or a field that may be personal.
+    DoubtfulKeep,
+    /// A migration tool would not find its history in the snapshot.
+    MaskedMigrationHistory,
     /// The inputs cannot confirm a rule or constraint.
     NotChecked,
     /// No rule selects a field or column, so it has the default action.
@@ -37,6 +48,15 @@ impl FindingKind {
     /// Whether the finding fails the check.
     pub fn is_error(self) -> bool {
         self <= Self::UnusedRule
+    }
+
+    /// Returns `error`, `warning` or `note`.
+    pub fn get_severity(self) -> &'static str {
+        match self {
+            _ if self.is_error() => "error",
+            Self::DoubtfulKeep | Self::MaskedMigrationHistory => "warning",
+            _ => "note",
+        }
     }
 }
 
@@ -68,14 +88,16 @@ pub async fn check_policy(
         masker,
         usage: RuleUsage::new(policy),
         joins: JoinIndex::default(),
-        findings: BTreeSet::new(),
+        findings: kept::check_keep_rules(policy).collect(),
     };
     if !samples.is_empty() {
         checker.check_samples(samples);
     }
     if let Some(database) = database {
-        checker.check_columns(database);
-        checker.check_constraints(database).await?;
+        checker.check_tables(database);
+        for violation in list_violations(&checker.masker, database).await? {
+            checker.report(violation.kind, violation.message);
+        }
     }
     checker.check_joins();
     Ok(checker.findings.into_iter().collect())
@@ -106,7 +128,9 @@ impl Checker {
     }
 
     fn check_samples(&mut self, samples: &[Sample]) {
-        for Sample { direction, template, exchange } in samples {
+        let (mut undecodable_fields, mut decoded_fields) = (BTreeSet::new(), BTreeSet::new());
+        for sample in samples {
+            let Sample { direction, template, exchange } = sample;
             let (policy, request) = (self.masker.policy(), &exchange.request);
             let route = format!(
                 "{direction} {} {}",
@@ -134,17 +158,20 @@ impl Checker {
                 }
             };
             self.usage.record_exchange(*direction, request, &fields);
-            for field in fields {
-                let name = format!("{} of {route}", format_scrubbed_selector(&field.keys));
-                let joined_field = (name.clone(), field.action);
-                self.joins.add_field(&joined_field, &field.keys);
-                if template.is_none() {
-                    self.joins.add_value(&joined_field, &field.value);
-                }
-                if !field.is_classified {
-                    self.report(FindingKind::Unclassified, name);
-                }
+            self.check_leaves(sample, &route, &fields);
+            for (keys, detail) in fields.undecodable_fields {
+                undecodable_fields.insert((route.clone(), keys, detail));
             }
+            decoded_fields
+                .extend(fields.leaves.into_iter().map(|leaf| (route.clone(), leaf.raw_keys)));
+        }
+        for (route, keys, detail) in undecodable_fields {
+            // If the route's other bodies are decoded, a client sent a malformed one.
+            let next = decoded_fields.range((route.clone(), keys.clone())..).next();
+            let is_rare = next.is_some_and(|next| next.0 == route && next.1.starts_with(&keys));
+            let kind = if is_rare { FindingKind::NotChecked } else { FindingKind::Unmaskable };
+            let selector = format_scrubbed_selector(&keys);
+            self.report(kind, format!("{route} would be dropped: {selector}: {detail}"));
         }
         let unused_rules = self.usage.list_unused_route_rules();
         // A shared rule may be meant for a route that the samples lack.
@@ -159,38 +186,99 @@ impl Checker {
         }
     }
 
-    fn check_columns(&mut self, database: &DatabaseSample) {
-        for sample in &database.tables {
-            let table = get_policy_name(&sample.table.name);
-            for (column, values) in sample.list_columns() {
-                let mut masker = sample.create_masker(&self.masker, column);
-                let name = format!("{table}.{}", column.name);
-                self.usage.record_column(&table, std::slice::from_ref(&column.name));
-                if column.is_generated {
-                    continue;
-                }
-                self.joins.add_field(
-                    &(name.clone(), masker.action()),
-                    &[sample.table.name.name.clone(), column.name.clone()],
+    fn check_leaves(&mut self, sample: &Sample, route: &str, fields: &SampledFields) {
+        let (policy, request) = (self.masker.policy().clone(), &sample.exchange.request);
+        for leaf in &fields.leaves {
+            let name = format!("{} of {route}", format_scrubbed_selector(&leaf.keys));
+            let joined_field = (name.clone(), leaf.action);
+            self.joins.add_field(&joined_field, &leaf.raw_keys);
+            if sample.template.is_none() {
+                self.joins.add_value(&joined_field, &leaf.value);
+            }
+            if leaf.action == Action::Keep
+                && let Some(finding) = kept::check_kept_value(&name, "", &leaf.keys, &leaf.value)
+                && !policy.is_reviewed(sample.direction, request, &leaf.raw_keys)
+            {
+                self.findings.insert(finding);
+            }
+            if !leaf.is_classified {
+                self.report(FindingKind::Unclassified, name);
+            }
+        }
+    }
+
+    fn check_column(&mut self, sample: &TableSample, column: &Column, values: &[Option<String>]) {
+        let table = get_policy_name(&sample.table.name);
+        self.usage.record_column(&table, std::slice::from_ref(&column.name));
+        if column.is_generated {
+            return;
+        }
+        let mut masker = sample.create_masker(&self.masker, column);
+        let name = format!("{table}.{}", column.name);
+        if !masker.is_classified() {
+            self.report(FindingKind::Unclassified, format!("column {name}"));
+        }
+        if is_migration_history(&sample.table, column) {
+            if masker.action() != Action::Keep {
+                let message = format!(
+                    "{name} is masked, so a `migration_command` would not find its history"
                 );
-                if !masker.is_classified() {
-                    self.report(FindingKind::Unclassified, format!("column {name}"));
-                }
-                if column.is_partition_key && masker.action() != Action::Keep {
-                    self.report(
-                        FindingKind::NotChecked,
-                        format!("{name} is a masked partition key, so a row may fit no partition"),
+                self.report(FindingKind::MaskedMigrationHistory, message);
+            }
+            return;
+        }
+        let own_keys = [sample.table.name.name.clone(), column.name.clone()];
+        self.joins.add_field(&(name, masker.action()), &own_keys);
+        let rows = list_fields(&mut masker, column, values);
+        for leaf in rows.iter().flat_map(|row| &row.leaves) {
+            let name = format!("{table}.{}", format_scrubbed_selector(&leaf.keys));
+            if leaf.action == Action::Keep
+                && let Some(finding) =
+                    kept::check_kept_value(&name, &own_keys[0], &leaf.keys, &leaf.value)
+                && !self.masker.policy().is_column_reviewed(&table, &leaf.raw_keys)
+            {
+                self.findings.insert(finding);
+            }
+            self.joins.add_value(&(name, leaf.action), &leaf.value);
+        }
+        for keys in BTreeSet::from_iter(rows.iter().flat_map(|row| &row.key_paths)) {
+            self.usage.record_column(&table, keys);
+        }
+    }
+
+    fn check_foreign_keys(&mut self, table: &Table) {
+        for constraint in &table.constraints {
+            let ConstraintKind::ForeignKey { table: other_table, columns } = &constraint.kind
+            else {
+                continue;
+            };
+            for (own_name, other_name) in constraint.columns.iter().zip(columns) {
+                let describe = |QualifiedName { schema, name }: &QualifiedName, column: &str| {
+                    let text = ColumnType::Text { max_length: None };
+                    let action =
+                        self.masker.create_column_masker(schema, name, column, text).action();
+                    (format!("{}.{column}", format_table_name(schema, name)), action)
+                };
+                let (own, own_action) = describe(&table.name, own_name);
+                let (other, action) = describe(other_table, other_name);
+                let is_stored =
+                    table.columns.iter().any(|it| it.name == *own_name && !it.is_generated);
+                if own_action != action && is_stored {
+                    let message = format!(
+                        "{own} has the action {own_action}, but references {other}, which has {action}"
                     );
-                }
-                let leaves = list_leaves(&mut masker, column, values);
-                for leaf in &leaves {
-                    let name = format!("{table}.{}", format_scrubbed_selector(&leaf.keys));
-                    self.joins.add_value(&(name, leaf.action), &leaf.value);
-                }
-                for keys in leaves.iter().map(|leaf| &leaf.keys).collect::<BTreeSet<_>>() {
-                    self.usage.record_column(&table, keys);
+                    self.report(FindingKind::BrokenJoin, message);
                 }
             }
+        }
+    }
+
+    fn check_tables(&mut self, database: &DatabaseSample) {
+        for sample in &database.tables {
+            sample
+                .list_columns()
+                .for_each(|(column, values)| self.check_column(sample, column, values));
+            self.check_foreign_keys(&sample.table);
         }
         for UnusedRule { section, selector } in self.usage.list_unused_table_rules() {
             let message = match selector {

@@ -6,8 +6,8 @@ mod openapi;
 
 pub use har::read_har;
 pub use live::record_live_samples;
-pub(crate) use openapi::ENUM_PLACEHOLDER;
 pub use openapi::read_openapi;
+pub(crate) use openapi::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
 use shadowtee_capture::Exchange;
 use shadowtee_masking::Direction;
 

@@ -11,7 +11,9 @@ use crate::{AuditError, Sample, read_text};
 
 /// The placeholder of a string that the description limits to an enumeration.
 pub const ENUM_PLACEHOLDER: &str = "enumerated";
-const TEXT_PLACEHOLDER: &str = "text";
+/// The placeholder of any other string.
+pub const TEXT_PLACEHOLDER: &str = "text";
+const UUID_PLACEHOLDER: &str = "3f2b8c1e-9a4d-4e6f-8b2a-1c3d5e7f9a0b";
 const METHODS: &[&str] = &["get", "put", "post", "delete", "options", "head", "patch"];
 const MAX_DEPTH: usize = 12;
 /// Bounds the expansion of schemas that refer to each other.
@@ -38,7 +40,8 @@ pub fn read_openapi(path: &Path) -> Result<Vec<Sample>, AuditError> {
     let description = Description(&document);
     let mut samples = Vec::new();
     for (template, item) in paths.iter().filter(|(template, _)| template.starts_with('/')) {
-        let (template, item) = (format!("{base_path}{template}"), description.resolve(item));
+        let template = convert_template(&format!("{base_path}{template}"));
+        let item = description.resolve(item);
         for (method, operation) in
             METHODS.iter().filter_map(|method| Some((method, item.get(method)?)))
         {
@@ -61,6 +64,18 @@ pub fn read_openapi(path: &Path) -> Result<Vec<Sample>, AuditError> {
         }
     }
     Ok(samples)
+}
+
+/// Returns `template` as a policy accepts it: without a query or fragment, and with one parameter
+/// for a segment such as `{base}...{head}`.
+fn convert_template(template: &str) -> String {
+    let path = template.split(['?', '#']).next().unwrap_or_default();
+    let convert_segment = |segment: &str| match (segment.find('}'), segment.rfind('}')) {
+        (Some(first), Some(last)) => [&segment[..first], &segment[last..]].concat(),
+        _ if segment == "*" => "{wildcard}".into(),
+        _ => segment.strip_prefix(':').map_or(segment.into(), |name| format!("{{{name}}}")),
+    };
+    path.split('/').map(convert_segment).collect::<Vec<_>>().join("/")
 }
 
 struct Description<'a>(&'a Value);
@@ -90,7 +105,9 @@ impl<'a> Description<'a> {
             let example = example.get(0).unwrap_or(&example);
             let value = example.as_str().map_or_else(|| example.to_string(), str::to_owned);
             match parameter["in"].as_str() {
-                Some("path") => path = path.replace(&format!("{{{name}}}"), &value),
+                Some("path") if !example.is_object() => {
+                    path = path.replace(&format!("{{{name}}}"), &value)
+                }
                 Some("query") => _ = query.append_pair(name, &value),
                 Some("header") => headers.push(name, value.as_bytes()),
                 Some("cookie") => headers.push("cookie", format!("{name}={value}").as_bytes()),
@@ -98,7 +115,10 @@ impl<'a> Description<'a> {
                 _ => {}
             }
         }
-        let target = format!("{path}?{}", query.finish());
+        // A parameter may be undeclared.
+        let pieces = path.split(['{', '}']).step_by(2);
+        let target =
+            format!("{}?{}", Vec::from_iter(pieces).join(TEXT_PLACEHOLDER), query.finish());
         Request {
             method: method.to_ascii_uppercase(),
             target,
@@ -162,6 +182,7 @@ impl<'a> Description<'a> {
             (Some("integer" | "number"), ..) => json!(1),
             (Some("boolean"), ..) => json!(true),
             _ if schema["format"] == "email" => "user@example.test".into(),
+            _ if schema["format"] == "uuid" => UUID_PLACEHOLDER.into(),
             _ => TEXT_PLACEHOLDER.into(),
         }
     }

@@ -1,20 +1,18 @@
-//! Guesses a field's action from its name and its sampled values. In doubt, it is tokenized.
+//! Chooses a field's action. It is kept only if its name is known to be safe and its sampled values
+//! agree with that name. How few distinct values it has says nothing: so has a diagnosis.
 
 use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use shadowtee_masking::{
-    Action, has_sensitive_value, is_secret_name, is_sensitive_name, may_be_personal,
+    Action, SafeKind, Sensitivity, classify_path, find_safe_kind, has_sensitive_value, is_label,
+    is_secret_name, is_uuid, split_name_words,
 };
 
-use crate::sample::ENUM_PLACEHOLDER;
+use crate::sample::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
 
-const IDENTIFIER_WORDS: &str = "id ids sku uuid";
-const AMOUNT_WORDS: &str = "amount balance cents cost count discount duration fee index length limit minutes month offset page pence points \
-    percent position price qty quantity rate rating seconds size stock subtotal tax tip total version year";
-const ENUM_WORDS: &str = "brand category channel currency direction error format kind lang language level locale method \
-    mode platform role sort state status tier type unit version";
-const TIME_WORDS: &str = "at created epoch expires timestamp unix update updated";
+const COORDINATE_WORDS: &[&str] =
+    &["coordinates", "coords", "lat", "latitude", "latlng", "lng", "lon", "longitude"];
 
 /// An action, and the comment that explains it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,23 +24,35 @@ impl Suggestion {
         self.0 == Action::Keep && self.1.contains("enum")
     }
 
-    /// Whether a type, a constraint or a join may still show that the field must be kept.
+    /// Whether a constraint or a join may still show that the field must be kept.
     pub fn is_undecided(self) -> bool {
-        self == UNKNOWN || self == FREE_TEXT
+        self == UNKNOWN || self == NEUTRAL
     }
 }
 
+pub const API_KEY: Suggestion = Suggestion(Action::Redact, "named like an API key");
+pub const COORDINATE: Suggestion = Suggestion(Action::Generalize, "a coordinate, to about 1 km");
+pub const IDENTIFIER: Suggestion = Suggestion(Action::Keep, "identifier");
+pub const TIMESTAMP: Suggestion = Suggestion(Action::Keep, "timestamp");
 pub const PERSONAL: Suggestion = Suggestion(Action::Tokenize, "named like personal data");
-pub const UNKNOWN: Suggestion =
-    Suggestion(Action::Tokenize, "unknown: keep it if the service branches on it");
+pub const SENSITIVE: Suggestion =
+    Suggestion(Action::Tokenize, "named like a credential, an identity or special-category data");
+pub const NEUTRAL: Suggestion =
+    Suggestion(Action::Tokenize, "keep it if the service branches on it");
+pub const UNKNOWN: Suggestion = Suggestion(
+    Action::Tokenize,
+    "unknown: keep it if it is not personal and the service branches on it",
+);
+const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 
-pub const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
-pub const FEW_VALUES: Suggestion = Suggestion(Action::Keep, "few distinct values, like an enum");
-
-/// One repeated value may be the sampled user's own, so an enum needs two.
-const ENUM_VALUE_COUNTS: std::ops::RangeInclusive<usize> = 2..=12;
-const MIN_SAMPLES_PER_ENUM_VALUE: usize = 8;
-const MAX_ENUM_VALUE_LENGTH: usize = 24;
+/// A field with more distinct values than this is no enum.
+const MAX_ENUM_VALUE_COUNT: usize = 256;
+/// Past this many distinct values, those of an enum repeat.
+const MAX_UNREPEATED_VALUE_COUNT: usize = 32;
+/// A field such as `reason` needs this many values to show that it is not free text.
+const MIN_LABEL_SAMPLE_COUNT: usize = 8;
+/// A longer number can be one that an authority issued.
+const MAX_SERIAL_DIGIT_COUNT: usize = 7;
 
 /// What the sampled values of a field have in common.
 #[derive(Default)]
@@ -50,80 +60,113 @@ pub struct ValueSummary {
     /// At most one more than an enum may have.
     distinct_values: BTreeSet<String>,
     value_count: usize,
+    placeholder_count: usize,
     number_count: usize,
     boolean_count: usize,
+    /// How many of the values are UUIDs or small integers, as generated keys are.
+    generated_key_count: usize,
     /// How many of the values equal a redacted value of the same exchange.
     pub secret_count: usize,
-    has_enumeration: bool,
+    /// Whether a schema lists its values.
+    pub has_enumeration: bool,
     has_sensitive_value: bool,
+    has_non_label: bool,
     has_free_text: bool,
     /// Whether some free text has no digit, and so is not a time.
     has_prose: bool,
 }
 
 impl ValueSummary {
-    fn has_few_values(&self) -> bool {
-        let distinct_count = self.distinct_values.len();
-        ENUM_VALUE_COUNTS.contains(&distinct_count)
-            && self.value_count >= distinct_count * MIN_SAMPLES_PER_ENUM_VALUE
-            && self.distinct_values.iter().all(|value| value.len() <= MAX_ENUM_VALUE_LENGTH)
-            && !self.has_free_text
-    }
-
     pub fn add_value(&mut self, value: &str) {
-        if !value.is_empty() && self.distinct_values.len() <= *ENUM_VALUE_COUNTS.end() {
+        if value.is_empty() {
+            return;
+        }
+        if self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT {
             self.distinct_values.insert(value.into());
         }
-        self.value_count += usize::from(!value.is_empty());
+        let is_serial = value.len() <= MAX_SERIAL_DIGIT_COUNT && value.parse::<u32>().is_ok();
+        self.value_count += 1;
+        self.placeholder_count += usize::from(value == TEXT_PLACEHOLDER);
         self.number_count += usize::from(value.parse::<f64>().is_ok());
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
+        self.generated_key_count += usize::from(is_serial || is_uuid(value));
         self.has_enumeration |= value == ENUM_PLACEHOLDER;
         self.has_sensitive_value |= has_sensitive_value(value);
-        let is_free_text = value.len() > 64 || value.trim().contains(' ');
+        self.has_non_label |= !is_label(value);
+        let is_free_text = value.len() > 64 || value.trim().contains(' ') || !value.is_ascii();
         self.has_free_text |= is_free_text;
         self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
     }
+
+    pub fn count_distinct_values(&self) -> usize {
+        self.distinct_values.len()
+    }
+
+    fn has_only_labels(&self) -> bool {
+        let distinct_count = self.distinct_values.len();
+        !self.has_non_label
+            && distinct_count <= MAX_ENUM_VALUE_COUNT
+            && (distinct_count <= MAX_UNREPEATED_VALUE_COUNT
+                || distinct_count * 2 <= self.value_count)
+    }
 }
 
-/// Suggests the action on the field at `keys`.
-pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
-    let name = keys.last().map_or("", String::as_str);
-    let (snake_name, snake_path) = (name.to_snake_case(), keys.join("_").to_snake_case());
-    let last_word = snake_name.rsplit('_').next().unwrap_or_default();
-    let is_listed = |list: &str, word: &str| list.split(' ').any(|listed| listed == word);
-    let keep = |reason| Suggestion(Action::Keep, reason);
+/// Suggests the action on a boolean at `keys`. It has no token, so only `redact` hides it.
+pub fn classify_boolean(keys: &[String]) -> Suggestion {
+    match classify_path(keys) {
+        Sensitivity::SpecialCategory => Suggestion(Action::Redact, "special-category data"),
+        _ if find_safe_kind(keys, |_| false).is_some() => Suggestion(Action::Keep, "boolean"),
+        _ => Suggestion(
+            Action::Tokenize,
+            "a boolean, which stays as it is: redact it if it is personal",
+        ),
+    }
+}
 
-    if values.boolean_count > 0 && values.boolean_count == values.value_count {
-        keep("boolean")
-    } else if is_secret_name(name) || snake_name.ends_with("api_key") {
-        Suggestion(Action::Redact, "named like a secret")
-    } else if values.secret_count * 2 > values.value_count {
-        Suggestion(Action::Redact, "repeats a secret")
-    } else if values.has_sensitive_value {
-        Suggestion(Action::Tokenize, "a detector matched its values")
-    } else if is_sensitive_name(&snake_path) || snake_name == "tax_id" {
-        PERSONAL
-    } else if values.has_enumeration {
-        keep("enum")
-    } else if is_listed(IDENTIFIER_WORDS, last_word) && !values.has_free_text {
-        keep("identifier")
-    } else if is_listed(AMOUNT_WORDS, last_word) && values.number_count == values.value_count {
-        keep("amount")
-    } else if is_listed(ENUM_WORDS, last_word)
-        && !values.has_free_text
-        && !snake_path.contains("address")
-    {
-        keep("named like an enum")
-    } else if is_listed(TIME_WORDS, last_word) && !values.has_prose {
-        keep("timestamp")
-    } else if may_be_personal(&snake_path) {
-        PERSONAL
-    } else if values.has_few_values() && keys[0] != "cookie" {
-        FEW_VALUES
-    } else if values.has_free_text {
-        FREE_TEXT
-    } else {
-        UNKNOWN
+/// Suggests the action on the field at `keys`. `nouns` are the words of the service's paths and
+/// tables, in lower case and without a plural's `s`.
+pub fn classify_field(
+    keys: &[String],
+    values: &ValueSummary,
+    nouns: &BTreeSet<String>,
+) -> Suggestion {
+    let name = keys.last().map_or("", String::as_str);
+    let last_word = split_name_words(name).last().unwrap_or_default().to_lowercase();
+    let is_all = |count: usize| count > 0 && count == values.value_count;
+    let is_known_word = |word: &str| {
+        is_all(values.generated_key_count)
+            || nouns.contains(word.to_lowercase().trim_end_matches('s'))
+    };
+    let (sensitivity, kind) = (classify_path(keys), find_safe_kind(keys, is_known_word));
+    let is_number = values.number_count == values.value_count;
+    let has_enough_labels = values.value_count - values.placeholder_count >= MIN_LABEL_SAMPLE_COUNT;
+    let keep = |reason| Suggestion(Action::Keep, reason);
+    match kind {
+        _ if is_all(values.boolean_count) => classify_boolean(keys),
+        _ if is_secret_name(name) => Suggestion(Action::Redact, "named like a secret"),
+        _ if name.to_snake_case().ends_with("api_key") => API_KEY,
+        _ if values.secret_count * 2 > values.value_count => {
+            Suggestion(Action::Redact, "repeats a secret")
+        }
+        _ if values.has_sensitive_value => {
+            Suggestion(Action::Tokenize, "a detector matched its values")
+        }
+        _ if sensitivity >= Sensitivity::Identity => SENSITIVE,
+        _ if COORDINATE_WORDS.contains(&last_word.as_str()) && !values.has_prose => COORDINATE,
+        None if sensitivity > Sensitivity::Unknown => PERSONAL,
+        Some(_) if values.has_enumeration => keep("enum"),
+        Some(SafeKind::Identifier) if !values.has_free_text => IDENTIFIER,
+        Some(SafeKind::Amount | SafeKind::AmountOrEnum) if is_number => keep("amount"),
+        Some(SafeKind::Enum | SafeKind::AmountOrEnum) if values.has_only_labels() => {
+            keep("named like an enum")
+        }
+        Some(SafeKind::EnumOrText) if values.has_only_labels() && has_enough_labels => {
+            keep("its name and its values are like an enum's")
+        }
+        Some(SafeKind::Time) if !values.has_prose => TIMESTAMP,
+        _ if values.has_prose || (values.has_free_text && values.has_non_label) => FREE_TEXT,
+        Some(_) => NEUTRAL,
+        None => UNKNOWN,
     }
 }
 
@@ -131,19 +174,44 @@ pub fn classify_field(keys: &[String], values: ValueSummary) -> Suggestion {
 mod tests {
     use super::*;
 
+    fn classify(path: &str, values: &[&str]) -> Suggestion {
+        let mut summary = ValueSummary::default();
+        values.repeat(MIN_LABEL_SAMPLE_COUNT).iter().for_each(|value| summary.add_value(value));
+        let keys = Vec::from_iter(path.split('.').map(String::from));
+        classify_field(&keys, &summary, &BTreeSet::from(["gizmo".into()]))
+    }
+
     #[test]
-    fn a_personal_field_with_few_values_is_not_kept() {
-        let classify = |name: &str| {
-            let mut values = ValueSummary::default();
-            ["a1", "b2"]
-                .repeat(MIN_SAMPLES_PER_ENUM_VALUE)
-                .iter()
-                .for_each(|it| values.add_value(it));
-            classify_field(&["request".into(), name.into()], values)
-        };
-        assert_eq!(classify("slot"), FEW_VALUES);
-        for name in ["zipcode", "birthdate", "pin", "otp", "tel"] {
-            assert_eq!(classify(name), PERSONAL, "{name}");
+    fn a_personal_or_unknown_field_is_not_kept_whatever_its_values() {
+        let paths = "zipcode birthdate pin otp tel hiv_status HIVStatus lupus_stage race blood_type \
+            sexualOrientation customer_tax_id ownerTaxId tax.id born_at arrested_at cd4_count \
+            heart_rate salary_cents address.type shipping_address.id medical.level passport.id \
+            reset_code code session.state owner query baggage.tier";
+        for path in paths.split_ascii_whitespace() {
+            for values in [["a1", "b2"], ["1", "2"], ["2026-01-31", "2026-02-01"]] {
+                assert_ne!(classify(&format!("request.{path}"), &values).0, Action::Keep, "{path}");
+            }
         }
+        assert_eq!(classify("request.state", &["Jq8x1Zk3Lm9Pv2Rt7Yw4"]).0, Action::Tokenize);
+        assert_eq!(classify("request.is_pregnant", &["true"]).0, Action::Redact);
+    }
+
+    #[test]
+    fn a_field_whose_name_and_values_are_safe_is_kept() {
+        for (paths, value) in [
+            ("slot paymentStatus error.code currency_code __typename statuses reason", "late"),
+            ("id menu_item_id gizmo_id orderIDs message_id", "x-12"),
+            ("sprocket_id sprocket_price_cents stockOnHand page_size amount_refunded", "12"),
+            ("created_at deliveryDate valid_from", "2026-01-31 12:00:00"),
+        ] {
+            for path in paths.split(' ') {
+                assert_eq!(
+                    classify(&format!("request.{path}"), &[value]).0,
+                    Action::Keep,
+                    "{path}"
+                );
+            }
+        }
+        assert_eq!(classify("request.sprocket_id", &["A123456789"]), UNKNOWN);
     }
 }

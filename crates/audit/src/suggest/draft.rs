@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heck::ToSnakeCase;
-use shadowtee_masking::Action;
+use shadowtee_masking::{Action, Sensitivity, classify_path, split_name_words};
 
-use super::classify::{FEW_VALUES, PERSONAL, Suggestion, UNKNOWN, ValueSummary, classify_field};
+use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, Suggestion};
+use super::keys::is_generated_key;
 use crate::joins::{Evidence, JoinIndex};
 
 /// The reason of a field that needs no rule, because a preset has one.
@@ -20,39 +21,98 @@ pub struct Field {
     pub keys: Vec<String>,
 }
 
-impl Field {
-    /// Returns the index of the first `*` in `keys`.
-    pub fn find_wildcard(&self) -> Option<usize> {
-        self.keys.iter().position(|key| key == "*")
-    }
+/// What the keys of an object are. A later variant wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MapKind {
+    /// Generated IDs, which stay.
+    GeneratedKeys,
+    /// Other data, which is tokenized.
+    DataKeys,
+    /// At least one is the name of a field, so a wildcard would select too much.
+    HasNames,
+}
 
-    /// Whether a rule can select it alone. Some wildcards would also select the siblings that have
-    /// names, and fields added later.
-    pub fn is_selectable(&self) -> bool {
-        self.find_wildcard().is_none_or(|index| index != 1 && index != self.keys.len() - 1)
-    }
+#[derive(Default)]
+pub struct Section {
+    pub notes: BTreeSet<String>,
+    /// Whether a provider's preset applies to it.
+    pub has_preset: bool,
+    pub has_key_list: bool,
+    /// The names of its fields, at any depth.
+    pub keys: BTreeSet<String>,
 }
 
 #[derive(Default)]
 pub struct Draft {
-    /// The provider presets whose routes were seen.
-    pub presets: BTreeSet<&'static str>,
+    /// The hosts of each provider preset whose routes were seen.
+    pub preset_hosts: BTreeMap<&'static str, BTreeSet<String>>,
+    pub known_hosts: BTreeSet<String>,
+    /// The words of the paths and tables, in lower case and without a plural's `s`.
+    pub nouns: BTreeSet<String>,
     pub notes: BTreeSet<String>,
-    /// The notes of each section, by TOML key. A route has a section even without fields.
-    pub section_notes: BTreeMap<String, BTreeSet<String>>,
+    /// By TOML key. A route has a section even without fields.
+    pub sections: BTreeMap<String, Section>,
     pub suggestions: BTreeMap<Field, Suggestion>,
+    /// The constants of `redact_as`.
+    pub constants: BTreeMap<Field, String>,
+    pub maps: BTreeMap<Field, MapKind>,
     pub joins: JoinIndex<Field>,
     /// Each column of a foreign key, and the column that it references.
     pub foreign_keys: Vec<[Field; 2]>,
 }
 
 impl Draft {
-    /// Keeps each unknown field that has the name or the values of an enum, so that a request, its
-    /// response and its column agree even where one of them has too few samples.
+    pub fn add_note(&mut self, section: &str, note: String) {
+        self.sections.entry(section.into()).or_default().notes.insert(note);
+    }
+
+    pub fn add_nouns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        let words = names.flat_map(split_name_words);
+        self.nouns.extend(words.map(|word| word.to_lowercase().trim_end_matches('s').into()));
+    }
+
+    /// Records that an object has the key `raw_key`, which leads to `field`.
+    pub fn add_key(&mut self, field: &Field, raw_key: &str) {
+        let Some((key, parents @ [_, ..])) = field.keys.split_last() else { return };
+        let kind = match key.as_str() {
+            "*" if is_generated_key(raw_key) => MapKind::GeneratedKeys,
+            "*" => MapKind::DataKeys,
+            _ => {
+                self.sections.entry(field.section.clone()).or_default().keys.insert(key.clone());
+                MapKind::HasNames
+            }
+        };
+        let object = Field { section: field.section.clone(), keys: parents.into() };
+        let known_kind = self.maps.entry(object).or_insert(kind);
+        *known_kind = kind.max(*known_kind);
+    }
+
+    /// Iterates over the suggestions for `field` and the fields below it.
+    pub fn list_subtree<'a>(&'a self, field: &'a Field) -> impl Iterator<Item = &'a Field> {
+        let later = self.suggestions.range(field..).map(|(other, _)| other);
+        later.take_while(|other| {
+            other.section == field.section && other.keys.starts_with(&field.keys)
+        })
+    }
+
+    /// Whether a rule can select `field` alone. Some wildcards would also select the siblings that
+    /// have names, and fields added later.
+    pub fn is_selectable(&self, field: &Field) -> bool {
+        let mut wildcards = (1..field.keys.len()).filter(|&index| field.keys[index] == "*");
+        wildcards.all(|index| {
+            let object = Field { section: field.section.clone(), keys: field.keys[..index].into() };
+            index != 1
+                && index != field.keys.len() - 1
+                && self.maps.get(&object).is_some_and(|kind| *kind != MapKind::HasNames)
+        })
+    }
+
+    /// Keeps each undecided field that has the values of an enum, or a neutral name that an enum
+    /// has, so that a request, its response and its column agree even if one has too few samples.
     pub fn extend_enums(&mut self) {
         let get_name = |field: &Field| field.keys[field.keys.len() - 1].to_snake_case();
         let enum_names: BTreeSet<_> = (self.suggestions.iter())
-            .filter(|(_, suggestion)| **suggestion == FEW_VALUES)
+            .filter(|(_, suggestion)| suggestion.is_enum())
             .map(|(field, _)| get_name(field))
             .collect();
         let joins = self.joins.list_broken_joins(|field| self.get_action(field));
@@ -61,26 +121,29 @@ impl Draft {
             .map(|join| join.tokenized)
             .collect();
         for (field, suggestion) in &mut self.suggestions {
-            if (*suggestion == UNKNOWN && enum_names.contains(&get_name(field)))
-                || (suggestion.is_undecided() && joined_fields.contains(field))
+            let has_enums_name = enum_names.contains(&get_name(field)) && *suggestion == NEUTRAL;
+            if (has_enums_name || (suggestion.is_undecided() && joined_fields.contains(field)))
+                && field.keys[0] != "cookie"
             {
                 *suggestion = Suggestion(Action::Keep, "like an enum elsewhere");
             }
         }
     }
 
-    /// Keeps each field that is named like a kept identifier, if only the object around it made it
-    /// tokenized. Tokenizing the identifier instead would miss its fields that have another name.
+    /// Keeps each field that is named like a kept identifier, unless it is a credential or the like.
+    /// Tokenizing the identifier instead would miss its fields that have another name.
     pub fn extend_identifiers(&mut self) {
         for join in self.joins.list_broken_joins(|field| self.get_action(field)) {
             let Evidence::Identifier(name) = join.evidence else { continue };
-            let by_name = classify_field(&[name.into()], ValueSummary::default());
             let suggestion = self.suggestions[join.tokenized];
-            if by_name.0 == Action::Keep
-                && (suggestion == PERSONAL || suggestion.1 == PRESET_REASON)
+            if (suggestion.is_undecided()
+                || suggestion == PERSONAL
+                || suggestion.1 == PRESET_REASON)
+                && classify_path(&[name]) < Sensitivity::Identity
+                && classify_path(&join.tokenized.keys) < Sensitivity::Identity
                 && join.tokenized.keys[0] != "cookie"
             {
-                self.suggestions.insert(join.tokenized.clone(), by_name);
+                self.suggestions.insert(join.tokenized.clone(), IDENTIFIER);
             }
         }
     }
@@ -109,10 +172,6 @@ impl Draft {
     /// Returns the action that the policy will have on `field`.
     fn get_action(&self, field: &Field) -> Action {
         let Suggestion(action, reason) = self.suggestions[field];
-        if field.is_selectable() || reason == PRESET_REASON {
-            action
-        } else {
-            action.max(UNKNOWN.0)
-        }
+        if self.is_selectable(field) || reason == PRESET_REASON { action } else { Action::Tokenize }
     }
 }

@@ -1,80 +1,79 @@
-//! Infers path templates, and the fields of each route, from samples.
+//! Suggests the routes, and the action on each of their fields.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_masking::{Action, Direction, Key, Masker, Policy, scrub_key};
+use shadowtee_masking::{Action, Direction, Key, Masker, Policy, SampledFields};
 
 use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field};
 use super::draft::{Draft, Field, PRESET_REASON};
-use super::quote_string;
+use super::hosts::{Provider, list_known_hosts};
+use super::keys::{KeyCounts, PersonalWords};
+use super::render::{format_presets, quote_string};
+use super::templates::infer_templates;
 use crate::Sample;
 
-const PRESET_NAMES: [&str; 3] = ["http", "stripe", "twilio"];
-/// Literal segments that often follow a collection's name.
-const ACTION_WORDS: &[&str] = &[
-    "batch", "comments", "count", "current", "export", "login", "logout", "me", "new", "search",
-    "settings", "sign_up", "signup",
-];
-/// More distinct segments than this after one prefix are the values of a parameter.
-const MAX_LITERAL_SIBLING_COUNT: usize = 12;
 /// A shorter secret, such as a CVC, equals other values by chance.
 const MIN_SECRET_LENGTH: usize = 6;
+/// A cookie with this many distinct values has one name for every user.
+const MIN_COOKIE_VALUE_COUNT: usize = 3;
 
-pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
-    let personal_words = collect_personal_words(samples);
-    let templates = infer_templates(samples, &personal_words);
-    let mut summaries = BTreeMap::<Field, ValueSummary>::new();
-    let mut maskers = BTreeMap::new();
-    let providers = PRESET_NAMES.map(|name| {
-        (name, Policy::parse(&format!("presets = ['{name}']")).expect("the preset exists"))
-    });
-    for (sample, mut template) in samples.iter().zip(templates) {
-        let request = &sample.exchange.request;
-        if let Some((name, policy)) =
-            providers.iter().find(|(_, policy)| policy.is_declared(sample.direction, request))
-        {
-            template = policy.get_route_template(sample.direction, request);
-            draft.presets.insert(name);
-        }
-        let host = if sample.direction == Direction::Outbound { &request.authority } else { "" };
-        let name = format!(
-            "{}.{}",
-            sample.direction,
-            quote_string(&format!("{} {host}{template}", request.method))
-        );
-        let masker = maskers.entry(name.clone()).or_insert_with(|| {
-            let policy = Policy::parse(&format!("presets = {PRESET_NAMES:?}\n[{name}]")).ok()?;
-            Some(Masker::new(&Key::generate(), &policy))
-        });
-        let Some(masker) = masker else {
-            draft
-                .notes
-                .insert("A route was left out, because its path is not a valid template.".into());
+pub fn collect_personal_words(samples: &[Sample]) -> PersonalWords {
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let observed = samples.iter().filter(|sample| sample.template.is_none());
+    PersonalWords::collect(observed.filter_map(|Sample { direction, exchange, .. }| {
+        Some((exchange, masker.list_fields(*direction, exchange).ok()?))
+    }))
+}
+
+pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mut Draft) {
+    draft.known_hosts = list_known_hosts(samples, personal_words);
+    let policy = declare_routes(samples, personal_words, draft);
+    let mut masker = Masker::new(&Key::generate(), &policy);
+    let (mut sampled, mut key_counts) = (Vec::new(), KeyCounts::default());
+    for sample in samples {
+        let Some(section) = policy.find_section(sample.direction, &sample.exchange.request) else {
             continue;
         };
-        let notes = draft.section_notes.entry(name.clone()).or_default();
-        let leaves =
-            masker.list_fields(sample.direction, &sample.exchange).unwrap_or_else(|error| {
-                notes.insert(format!("A sample would be dropped: {}.", error.detail));
-                Vec::new()
-            });
-        let secrets: Vec<_> = (leaves.iter())
+        match masker.list_fields(sample.direction, &sample.exchange) {
+            Ok(fields) => {
+                key_counts.add_sample(section, &fields, sample.template.is_some());
+                sampled.push((sample, section, fields));
+            }
+            Err(error) => {
+                draft.add_note(section, format!("A sample would be dropped: {}.", error.detail))
+            }
+        }
+    }
+    let shared_cookies = list_shared_cookie_names(sampled.iter().map(|(.., fields)| fields));
+    (shared_cookies.filter(|name| !personal_words.occur_in(name)))
+        .for_each(|name| key_counts.declare_key(name));
+    let judge = key_counts.into_judge(personal_words);
+
+    let mut summaries = BTreeMap::<Field, ValueSummary>::new();
+    let mut undecodable_fields = BTreeMap::new();
+    for (sample, section, fields) in &sampled {
+        let build_field = |raw_keys: &[String]| {
+            let is_shared = matches!(raw_keys[0].as_str(), "header" | "cookie" | "claim");
+            let section = if is_shared { "shared" } else { section };
+            Field { section: section.into(), keys: judge.hide_data_keys(raw_keys) }
+        };
+        for raw_keys in fields.key_paths.iter().filter(|keys| keys[0] != "header") {
+            draft.add_key(&build_field(raw_keys), &raw_keys[raw_keys.len() - 1]);
+        }
+        for (raw_keys, detail) in &fields.undecodable_fields {
+            undecodable_fields.insert(build_field(raw_keys), detail);
+        }
+        let secrets: Vec<_> = (fields.leaves.iter())
             .filter(|leaf| leaf.action == Action::Redact && leaf.value.len() >= MIN_SECRET_LENGTH)
             .map(|leaf| &leaf.value)
             .collect();
-        for leaf in &leaves {
-            let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
-            let scrub = |(index, key): (usize, &String)| match index > 0
-                && personal_words.contains(&key.to_lowercase())
-            {
-                true => "*".to_owned(),
-                false => scrub_key(key).to_owned(),
-            };
-            let field = Field {
-                section: if is_shared { "shared".into() } else { name.clone() },
-                keys: leaf.keys.iter().enumerate().map(scrub).collect(),
-            };
-            draft.joins.add_field(&field, &leaf.keys);
+        for leaf in &fields.leaves {
+            let mut field = build_field(&leaf.raw_keys);
+            // A provider's preset has a rule for this header only on its own routes.
+            if leaf.is_classified && draft.sections[*section].has_preset {
+                field.section = section.to_string();
+            }
+            draft.joins.add_field(&field, &leaf.raw_keys);
             if sample.template.is_none() {
                 draft.joins.add_value(&field, &leaf.value);
             }
@@ -88,94 +87,73 @@ pub fn draft_routes(samples: &[Sample], draft: &mut Draft) {
         }
     }
     for (field, values) in summaries {
-        let suggestion = classify_field(&field.keys, values);
-        // A cookie that holds an ID is often a credential.
-        let is_credential = field.keys[0] == "cookie"
-            && suggestion.0 == Action::Keep
-            && suggestion.1 == "identifier";
+        let suggestion = classify_field(&field.keys, &values, &draft.nouns);
+        // A cookie that holds an ID or a time is often a credential.
+        let is_credential =
+            field.keys[0] == "cookie" && suggestion.0 == Action::Keep && !suggestion.is_enum();
         draft.suggestions.insert(field, if is_credential { PERSONAL } else { suggestion });
     }
-}
-
-/// Collects the words of short personal values, such as names, so that a path segment or key that
-/// repeats one is not printed.
-fn collect_personal_words(samples: &[Sample]) -> HashSet<String> {
-    let mut masker = Masker::new(&Key::generate(), &Policy::default());
-    let observed = samples.iter().filter(|sample| sample.template.is_none());
-    let fields = observed
-        .filter_map(|sample| masker.list_fields(sample.direction, &sample.exchange).ok())
-        .flatten();
-    let mut words = HashSet::new();
-    for field in
-        fields.filter(|field| classify_field(&field.keys, ValueSummary::default()) == PERSONAL)
-    {
-        let value = field.value.split('@').next().unwrap_or_default().to_lowercase();
-        let value_words: Vec<_> =
-            value.split(|symbol: char| !symbol.is_alphanumeric()).map(str::to_owned).collect();
-        if value_words.len() <= 3 {
-            words.extend(value_words.into_iter().filter(|word| word.len() > 2));
+    for (field, detail) in undecodable_fields {
+        if draft.list_subtree(&field).next().is_some() {
+            draft.add_note(&field.section, format!("A sample would be dropped: {detail}."));
+        } else {
+            let reason = "cannot be decoded, so the exchange would be dropped";
+            draft.suggestions.insert(field, Suggestion(Action::Redact, reason));
         }
     }
-    words
 }
 
-/// Returns each sample's template, deciding one segment index at a time.
-fn infer_templates(samples: &[Sample], personal_words: &HashSet<String>) -> Vec<String> {
-    let paths: Vec<Vec<_>> = samples
-        .iter()
-        .map(|sample| sample.exchange.request.path().split('/').skip(1).collect())
-        .collect();
-    let mut templates = vec![String::new(); samples.len()];
-    for index in 0..paths.iter().map(Vec::len).max().unwrap_or(0) {
-        let mut siblings = BTreeMap::<String, BTreeSet<&str>>::new();
-        for (path, prefix) in paths.iter().zip(&templates) {
-            siblings.entry(prefix.clone()).or_default().extend(path.get(index));
+/// Adds the route of each sample to `draft`, and returns a policy with only those and the presets.
+fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mut Draft) -> Policy {
+    let (providers, mut sections) = (Provider::list_all(), BTreeMap::<_, bool>::new());
+    for (sample, inferred) in samples.iter().zip(infer_templates(samples, personal_words)) {
+        let request = &sample.exchange.request;
+        let host = match sample.direction {
+            Direction::Outbound => request.authority.to_ascii_lowercase(),
+            Direction::Inbound => String::new(),
+        };
+        let preset = providers.iter().find_map(|it| Some((it.name, it.find_template(sample)?)));
+        if let Some((name, _)) = preset {
+            draft.preset_hosts.entry(name).or_default().insert(host.clone());
         }
-        for (path, prefix) in paths.iter().zip(&mut templates) {
-            let Some(segment) = path.get(index) else { continue };
-            let parent = prefix.rsplit('/').next().unwrap_or_default();
-            let is_collection = parent.ends_with('s') && !parent.ends_with("ss")
-                || matches!(parent, "user" | "u" | "profile");
-            // Some APIs are versioned by date.
-            let is_version = (segment.len() <= 3 && segment.starts_with('v'))
-                || (index == 0
-                    && segment.len() == 10
-                    && segment.starts_with("20")
-                    && segment.matches('-').count() == 2);
-            let is_word =
-                segment.bytes().all(|byte| byte.is_ascii_lowercase() || b"_-.".contains(&byte));
-            let is_data = !(is_word || is_version)
-                || personal_words.contains(*segment)
-                || (is_collection && !segment.is_empty() && !ACTION_WORDS.contains(segment))
-                || (index > 1 && siblings[prefix.as_str()].len() > MAX_LITERAL_SIBLING_COUNT);
-            // A name such as `ada1990` must not be called an ID, as IDs are kept.
-            let is_number = segment.bytes().all(|byte| byte.is_ascii_digit())
-                || (segment.len() >= 16
-                    && segment.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'));
-            let noun = parent.trim_end_matches('s').replace(['-', '.'], "_");
-            prefix.push_str(&match (is_data, is_collection) {
-                (false, _) => format!("/{segment}"),
-                (true, true) if is_number => format!("/{{{noun}_id}}"),
-                (true, _) => format!("/{{segment{}}}", index + 1),
-            });
+        let template = preset.as_ref().map_or(&inferred, |(_, template)| template);
+        draft.add_nouns(template.split(['{', '}']).step_by(2));
+        let route = quote_string(&format!("{} {host}{template}", request.method));
+        *sections.entry(format!("{}.{route}", sample.direction)).or_default() |= preset.is_some();
+    }
+    let mut text = format_presets(draft);
+    for (name, has_preset) in sections {
+        if Policy::parse(&format!("presets = []\n[{name}]")).is_err() {
+            draft
+                .notes
+                .insert("A route was left out, because its path is not a valid template.".into());
+            continue;
+        }
+        text += &format!("[{name}]\n");
+        let section = draft.sections.entry(name).or_default();
+        // A provider's answers have more keys than a sample shows, and its SDK needs them.
+        (section.has_preset, section.has_key_list) = (has_preset, !has_preset);
+    }
+    Policy::parse(&text).unwrap_or_else(|error| {
+        draft.notes.insert(format!("The routes are not valid together: {error}."));
+        Policy::default()
+    })
+}
+
+/// Lists the names of the cookies that many users have, which are not data even if they look it.
+fn list_shared_cookie_names<'a>(
+    samples: impl Iterator<Item = &'a SampledFields>,
+) -> impl Iterator<Item = &'a String> {
+    let mut values = BTreeMap::<_, BTreeSet<_>>::new();
+    for leaf in samples.flat_map(|fields| &fields.leaves) {
+        if let [root, name] = &leaf.raw_keys[..]
+            && root == "cookie"
+        {
+            values.entry(name).or_default().insert(&leaf.value);
         }
     }
-    unify_parameter_names(
-        samples
-            .iter()
-            .zip(templates)
-            .map(|(sample, inferred)| sample.template.clone().unwrap_or(inferred))
-            .collect(),
-    )
-}
-
-/// Replaces templates that differ only in their parameters' names by the first declared or seen.
-fn unify_parameter_names(templates: Vec<String>) -> Vec<String> {
-    let mut first_by_shape = BTreeMap::new();
-    let unify = |template: String| {
-        let shape: String =
-            template.split(['{', '}']).step_by(2).flat_map(|literal| [literal, "{}"]).collect();
-        first_by_shape.entry(shape).or_insert(template).clone()
-    };
-    templates.into_iter().map(unify).collect()
+    let is_name =
+        |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
+    let shared = values.into_iter().filter(|(_, values)| values.len() >= MIN_COOKIE_VALUE_COUNT);
+    shared.map(|(name, _)| name).filter(move |name| is_name(name))
 }

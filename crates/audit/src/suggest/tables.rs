@@ -2,38 +2,38 @@
 
 use std::collections::BTreeMap;
 
-use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy, scrub_key};
+use shadowtee_masking::{
+    Action, ColumnType, Key, Masker, Policy, SampledFields, Sensitivity, classify_path,
+    find_safe_kind, split_name_words,
+};
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
-use super::classify::{Suggestion, ValueSummary, classify_field};
+use super::classify::{
+    API_KEY, COORDINATE, IDENTIFIER, NEUTRAL, PERSONAL, SENSITIVE, Suggestion, TIMESTAMP,
+    ValueSummary, classify_boolean, classify_field,
+};
 use super::draft::{Draft, Field};
-use super::quote_string;
+use super::keys::{KeyCounts, PersonalWords};
+use super::render::quote_string;
 use crate::DatabaseSample;
-use crate::database::{get_policy_name, get_scalar_type, list_leaves};
+use crate::check::is_enum_check;
+use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
+use crate::migration_history::is_migration_history;
 
-pub fn draft_tables(database: &DatabaseSample, draft: &mut Draft) {
+/// The first words of the times that a framework writes in every table.
+const BOOKKEEPING_WORDS: &[&str] = &["created", "deleted", "inserted", "modified", "updated"];
+
+pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, draft: &mut Draft) {
     let masker = Masker::new(&Key::generate(), &Policy::default());
     for sample in &database.tables {
         let table = &sample.table;
         for (column, values) in sample.list_columns().filter(|(column, _)| !column.is_generated) {
-            let mut fields = BTreeMap::<Field, ValueSummary>::new();
-            let whole_column = build_field(&table.name, &column.name);
-            for leaf in list_leaves(&mut sample.create_masker(&masker, column), column, values) {
-                let mut field = whole_column.clone();
-                field.keys.extend(leaf.keys[1..].iter().map(|key| scrub_key(key).to_owned()));
-                draft.joins.add_value(&field, &leaf.value);
-                fields.entry(field).or_default().add_value(&leaf.value);
-            }
-            if fields.is_empty() {
-                fields.insert(whole_column, ValueSummary::default());
-            }
-            for (field, values) in fields {
-                let mut suggestion = classify_field(&field.keys, values);
-                if field.keys.len() == 1 {
-                    suggestion = refine_suggestion(table, column, suggestion);
-                    draft.joins.add_field(&field, &[table.name.name.clone(), column.name.clone()]);
-                }
-                draft.suggestions.insert(field, suggestion);
+            if is_migration_history(table, column) {
+                let field = build_field(&table.name, &column.name);
+                draft.suggestions.insert(field, Suggestion(Action::Keep, "migration history"));
+            } else {
+                let rows = list_fields(&mut sample.create_masker(&masker, column), column, values);
+                draft_column(sample, column, &rows, personal_words, draft);
             }
         }
         for constraint in &table.constraints {
@@ -47,45 +47,129 @@ pub fn draft_tables(database: &DatabaseSample, draft: &mut Draft) {
             }
         }
     }
+    // A constant would match every row, and violate a unique constraint.
+    let mut columns =
+        draft.suggestions.iter().filter(|(field, _)| field.section.starts_with("table"));
+    if columns.any(|(_, suggestion)| *suggestion == API_KEY) {
+        for suggestion in draft.suggestions.values_mut().filter(|it| **it == API_KEY) {
+            *suggestion = Suggestion(Action::Tokenize, "an API key that the service looks up");
+        }
+    }
 }
 
-fn build_field(table: &QualifiedName, column_name: &str) -> Field {
+fn draft_column(
+    TableSample { table, .. }: &TableSample,
+    column: &Column,
+    rows: &[SampledFields],
+    personal_words: &PersonalWords,
+    draft: &mut Draft,
+) {
+    let whole_column = build_field(&table.name, &column.name);
+    let mut key_counts = KeyCounts::default();
+    rows.iter().for_each(|row| key_counts.add_sample("", row, false));
+    let judge = key_counts.into_judge(personal_words);
+    let build_nested_field = |raw_keys: &[String]| Field {
+        keys: judge.hide_data_keys(raw_keys),
+        ..whole_column.clone()
+    };
+    let mut fields = BTreeMap::<Field, ValueSummary>::new();
+    for row in rows {
+        for raw_keys in &row.key_paths {
+            draft.add_key(&build_nested_field(raw_keys), &raw_keys[raw_keys.len() - 1]);
+            draft.sections.entry(whole_column.section.clone()).or_default().has_key_list = true;
+        }
+        for leaf in &row.leaves {
+            let field = build_nested_field(&leaf.raw_keys);
+            draft.joins.add_value(&field, &leaf.value);
+            fields.entry(field).or_default().add_value(&leaf.value);
+        }
+    }
+    if fields.is_empty() {
+        fields.insert(whole_column.clone(), ValueSummary::default());
+    }
+    draft.joins.add_field(&whole_column, &[table.name.name.clone(), column.name.clone()]);
+    draft.suggestions.insert(whole_column.clone(), NEUTRAL);
+    for (field, values) in fields {
+        let suggestion = match field == whole_column {
+            true => classify_column(table, column, values, draft),
+            false => {
+                restrict_by_table(table, "", classify_field(&field.keys, &values, &draft.nouns))
+            }
+        };
+        draft.suggestions.insert(field, suggestion);
+    }
+}
+
+pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
     let section = format!("table.{}", quote_string(&get_policy_name(table)));
     Field { section, keys: vec![column_name.into()] }
 }
 
-/// Decides by type and constraints where the name and the values say nothing.
-fn refine_suggestion(table: &Table, column: &Column, by_name: Suggestion) -> Suggestion {
+/// Keeps less in a table of addresses, credentials or diagnoses.
+fn restrict_by_table(table: &Table, column_name: &str, suggestion: Suggestion) -> Suggestion {
+    let first_word = split_name_words(column_name).next().unwrap_or_default();
+    let is_bookkeeping = suggestion == TIMESTAMP && BOOKKEEPING_WORDS.contains(&first_word);
+    match classify_path(&[&table.name.name]) {
+        _ if is_bookkeeping
+            || (suggestion.0 > Action::Generalize && !suggestion.is_undecided()) =>
+        {
+            suggestion
+        }
+        Sensitivity::SpecialCategory => SENSITIVE,
+        // A session must expire, and an outbox has a status.
+        Sensitivity::Identity if suggestion == TIMESTAMP || suggestion.is_enum() => suggestion,
+        Sensitivity::Identity => SENSITIVE,
+        Sensitivity::Personal if suggestion == TIMESTAMP || suggestion == COORDINATE => suggestion,
+        Sensitivity::Personal if column_name == "status" || column_name == "id" => suggestion,
+        Sensitivity::Personal => PERSONAL,
+        Sensitivity::Doubtful | Sensitivity::Unknown => suggestion,
+    }
+}
+
+/// Decides by a column's name and values, and then by its type and constraints.
+fn classify_column(
+    table: &Table,
+    column: &Column,
+    mut values: ValueSummary,
+    draft: &Draft,
+) -> Suggestion {
     let has_constraint = |is_kind: fn(&ConstraintKind) -> bool| {
         table.constraints.iter().any(|constraint| {
             is_kind(&constraint.kind) && constraint.columns.contains(&column.name)
         })
     };
-    let column_type = get_scalar_type(&column.value_type);
+    let (keys, column_type) =
+        (std::slice::from_ref(&column.name), get_scalar_type(&column.value_type));
+    values.has_enumeration = matches!(column_type, ColumnType::Enum(_))
+        || table.constraints.iter().any(|it| it.columns == keys && is_enum_check(&it.kind));
+    let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);
+    let by_name = match classify_field(keys, &values, &draft.nouns) {
+        _ if column_type == ColumnType::Boolean => return classify_boolean(keys),
+        Suggestion(Action::Keep, _) if is_binary && values.count_distinct_values() == 0 => NEUTRAL,
+        by_name => by_name,
+    };
+    let is_undecided = by_name.is_undecided() || by_name == IDENTIFIER;
+    // A key that the database generates says nothing, even in a table of addresses.
+    let is_generated_key = column.is_serial
+        || (matches!(column_type, ColumnType::Integer | ColumnType::Uuid)
+            && has_constraint(|kind| matches!(kind, ConstraintKind::ForeignKey { .. })));
+    if is_generated_key && (is_undecided || by_name == PERSONAL) {
+        return if column.is_serial { IDENTIFIER } else { Suggestion(Action::Keep, "foreign key") };
+    }
     let is_short = matches!(
         column_type,
         ColumnType::Integer | ColumnType::Uuid | ColumnType::Text { max_length: Some(..=8) }
     );
-    let reason = match column_type {
-        ColumnType::Boolean => "boolean",
-        _ if !by_name.is_undecided() => return by_name,
-        ColumnType::Enum(_) => "enum",
-        ColumnType::DateTime => "date or time: check that it is not personal",
-        _ if column.is_partition_key => "partition key",
-        _ if column.is_serial => "identifier",
-        _ if has_constraint(|kind| matches!(kind, ConstraintKind::ForeignKey { .. })) => {
-            "foreign key"
+    let is_primary_key = has_constraint(|kind| *kind == ConstraintKind::PrimaryKey);
+    let is_neutral = by_name.is_undecided() && find_safe_kind(keys, |_| false).is_some();
+    let by_type = match &column_type {
+        ColumnType::Other(name) if ["point", "geometry", "geography"].contains(&&**name) => {
+            COORDINATE
         }
-        _ if is_short && has_constraint(|kind| *kind == ConstraintKind::PrimaryKey) => {
-            "primary key"
-        }
-        _ if has_constraint(
-            |kind| matches!(kind, ConstraintKind::Check { expression } if expression.contains("= ANY")),
-        ) =>
-        {
-            "enum by a check constraint"
-        }
-        _ => return by_name,
+        ColumnType::DateTime if is_neutral || by_name.0 == Action::Keep => TIMESTAMP,
+        _ if is_neutral && column.is_partition_key => Suggestion(Action::Keep, "partition key"),
+        _ if is_neutral && is_short && is_primary_key => Suggestion(Action::Keep, "primary key"),
+        _ => by_name,
     };
-    Suggestion(Action::Keep, reason)
+    restrict_by_table(table, &column.name, by_type)
 }

@@ -3,12 +3,21 @@
 use std::borrow::Cow;
 
 use jiter::{Jiter, JiterError, Peek};
+use shadowtee_masking::substitute_lone_surrogates;
 
 use super::{DecodeError, MAX_DEPTH};
 use crate::value::Value;
 
 pub(crate) fn parse_json(text: &str) -> Result<Value<'_>, DecodeError> {
-    let mut parser = Parser { text, jiter: Jiter::new(text.as_bytes()) };
+    parse_source(text, text).or_else(|error| match substitute_lone_surrogates(text) {
+        Cow::Owned(source) => parse_source(text, &source),
+        Cow::Borrowed(_) => Err(error),
+    })
+}
+
+/// Parses `source`, which is `text` or a copy of it.
+fn parse_source<'a>(text: &'a str, source: &str) -> Result<Value<'a>, DecodeError> {
+    let mut parser = Parser { text, source, jiter: Jiter::new(source.as_bytes()) };
     parser.parse_document().map_err(|error| match error {
         ParseError::Syntax(error) => DecodeError::Json(error.description(&parser.jiter)),
         ParseError::TooDeep => DecodeError::TooDeep,
@@ -46,9 +55,10 @@ impl From<JiterError> for ParseError {
     }
 }
 
-struct Parser<'a> {
+struct Parser<'a, 's> {
     text: &'a str,
-    jiter: Jiter<'a>,
+    source: &'s str,
+    jiter: Jiter<'s>,
 }
 
 /// Returns `decoded` with the lifetime of `text` if it is a part of `text`, and a copy otherwise.
@@ -58,7 +68,7 @@ fn borrow_from<'a>(text: &'a str, decoded: &str) -> Cow<'a, str> {
     part.map_or_else(|| Cow::Owned(decoded.into()), Cow::Borrowed)
 }
 
-impl<'a> Parser<'a> {
+impl<'a> Parser<'a, '_> {
     fn parse_document(&mut self) -> Result<Value<'a>, ParseError> {
         let peek = self.jiter.peek()?;
         let value = self.parse_value(peek, 0)?;
@@ -95,7 +105,7 @@ impl<'a> Parser<'a> {
             _ => {
                 let length = self.jiter.known_number_bytes(peek)?.len();
                 let end = self.jiter.current_index();
-                Value::Number(text[end - length..end].into())
+                Value::Number(borrow_from(text, &self.source[end - length..end]))
             }
         })
     }

@@ -92,7 +92,13 @@ impl<'a> Walker<'a> {
             self.choose_action(cursor, "");
             return Ok(Vec::from(get_constant(cursor).unwrap_or(REDACTED_TEXT)).into());
         }
-        result
+        match (&result, &mut self.log) {
+            (Err(error), Some(log)) if self.is_sampling => {
+                log.record_undecodable_field(&self.path, &error.detail);
+                Ok(MaskedBody::default())
+            }
+            _ => result,
+        }
     }
 
     fn mask_content(

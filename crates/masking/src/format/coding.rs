@@ -55,7 +55,7 @@ pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>
     Ok(content)
 }
 
-fn create_decoder<'b>(name: &str, input: &'b [u8]) -> Option<Box<dyn Read + 'b>> {
+pub(crate) fn create_decoder<'b>(name: &str, input: &'b [u8]) -> Option<Box<dyn Read + 'b>> {
     Some(match (name, input) {
         ("gzip" | "x-gzip", _) => Box::new(MultiGzDecoder::new(input)),
         ("deflate", &[method, flags, ..])

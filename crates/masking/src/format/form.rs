@@ -71,7 +71,9 @@ impl<'a> Walker<'a> {
             let key_kind = self.get_key_kind(cursor, key);
             self.write_key(key_kind, key, output)?;
             output.push_str(&piece[key.len()..]);
-            if !key.is_empty() && key_kind != KeyKind::Plain {
+            let is_whole =
+                key_kind != KeyKind::Plain || (key.contains('.') && cursor.has_rule_for(key));
+            if !key.is_empty() && is_whole {
                 cursor = self.enter_field(cursor, key);
                 continue;
             }

@@ -7,21 +7,20 @@ use shadowtee_capture::{Headers, Request};
 
 use super::body::MaskedBody;
 use super::percent::{Dialect, write_encoded};
+use crate::REDACTED_TEXT;
 use crate::error::Result;
 use crate::policy::Cursor;
 use crate::signature::digest::mask_digests;
 use crate::walker::{Walker, get_constant};
-use crate::{Direction, REDACTED_TEXT};
 
 const AUTHORIZATION_SCHEMES: &[&str] = &["basic", "bearer", "dpop", "token"];
-const KEPT_COOKIE_ATTRIBUTES: &[&str] = &["domain", "expires", "max-age", "priority", "samesite"];
+const KEPT_COOKIE_ATTRIBUTES: &[&str] = &["expires", "max-age", "priority", "samesite"];
 const COOKIE_FLAGS: &[&str] = &["httponly", "partitioned", "secure"];
 
 /// What the headers of a message depend on.
 #[derive(Clone, Copy)]
 pub struct Message<'a, 'm> {
     pub root: Cursor<'a>,
-    pub direction: Direction,
     pub request: &'m Request,
     pub masked_target: &'m str,
     /// `None` if the message has no body, in which case its framing headers stay as they are.
@@ -98,23 +97,26 @@ impl<'a> Walker<'a> {
                 let (cookie, attributes) = value.split_at(value.find(';').unwrap_or(value.len()));
                 self.write_cookies(message, cookie, output)?;
                 self.write_parameters(attributes, output, |walker, name, value, output| {
-                    if name == "path" {
-                        return walker.write_cookie_path(message, value, output);
-                    }
                     let is_flag =
                         COOKIE_FLAGS.iter().any(|flag| flag.eq_ignore_ascii_case(value.trim()));
-                    walker.write_text(
-                        value,
-                        is_flag || KEPT_COOKIE_ATTRIBUTES.contains(&name),
-                        output,
-                    )
+                    match name {
+                        "path" => walker.write_cookie_path(message, value, output),
+                        "domain" => walker.write_authority(value, output),
+                        _ if is_flag => walker.write_text(value, true, output),
+                        _ if KEPT_COOKIE_ATTRIBUTES.contains(&name) => {
+                            walker.write_protocol_words(value, output)
+                        }
+                        _ => walker.write_text(value, false, output),
+                    }
                 })?;
+            }
+            _ if field.is_kept_by_shared_preset() => {
+                self.choose_action(field, value);
+                return self.mask_protocol_header(name, value, output);
             }
             _ if has_rule => return self.mask_value(field, value, output),
             ("baggage", _) => self.write_pairs(message, field, value, ',', output)?,
-            ("location" | "content-location", _) => {
-                self.write_url(message.direction, &message.request.authority, value, output)?
-            }
+            ("location" | "content-location", _) => self.write_url(value, output)?,
             ("content-disposition", _) => {
                 self.write_parameters(value, output, |walker, _, value, output| {
                     walker.write_file_name(value, output)
@@ -136,7 +138,7 @@ impl<'a> Walker<'a> {
         let prefix = path.trim_end_matches('/');
         let rest = message.request.path().strip_prefix(prefix);
         if !rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
-            return self.write_url(message.direction, &message.request.authority, path, output);
+            return self.write_url(path, output);
         }
         let mut segment_ends = message.masked_target.match_indices(['/', '?']);
         let end = segment_ends.nth(prefix.matches('/').count());

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::Rewriter;
-use super::json_reader::{JsonReader, needs_escape};
+use super::json_reader::{JsonReader, needs_escape, restore_lone_surrogates};
 use crate::Action;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
@@ -67,7 +67,8 @@ impl<'a> Walker<'a> {
             Some(byte @ (b't' | b'f')) => {
                 let literal = if byte == b't' { "true" } else { "false" };
                 let action = self.choose_action(cursor, document.reader.expect_literal(literal)?);
-                let is_redacted = action == Action::Redact && cursor.is_classified();
+                let is_redacted = (action == Action::Redact && cursor.is_classified())
+                    || (action != Action::Keep && cursor.is_special_category());
                 if is_redacted {
                     document.rewriter.copy_until(start).push_str("false");
                 }
@@ -110,7 +111,7 @@ impl<'a> Walker<'a> {
         }
         let is_replaced = self.mask_value(cursor, &text, output)?;
         if is_replaced {
-            close_string(output, output_start);
+            close_string(output, output_start, document.reader.has_lone_surrogate);
         }
         Ok(is_replaced)
     }
@@ -149,7 +150,7 @@ impl<'a> Walker<'a> {
     #[inline(never)]
     fn visit_object(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
         let (path_length, origin) = (self.path.len(), cursor.get_origin());
-        let is_sampling = self.log.as_ref().is_some_and(|log| log.samples.is_some());
+        let is_sampling = self.is_sampling;
         document.reader.expect_byte(b'{')?;
         if document.reader.take_byte(b'}') {
             return Ok(());
@@ -177,7 +178,7 @@ impl<'a> Walker<'a> {
                 let output = document.rewriter.copy_until(key_start);
                 let output_start = output.len();
                 if self.mask_key(step.key_kind, key, output)? {
-                    close_string(output, output_start);
+                    close_string(output, output_start, reader.has_lone_surrogate);
                     document.rewriter.skip_until(reader.index);
                 }
             }
@@ -196,11 +197,14 @@ impl<'a> Walker<'a> {
 }
 
 /// Escapes `output[start..]` as the content of a JSON string, and appends the closing quote.
-fn close_string(output: &mut String, start: usize) {
+fn close_string(output: &mut String, start: usize, has_lone_surrogate: bool) {
     if output.as_bytes()[start..].iter().fold(false, |found, &byte| found | needs_escape(byte)) {
         let quoted = serde_json::Value::String(output.split_off(start)).to_string();
         output.push_str(&quoted[1..]);
     } else {
         output.push('"');
+    }
+    if has_lone_surrogate {
+        restore_lone_surrogates(output, start);
     }
 }

@@ -2,21 +2,28 @@
 //! fractions and exponents to `jiter`. See `journal/masking-speed.md`.
 
 use std::borrow::Cow;
+use std::fmt::Write;
 
 use jiter::{Jiter, JiterError};
 
 use crate::MaskError;
 use crate::error::Result;
 
+/// A lone surrogate is read as the private-use character at this distance from it.
+const SURROGATE_OFFSET: u32 = 0x10_f800 - 0xd800;
+const ESCAPE_LENGTH: usize = r"\u0000".len();
+
 pub struct JsonReader<'s> {
     source: &'s str,
     /// The index of the next byte.
     pub index: usize,
+    /// Whether a string has been read with [`substitute_lone_surrogates`].
+    pub has_lone_surrogate: bool,
 }
 
 impl<'s> JsonReader<'s> {
     pub fn new(source: &'s str) -> Self {
-        Self { source, index: 0 }
+        Self { source, index: 0, has_lone_surrogate: false }
     }
 
     /// The bytes that have not been read.
@@ -70,10 +77,27 @@ impl<'s> JsonReader<'s> {
         let start = self.index + 1;
         let end = start + count_literal_bytes(&self.source.as_bytes()[start..]);
         if self.source.as_bytes().get(end) != Some(&b'"') {
-            return self.read_with_jiter(|parser| Ok(parser.known_str()?.to_owned().into()));
+            return self.read_escaped_string().map(Cow::Owned);
         }
         self.index = end + 1;
         Ok(self.source[start..end].into())
+    }
+
+    #[inline(never)]
+    fn read_escaped_string(&mut self) -> Result<String> {
+        self.read_with_jiter(|parser| Ok(parser.known_str()?.to_owned())).or_else(|error| {
+            let mut is_escaped = false;
+            let length = self.get_rest()[1..].iter().position(|&byte| {
+                let is_end = byte == b'"' && !is_escaped;
+                is_escaped = byte == b'\\' && !is_escaped;
+                is_end
+            });
+            let end = self.index + length.ok_or_else(|| error.clone())? + 2;
+            let literal = substitute_lone_surrogates(&self.source[self.index..end]);
+            let text = serde_json::from_str(&literal).map_err(|_| error)?;
+            (self.index, self.has_lone_surrogate) = (end, true);
+            Ok(text)
+        })
     }
 
     /// Reads the number, `NaN` or `Infinity` that starts at the next byte.
@@ -101,6 +125,44 @@ impl<'s> JsonReader<'s> {
         let value = read(&mut parser).map_err(|_| self.create_error())?;
         self.index += parser.current_index();
         Ok(value)
+    }
+}
+
+/// Replaces each escape of a lone surrogate in `json` with a private-use character. JavaScript
+/// writes one for text that was cut inside an emoji, and a Rust string cannot hold it.
+pub fn substitute_lone_surrogates(json: &str) -> Cow<'_, str> {
+    let parse_unit = |index: usize| {
+        let digits = json.get(index..index + ESCAPE_LENGTH)?.strip_prefix("\\u")?;
+        u32::from_str_radix(digits, 16).ok()
+    };
+    let (mut substituted, mut copied_length, mut escape_end) = (String::new(), 0, 0);
+    for index in memchr::memchr_iter(b'\\', json.as_bytes()) {
+        if index < escape_end {
+            continue;
+        }
+        escape_end = match (parse_unit(index), parse_unit(index + ESCAPE_LENGTH)) {
+            (Some(0xd800..0xdc00), Some(0xdc00..0xe000)) => index + 2 * ESCAPE_LENGTH,
+            (Some(unit @ 0xd800..0xe000), _) => {
+                substituted.push_str(&json[copied_length..index]);
+                substituted.extend(char::from_u32(unit + SURROGATE_OFFSET));
+                copied_length = index + ESCAPE_LENGTH;
+                copied_length
+            }
+            _ => index + 2,
+        };
+    }
+    if copied_length == 0 { json.into() } else { (substituted + &json[copied_length..]).into() }
+}
+
+/// Undoes [`substitute_lone_surrogates`] in `output[start..]`.
+pub fn restore_lone_surrogates(output: &mut String, start: usize) {
+    for character in output.split_off(start).chars() {
+        match u32::from(character).checked_sub(SURROGATE_OFFSET) {
+            Some(unit @ 0xd800..) => {
+                write!(output, "\\u{unit:04x}").expect("writing to a String cannot fail");
+            }
+            _ => output.push(character),
+        }
     }
 }
 

@@ -4,11 +4,13 @@ pub mod body;
 pub mod coding;
 mod form;
 pub mod header;
+mod host;
 mod json;
 pub mod json_reader;
 mod multipart;
 pub mod parameters;
 pub mod percent;
+pub mod protocol;
 pub mod target;
 mod xml;
 

@@ -6,6 +6,7 @@ use super::coding::decode_content;
 use super::parameters::find_parameter;
 use crate::MaskError;
 use crate::error::Result;
+use crate::names::is_plain_name;
 use crate::policy::Cursor;
 use crate::walker::Walker;
 
@@ -110,7 +111,7 @@ impl<'a> Walker<'a> {
             if matches!(lowercase_name.as_str(), "content-length" | "content-encoding") {
                 continue;
             }
-            self.write_text(name, true, &mut head)?;
+            self.write_text(name, is_plain_name(name), &mut head)?;
             head.push(':');
             match lowercase_name.as_str() {
                 "content-type" => self.write_media_type(value, body.is_transcoded, &mut head)?,

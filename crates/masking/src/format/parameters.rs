@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use super::Rewriter;
 use crate::error::Result;
+use crate::names::is_plain_name;
 use crate::walker::Walker;
 
 /// The parameters of a media type that describe its format.
-const KEPT_MEDIA_PARAMETERS: &[&str] = &["charset", "boundary", "type", "version", "v", "profile"];
+const KEPT_MEDIA_PARAMETERS: &[&str] = &["charset", "boundary", "type", "profile"];
 
 /// Returns the text before the first parameter.
 pub fn get_main_value(text: &str) -> &str {
@@ -56,7 +57,10 @@ impl Walker<'_> {
     ) -> Result<()> {
         let mut copied_length = 0;
         for (name, range) in split_parameters(text) {
-            self.write_text(&text[copied_length..range.start], true, output)?;
+            let before = &text[copied_length..range.start];
+            let (before, label) = before.split_at(before.rfind(';').unwrap_or(0));
+            self.write_text(before, true, output)?;
+            self.write_text(label, is_plain_name(name.trim_end_matches('*')), output)?;
             copied_length = range.end;
             write_value(self, &name.to_ascii_lowercase(), &text[range], output)?;
         }
@@ -72,7 +76,10 @@ impl Walker<'_> {
     ) -> Result<()> {
         self.write_parameters(text, output, |walker, name, value, output| {
             let value = if name == "charset" && is_now_utf8 { "utf-8" } else { value };
-            walker.write_text(value, KEPT_MEDIA_PARAMETERS.contains(&name), output)
+            match name {
+                "version" | "v" => walker.write_protocol_words(value, output),
+                _ => walker.write_text(value, KEPT_MEDIA_PARAMETERS.contains(&name), output),
+            }
         })
     }
 

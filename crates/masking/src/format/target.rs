@@ -3,7 +3,6 @@
 use shadowtee_capture::Request;
 
 use super::percent::{Dialect, write_encoded};
-use crate::Direction;
 use crate::error::Result;
 use crate::policy::{PathSegment, Route};
 use crate::walker::Walker;
@@ -61,15 +60,19 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
+    /// Like [`Self::write_url`], for a leaf of a document that is being masked.
+    pub(crate) fn write_nested_url(&mut self, url: &str, output: &mut String) -> Result<()> {
+        self.count_nested_bytes(url.len())?;
+        let (outer_path, outer_log) = (std::mem::take(&mut self.path), self.log.take());
+        let result = self.descend(|walker| walker.write_url(url, output));
+        (self.path, self.log) = (outer_path, outer_log);
+        result
+    }
+
     /// Appends `url` masked as the target of the `GET` request that follows it, so that the two
-    /// stay equal. `authority` is that of the request whose response has the URL.
-    pub(crate) fn write_url(
-        &mut self,
-        direction: Direction,
-        authority: &str,
-        url: &str,
-        output: &mut String,
-    ) -> Result<()> {
+    /// stay equal.
+    pub(crate) fn write_url(&mut self, url: &str, output: &mut String) -> Result<()> {
+        let (direction, authority) = self.base;
         let (reference, fragment) = url.split_at(url.find('#').unwrap_or(url.len()));
         let mut request = Request {
             method: "GET".into(),
@@ -88,12 +91,5 @@ impl<'a> Walker<'a> {
         }
         self.write_target(self.policy.find_route(direction, &request), &request.target, output)?;
         self.write_text(fragment, false, output)
-    }
-
-    /// Keeps the host and port, and tokenizes any user information.
-    pub(crate) fn write_authority(&mut self, authority: &str, output: &mut String) -> Result<()> {
-        let (user, host) = authority.split_at(authority.rfind('@').map_or(0, |index| index + 1));
-        self.write_text(user, false, output)?;
-        self.write_text(host, true, output)
     }
 }

@@ -131,11 +131,11 @@ impl<'a> Walker<'a> {
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(|_| create_syntax_error(start))?;
             let (name, range) = (attribute.key.0, get_range(source, &attribute.value));
-            self.rewrite_xml_text(rewriter, get_range(source, name), true)?;
             let value = unescape(&attribute.value).map_err(|_| create_syntax_error(start))?;
             if name == "xmlns"
                 || ["xmlns:", "xsi:", "xml:"].iter().any(|prefix| name.starts_with(prefix))
             {
+                self.rewrite_xml_text(rewriter, get_range(source, name), true)?;
                 self.rewrite_xml(rewriter, range, true, |walker, output| {
                     walker.mask_text(&value, true, output)
                 })?;
@@ -143,7 +143,12 @@ impl<'a> Walker<'a> {
             }
             self.descend(|walker| {
                 let key = ["@", attribute.key.local_name().into_inner()].concat();
-                let field = walker.enter_field(element, &key);
+                let (field, key_kind) = walker.enter_key(element, &key);
+                walker.rewrite_xml_text(
+                    rewriter,
+                    get_range(source, name),
+                    key_kind != KeyKind::Data,
+                )?;
                 let leaf = Leaf { range, text: &value, is_attribute: true };
                 walker.rewrite_xml_value(rewriter, batch, field, leaf)
             })?;

@@ -1,9 +1,10 @@
 //! Follows the keys of a document through the shared rules and those of one route or table.
 
 use super::automaton::{Automaton, State};
-use super::{Action, Decision};
+use super::{Action, Decision, Level};
 use crate::detect::has_sensitive_value;
-use crate::names::{NameClass, classify_name, is_data_like};
+use crate::generalize::Grid;
+use crate::names::{NameClass, classify_name, is_common_name, is_plain_name, is_special_category};
 
 /// How a key is masked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +39,26 @@ pub struct Step {
     decision: DecisionId,
     action: Action,
     pub key_kind: KeyKind,
+    scope: KeyScope,
+}
+
+/// What a field passes on to the fields below it, besides its rules.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct KeyScope {
+    /// Whether a key on the path names special-category data.
+    is_special_category: bool,
+    /// Whether `known_keys` does not apply.
+    ignores_key_list: bool,
+}
+
+impl Step {
+    /// Makes this the step to `root`, which is not a key of a message. Protocols choose the names
+    /// of headers, and templates those of path parameters.
+    #[inline]
+    pub fn into_root(self, root: &str) -> Self {
+        let scope = KeyScope { ignores_key_list: matches!(root, "header" | "path"), ..self.scope };
+        Self { key_kind: KeyKind::Plain, scope, ..self }
+    }
 }
 
 /// All that a [`Step`] depends on besides its key. It is valid for as long as the policy lives.
@@ -46,6 +67,7 @@ pub struct Origin {
     automaton_addresses: [usize; 2],
     state_indexes: [u32; 2],
     inherited: u32,
+    scope: KeyScope,
 }
 
 /// A position in a document.
@@ -63,6 +85,7 @@ impl<'a> Cursor<'a> {
             decision: DecisionId::NONE,
             action: Action::Tokenize,
             key_kind: KeyKind::Plain,
+            scope: KeyScope::default(),
         };
         Self { automata: [shared, specific], last_step }
     }
@@ -73,15 +96,16 @@ impl<'a> Cursor<'a> {
             automaton_addresses: self.automata.map(|each| std::ptr::from_ref(each).addr()),
             state_indexes: self.last_step.state_indexes,
             inherited: self.last_step.inherited.0,
+            scope: self.last_step.scope,
         }
     }
 
     fn get_states(&self, indexes: [u32; 2]) -> [&'a State; 2] {
-        [0, 1].map(|level| &self.automata[level].0[indexes[level] as usize])
+        [0, 1].map(|level| &self.automata[level].states[indexes[level] as usize])
     }
 
     fn resolve_decision(&self, DecisionId(id): DecisionId) -> Option<&'a Decision> {
-        let state = &self.automata[(id >> 2 & 1) as usize].0[(id >> 3) as usize];
+        let state = &self.automata[(id >> 2 & 1) as usize].states[(id >> 3) as usize];
         (if id & 2 == 0 { &state.mask } else { &state.keep }).as_ref().filter(|_| id & 1 == 1)
     }
 
@@ -99,8 +123,12 @@ impl<'a> Cursor<'a> {
         // A wildcard also selects fields that were added after the policy was reviewed.
         let is_named = self.get_states(state_indexes).iter().any(|state| state.is_kept_by_name);
         let name_class = if is_named { NameClass::Ordinary } else { classify_name(key) };
+        let mut scope = self.last_step.scope;
+        scope.is_special_category |= is_special_category(key);
         let decision = match name_class {
-            NameClass::Ordinary => find_strongest(inherited, true),
+            NameClass::Ordinary if is_named || !scope.is_special_category => {
+                find_strongest(inherited, true)
+            }
             _ => inherited,
         };
         let action = match self.resolve_decision(decision) {
@@ -108,7 +136,46 @@ impl<'a> Cursor<'a> {
             None if name_class == NameClass::Secret => Action::Redact,
             None => Action::Tokenize,
         };
-        Step { state_indexes, inherited, decision, action, key_kind: classify_key(parents, key) }
+        Step {
+            state_indexes,
+            inherited,
+            decision,
+            action,
+            key_kind: self.classify_key(parents, key),
+            scope,
+        }
+    }
+
+    fn classify_key(&self, parents: [&State; 2], key: &str) -> KeyKind {
+        let is_selected =
+            |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
+        let is_named = |key: &str| self.automata.iter().any(|each| each.names.keys.contains(key));
+        let has_key_list = !self.last_step.scope.ignores_key_list
+            && self.automata.iter().any(|automaton| automaton.has_key_list);
+        let is_field_name = || {
+            // A form writes a path as one name, with the indexes of arrays.
+            let is_index =
+                |part: &str| part.is_empty() || part.parse::<u32>().is_ok() && is_plain_name(part);
+            is_index(key)
+                || (key.split('.').any(is_named)
+                    && key.split('.').all(|part| is_named(part) || is_index(part)))
+                || if has_key_list { is_common_name(key) } else { is_plain_name(key) }
+        };
+        if parents.iter().any(|state| state.tokenizes_keys)
+            || !(parents.iter().any(is_selected) || is_named(key) || is_field_name())
+        {
+            KeyKind::Data
+        } else if key.contains(['%', '&', '\\']) || has_sensitive_value(key) {
+            KeyKind::Suspect
+        } else {
+            KeyKind::Plain
+        }
+    }
+
+    /// Whether a rule names `key` in the object at this position.
+    pub fn has_rule_for(self, key: &str) -> bool {
+        let parents = self.get_states(self.last_step.state_indexes);
+        parents.iter().any(|state| state.successors.contains_key(key))
     }
 
     /// Moves to the field `key`.
@@ -134,22 +201,27 @@ impl<'a> Cursor<'a> {
         self.last_step.decision != DecisionId::NONE
     }
 
+    /// Whether this field or one above it is named like health data, a belief or the like.
+    #[inline(always)]
+    pub fn is_special_category(self) -> bool {
+        self.last_step.scope.is_special_category
+    }
+
+    /// Whether a leaf at this position is kept, but by no rule other than the `http` preset's.
+    pub fn is_kept_by_shared_preset(self) -> bool {
+        self.get_action() == Action::Keep
+            && self.last_step.decision.0 >> 2 & 1 == 0
+            && self.get_decision().is_some_and(|decision| decision.level == Level::Preset)
+    }
+
+    /// Returns the grid that `generalize` gives to a leaf at this position.
+    pub fn get_grid(self) -> Option<Grid> {
+        Grid::parse(self.get_decision()?.constant.as_deref()?)
+    }
+
     /// Returns the action on a leaf at this position.
     #[inline(always)]
     pub fn get_action(self) -> Action {
         self.last_step.action
-    }
-}
-
-fn classify_key(parents: [&State; 2], key: &str) -> KeyKind {
-    let is_selected = |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
-    if parents.iter().any(|state| state.tokenizes_keys)
-        || (is_data_like(key) && !parents.iter().any(is_selected))
-    {
-        KeyKind::Data
-    } else if key.contains(['%', '&', '\\']) || has_sensitive_value(key) {
-        KeyKind::Suspect
-    } else {
-        KeyKind::Plain
     }
 }

@@ -7,19 +7,16 @@ use shadowtee_config::InvalidValue;
 
 use super::route::RoutePattern;
 use super::selector::{Segment, parse_selector};
-use super::{Action, Decision, Level, Rule};
-
-/// The built-in policies. A preset that has routes applies its shared rules only to them.
-pub const PRESETS: &[(&str, &str)] = &[
-    ("http", include_str!("../../presets/http.toml")),
-    ("stripe", include_str!("../../presets/stripe.toml")),
-    ("twilio", include_str!("../../presets/twilio.toml")),
-];
+use super::{Action, Decision, KnownNames, Level, Rule};
+use crate::generalize::Grid;
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PolicyFile {
     pub presets: Vec<String>,
+    /// The hosts of each provider preset, in place of the provider's own.
+    pub preset_hosts: BTreeMap<String, Vec<String>>,
+    pub known_hosts: Option<Vec<String>>,
     pub shared: Section,
     pub inbound: BTreeMap<String, Section>,
     pub outbound: BTreeMap<String, Section>,
@@ -31,6 +28,8 @@ impl Default for PolicyFile {
     fn default() -> Self {
         Self {
             presets: vec!["http".into()],
+            preset_hosts: BTreeMap::new(),
+            known_hosts: None,
             shared: Section::default(),
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
@@ -44,10 +43,49 @@ impl Default for PolicyFile {
 #[serde(default, deny_unknown_fields)]
 pub struct Section {
     keep: Vec<String>,
+    keep_sensitive: Vec<String>,
+    generalize: BTreeMap<String, f64>,
+    mask_as_url: Vec<String>,
     tokenize: Vec<String>,
     redact: Vec<String>,
     redact_as: BTreeMap<String, String>,
     tokenize_keys: Vec<String>,
+    pub known_keys: Option<Vec<String>>,
+}
+
+impl PolicyFile {
+    /// Collects the keys and hosts that the file names. Invalid ones are reported later.
+    pub fn collect_names(&self) -> KnownNames {
+        let mut names =
+            KnownNames { has_host_list: self.known_hosts.is_some(), ..KnownNames::default() };
+        let hosts = self.known_hosts.iter().chain(self.preset_hosts.values()).flatten();
+        hosts.for_each(|host| names.add_host(host));
+        let routes = || self.inbound.iter().chain(&self.outbound);
+        for pattern in routes().filter_map(|(text, _)| RoutePattern::parse(text).ok()) {
+            // A wildcard's subdomains can be customers'.
+            pattern.host.iter().for_each(|host| names.add_host(host.trim_start_matches("*.")));
+            let literals = pattern.template.split(['{', '}']).step_by(2);
+            let words = literals.flat_map(|text| text.split(|it: char| !it.is_alphanumeric()));
+            names.path_words.extend(words.map(str::to_lowercase));
+        }
+        for scheme in self.signature.values() {
+            let get_setting = |key| scheme.get(key)?.as_str();
+            let Some(cookie) = get_setting("cookie") else { continue };
+            let signature_cookie = get_setting("signature_cookie").unwrap_or(cookie);
+            names.keys.extend([cookie.into(), signature_cookie.replace("{name}", cookie)]);
+        }
+        let sections = routes().map(|(_, section)| section).chain(self.table.values());
+        for section in sections.chain([&self.shared]) {
+            let selectors = section.list_entries(Level::Shared).into_iter();
+            let segments = selectors.flat_map(|entry| parse_selector(entry.1).unwrap_or_default());
+            names.keys.extend(segments.filter_map(|segment| match segment {
+                Segment::Key(key) => Some(key),
+                _ => None,
+            }));
+            names.keys.extend(section.known_keys.iter().flatten().cloned());
+        }
+        names
+    }
 }
 
 /// What the selectors of a section may name.
@@ -59,6 +97,29 @@ pub enum Scope<'a> {
 }
 
 impl Section {
+    /// Lists each selector, after the name of its list and before its effect.
+    fn list_entries(&self, level: Level) -> Vec<(&'static str, &String, Option<Decision>)> {
+        let decide = |action, constant| Some(Decision { level, action, constant });
+        let lists = [
+            ("keep", &self.keep, decide(Action::Keep, None)),
+            ("keep_sensitive", &self.keep_sensitive, decide(Action::Keep, None)),
+            ("mask_as_url", &self.mask_as_url, decide(Action::MaskAsUrl, None)),
+            ("tokenize", &self.tokenize, decide(Action::Tokenize, None)),
+            ("redact", &self.redact, decide(Action::Redact, None)),
+            ("tokenize_keys", &self.tokenize_keys, None),
+        ];
+        let listed = lists.iter().flat_map(|&(name, selectors, ref decision)| {
+            selectors.iter().map(move |selector| (name, selector, decision.clone()))
+        });
+        let constants = self.redact_as.iter().map(|(selector, constant)| {
+            ("redact_as", selector, decide(Action::Redact, Some(constant.clone())))
+        });
+        let grids = self.generalize.iter().map(|(selector, step)| {
+            ("generalize", selector, decide(Action::Generalize, Some(step.to_string())))
+        });
+        listed.chain(constants).chain(grids).collect()
+    }
+
     /// Validates the section whose TOML key is `section_name`.
     pub fn parse_rules(
         &self,
@@ -66,23 +127,19 @@ impl Section {
         scope: Scope,
         level: Level,
     ) -> Result<Vec<Rule>, InvalidValue> {
-        let decide = |action, constant| Some(Decision { level, action, constant });
-        let lists = [
-            ("keep", &self.keep, decide(Action::Keep, None)),
-            ("tokenize", &self.tokenize, decide(Action::Tokenize, None)),
-            ("redact", &self.redact, decide(Action::Redact, None)),
-            ("tokenize_keys", &self.tokenize_keys, None),
-        ];
-        let listed = lists.iter().flat_map(|(name, selectors, decision)| {
-            selectors.iter().map(|selector| (*name, selector, decision.clone()))
-        });
-        let constants = self.redact_as.iter().map(|(selector, constant)| {
-            ("redact_as", selector, decide(Action::Redact, Some(constant.clone())))
-        });
+        for (selector, step) in &self.generalize {
+            InvalidValue::check(
+                Grid::parse(&step.to_string()).is_some(),
+                format_args!("{section_name}.generalize.\"{selector}\""),
+                step,
+                "the grid must be a number from 1e-9 to 1e15, such as 0.01",
+            )?;
+        }
         let mut rules = Vec::<Rule>::new();
-        for (list_name, selector, decision) in listed.chain(constants) {
+        for (list_name, selector, decision) in self.list_entries(level) {
             let key = format!("{section_name}.{list_name}");
-            let patterns = parse_patterns(selector, scope, list_name == "keep");
+            let is_keep = decision.as_ref().is_some_and(|rule| rule.action.is_leaf_only());
+            let patterns = parse_patterns(selector, scope, is_keep);
             let patterns = check_result(patterns, &key, selector)?;
             let conflicts = |other: &Rule| {
                 other.patterns == patterns
@@ -96,7 +153,8 @@ impl Section {
                 selector,
                 "another list of this section has the same selector",
             )?;
-            rules.push(Rule { selector: selector.clone(), patterns, decision });
+            let is_reviewed = list_name == "keep_sensitive";
+            rules.push(Rule { selector: selector.clone(), patterns, decision, is_reviewed });
         }
         Ok(rules)
     }
@@ -117,7 +175,9 @@ fn parse_patterns(
 ) -> Result<Vec<Vec<Segment>>, &'static str> {
     let mut segments = parse_selector(selector)?;
     if is_keep && segments.last() == Some(&Segment::AnyDepth) {
-        return Err("`keep` must name leaves, so that a field added later is masked");
+        return Err(
+            "`keep`, `generalize` and `mask_as_url` must name leaves, so that a field added later is masked",
+        );
     }
     if matches!(scope, Scope::Table) {
         return Ok(vec![segments]);

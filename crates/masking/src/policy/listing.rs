@@ -2,14 +2,25 @@
 
 use shadowtee_capture::Request;
 
-use super::{Action, Cursor, Direction, Level, Policy};
+use super::{
+    ANY_TABLE, Action, Cursor, Direction, Level, Policy, Rule, RuleSet, Segment, is_match,
+};
+use crate::format::protocol::is_verbatim_header;
 
 impl Policy {
     /// Whether a rule keeps the leaf at `keys` of an exchange that starts with `request`.
     pub fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool {
         let root = self.create_cursor(self.find_route(direction, request));
         let leaf = keys.iter().copied().fold(root, Cursor::step);
-        leaf.get_action() == Action::Keep
+        match keys {
+            ["header", name] if leaf.is_kept_by_shared_preset() => is_verbatim_header(name),
+            _ => leaf.get_action() == Action::Keep,
+        }
+    }
+
+    /// Returns the TOML key of the file's section that matches `request`.
+    pub fn find_section(&self, direction: Direction, request: &Request) -> Option<&str> {
+        Some(&*self.find_route(direction, request)?.rules.name).filter(|name| !name.is_empty())
     }
 
     /// Lists the routes that the file declares, as a method, which may be `*`, and a template.
@@ -18,21 +29,60 @@ impl Policy {
             .0
             .routes
             .iter()
-            .filter(move |route| route.direction == direction && !route.rules.name.is_empty());
+            .filter(move |route| route.direction == direction && !route.is_derived);
         routes
             .map(|route| (route.pattern.method.as_deref().unwrap_or("*"), &*route.pattern.template))
     }
 
+    /// Lists the file's `keep` rules, as the TOML key of a section and the keys of a selector, in
+    /// which a wildcard is `*`.
+    pub fn list_kept_fields(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
+        self.list_sections().flat_map(|section| {
+            let rules = section
+                .rules
+                .iter()
+                .filter(|rule| !rule.is_reviewed && rule.get_users_action() == Some(Action::Keep));
+            rules
+                .flat_map(|rule| &rule.patterns)
+                .map(|pattern| (&*section.name, pattern.iter().map(Segment::as_key).collect()))
+        })
+    }
+
+    /// Whether `keep_sensitive` or a preset keeps the field at `keys`, in the section of `request`.
+    pub fn is_reviewed(&self, direction: Direction, request: &Request, keys: &[String]) -> bool {
+        let route_rules = self.find_route(direction, request).map(|route| &route.rules);
+        route_rules.into_iter().chain([&self.0.shared]).any(|rules| rules.is_reviewed(keys))
+    }
+
+    /// Whether `keep_sensitive` keeps the column of `table`, or the field in one, at `keys`.
+    pub fn is_column_reviewed(&self, table: &str, keys: &[String]) -> bool {
+        let mut sections =
+            [table, ANY_TABLE].into_iter().filter_map(|name| self.0.tables.get(name));
+        sections.any(|rules| rules.is_reviewed(keys))
+    }
+
+    fn list_sections(&self) -> impl Iterator<Item = &RuleSet> {
+        let routes = self.0.routes.iter().filter(|route| !route.is_derived);
+        routes.map(|route| &route.rules).chain(self.0.tables.values()).chain([&self.0.shared])
+    }
+
     /// Lists the file's `tokenize` rules, as the TOML key of a section and a selector.
     pub fn list_tokenized_fields(&self) -> impl Iterator<Item = (&str, &str)> {
-        let routes = self.0.routes.iter().map(|route| &route.rules);
-        routes.chain(self.0.tables.values()).chain([&self.0.shared]).flat_map(|section| {
-            let rules = section.rules.iter().filter(|rule| {
-                rule.decision.as_ref().is_some_and(|decision| {
-                    decision.action == Action::Tokenize && decision.level != Level::Preset
-                })
-            });
+        self.list_sections().flat_map(|section| {
+            let rules = section.rules.iter();
+            let rules = rules.filter(|rule| rule.get_users_action() == Some(Action::Tokenize));
             rules.map(|rule| (&*section.name, &*rule.selector))
         })
+    }
+}
+
+impl RuleSet {
+    fn is_reviewed(&self, keys: &[String]) -> bool {
+        let is_presets_keep = |rule: &Rule| {
+            let effect = rule.decision.as_ref().map(|decision| (decision.level, decision.action));
+            effect == Some((Level::Preset, Action::Keep))
+        };
+        let rules = self.rules.iter().filter(|rule| rule.is_reviewed || is_presets_keep(rule));
+        rules.flat_map(|rule| &rule.patterns).any(|pattern| is_match(pattern, keys, false))
     }
 }

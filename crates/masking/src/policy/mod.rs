@@ -1,27 +1,31 @@
 //! The policy: which routes exist, and the action on each field and column.
 
 mod automaton;
+mod compile;
 mod cursor;
 mod file;
+mod known_names;
 mod listing;
+mod preset;
 mod route;
 mod selector;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 pub(crate) use automaton::Automaton;
 pub(crate) use cursor::{Cursor, KeyKind, Origin, Step};
 pub(crate) use file::check_result;
-use file::{PRESETS, PolicyFile, Scope};
+pub(crate) use known_names::KnownNames;
+use preset::PresetVersion;
 pub(crate) use route::{PathSegment, RoutePattern};
 pub use selector::format_selector;
 pub(crate) use selector::{Segment, is_match};
 use shadowtee_capture::Request;
-use shadowtee_config::{ConfigError, InvalidValue, parse_toml};
+use shadowtee_config::{ConfigError, parse_toml};
 
-use crate::signature::{Scheme, compile_schemes};
+use crate::signature::Scheme;
 
 /// The name of the table section that applies to every table.
 pub(crate) const ANY_TABLE: &str = "*";
@@ -31,16 +35,29 @@ pub(crate) const ANY_TABLE: &str = "*";
 pub enum Action {
     /// Unchanged, except for what the detectors find.
     Keep,
+    /// Rounded to a grid.
+    Generalize,
+    /// Masked as the request that follows the URL.
+    MaskAsUrl,
     /// Replaced by a token.
     Tokenize,
     /// Replaced by a constant.
     Redact,
 }
 
+impl Action {
+    /// Whether a rule with this action leaves the fields below the selected one alone.
+    pub fn is_leaf_only(self) -> bool {
+        self < Self::Tokenize
+    }
+}
+
 impl std::fmt::Display for Action {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.pad(match self {
             Self::Keep => "keep",
+            Self::Generalize => "generalize",
+            Self::MaskAsUrl => "mask_as_url",
             Self::Tokenize => "tokenize",
             Self::Redact => "redact",
         })
@@ -75,7 +92,7 @@ pub(crate) enum Level {
 pub(crate) struct Decision {
     pub level: Level,
     pub action: Action,
-    /// The replacement that `redact_as` gives.
+    /// The replacement that `redact_as` gives, or the grid of `generalize`.
     pub constant: Option<String>,
 }
 
@@ -86,6 +103,16 @@ pub(crate) struct Rule {
     pub patterns: Vec<Vec<Segment>>,
     /// `None` is `tokenize_keys`.
     pub decision: Option<Decision>,
+    /// Whether it is in `keep_sensitive`, so that `policy check` accepts it.
+    pub is_reviewed: bool,
+}
+
+impl Rule {
+    /// Returns the action, unless this is a preset's rule or `tokenize_keys`.
+    pub fn get_users_action(&self) -> Option<Action> {
+        let decision = self.decision.as_ref().filter(|decision| decision.level != Level::Preset);
+        decision.map(|decision| decision.action)
+    }
 }
 
 /// The rules of one section of the file, with those of the presets that apply to it.
@@ -94,6 +121,7 @@ pub(crate) struct RuleSet {
     /// The section's TOML key. Empty for a preset's route.
     pub name: String,
     pub rules: Vec<Rule>,
+    pub known_keys: Option<Vec<String>>,
     pub automaton: Arc<Automaton>,
 }
 
@@ -102,11 +130,15 @@ pub(crate) struct Route {
     pub direction: Direction,
     pub pattern: RoutePattern,
     pub rules: RuleSet,
+    /// Whether a preset added it, so that the file has no section with this pattern.
+    pub is_derived: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Compiled {
     text: String,
+    pub names: Arc<KnownNames>,
+    pub known_hosts: Option<Vec<String>>,
     pub shared: RuleSet,
     /// In order of precedence, with the presets' routes last.
     pub routes: Vec<Route>,
@@ -129,22 +161,32 @@ impl Default for Policy {
 impl Policy {
     /// Compiles the text of a policy file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        Self::compile(Path::new("policy"), text)
+        Self::compile(Path::new("policy"), text, PresetVersion::Current)
+    }
+
+    /// Compiles a [`Policy::text`] that a cluster stored, with the presets that it had then.
+    pub fn parse_stored(text: &str) -> Result<Self, ConfigError> {
+        Self::compile(Path::new("policy"), text, PresetVersion::read_marker(text))
     }
 
     /// Reads and compiles the policy file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let to_read_error = |source| ConfigError::Read { path: path.into(), source };
-        Self::compile(path, &std::fs::read_to_string(path).map_err(to_read_error)?)
+        Self::compile(
+            path,
+            &std::fs::read_to_string(path).map_err(to_read_error)?,
+            PresetVersion::Current,
+        )
     }
 
-    fn compile(path: &Path, text: &str) -> Result<Self, ConfigError> {
-        let compiled = compile_file(&parse_toml(path, text)?)
+    fn compile(path: &Path, text: &str, version: PresetVersion) -> Result<Self, ConfigError> {
+        let file = parse_toml(path, text)?;
+        let compiled = compile::compile_file(&file, version)
             .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
-        Ok(Self(Arc::new(Compiled { text: text.into(), ..compiled })))
+        Ok(Self(Arc::new(Compiled { text: version.add_marker(&file, text), ..compiled })))
     }
 
-    /// The text that the policy was compiled from.
+    /// The text to store: that of the file, with the version of its providers' presets.
     pub fn text(&self) -> &str {
         &self.0.text
     }
@@ -174,7 +216,7 @@ impl Policy {
 
     /// Lists the rules in a form that ignores comments, order, line endings and header case.
     pub(crate) fn describe_rules(&self) -> Vec<String> {
-        let routes = self.0.routes.iter().map(|Route { direction, pattern, rules }| {
+        let routes = self.0.routes.iter().map(|Route { direction, pattern, rules, .. }| {
             let [method, host] =
                 [&pattern.method, &pattern.host].map(|part| part.as_deref().unwrap_or("*"));
             (format!("{direction} {method} {host}{}", pattern.template), rules)
@@ -182,12 +224,19 @@ impl Policy {
         let shared = [("shared".to_owned(), &self.0.shared)];
         let mut lines = describe_rules(routes.chain(shared).chain(self.list_table_sections()));
         lines.extend(self.0.signature_schemes.iter().map(|scheme| scheme.description.clone()));
+        lines.extend(
+            self.0.known_hosts.as_ref().map(|hosts| format!("hosts {}", sort_names(hosts))),
+        );
         lines
     }
 
     fn list_table_sections(&self) -> impl Iterator<Item = (String, &RuleSet)> {
         self.0.tables.iter().map(|(name, rules)| (format!("table {name}"), rules))
     }
+}
+
+fn sort_names(names: &[String]) -> serde_json::Value {
+    serde_json::json!(BTreeSet::from_iter(names))
 }
 
 fn describe_rules<'a>(sections: impl Iterator<Item = (String, &'a RuleSet)>) -> Vec<String> {
@@ -209,6 +258,8 @@ fn describe_rules<'a>(sections: impl Iterator<Item = (String, &'a RuleSet)>) -> 
                 lines.push(format!("{name} {effect} {}", serde_json::Value::from_iter(keys)));
             }
         }
+        let keys = rule_set.known_keys.as_ref();
+        lines.extend(keys.map(|keys| format!("{name} known keys {}", sort_names(keys))));
         lines.push(name);
     }
     lines.sort();
@@ -223,79 +274,4 @@ pub(crate) fn get_template(route: Option<&Route>, request: &Request) -> String {
         None if request.path() == "/" => "/".into(),
         None => "/{}".repeat(request.path().matches('/').count().clamp(1, MAX_SEGMENT_COUNT)),
     }
-}
-
-fn compile_file(file: &PolicyFile) -> Result<Compiled, InvalidValue> {
-    let mut shared_rules = file.shared.parse_rules("shared", Scope::Shared, Level::Shared)?;
-    let mut preset_routes = Vec::new();
-    for name in &file.presets {
-        let preset = PRESETS.iter().find(|preset| preset.0 == name);
-        let (_, text) =
-            check_result(preset.ok_or("the presets are http, stripe and twilio"), "presets", name)?;
-        let preset: PolicyFile = parse_toml(Path::new(name), text).expect("the presets are valid");
-        let rules = preset.shared.parse_rules(name, Scope::Shared, Level::Preset)?;
-        if preset.outbound.is_empty() {
-            shared_rules.extend(rules);
-            continue;
-        }
-        let rules = compile_rules(String::new(), rules)?;
-        for text in preset.outbound.keys() {
-            let pattern = check_result(RoutePattern::parse(text), name, text)?;
-            preset_routes.push(Route {
-                direction: Direction::Outbound,
-                pattern,
-                rules: rules.clone(),
-            });
-        }
-    }
-    preset_routes.sort_by_cached_key(|route| route.pattern.get_precedence());
-
-    let mut routes = BTreeMap::new();
-    for (direction, sections) in
-        [(Direction::Inbound, &file.inbound), (Direction::Outbound, &file.outbound)]
-    {
-        for (text, section) in sections {
-            let name = format!("{direction}.\"{text}\"");
-            let pattern = check_result(RoutePattern::parse(text), &direction.to_string(), text)?;
-            let mut rules = section.parse_rules(&name, Scope::Route(&pattern), Level::Specific)?;
-            let preset_route = preset_routes.iter().find(|route| {
-                route.direction == direction && route.pattern.matches_path(&pattern.template)
-            });
-            rules.extend(preset_route.iter().flat_map(|route| route.rules.rules.clone()));
-            let precedence = (direction, pattern.get_precedence());
-            let route = Route { direction, pattern, rules: compile_rules(name, rules)? };
-            if let Some(other) = routes.insert(precedence, route) {
-                let requirement = format!("[{}] matches the same requests", other.rules.name);
-                InvalidValue::check(false, direction, text, requirement)?;
-            }
-        }
-    }
-
-    let mut tables = BTreeMap::new();
-    for (table, section) in &file.table {
-        let name = format!("table.\"{table}\"");
-        let level = if table == ANY_TABLE { Level::Shared } else { Level::Specific };
-        let rules = section.parse_rules(&name, Scope::Table, level)?;
-        let is_unambiguous = !file.table.contains_key(&format!("public.{table}"));
-        InvalidValue::check(
-            is_unambiguous,
-            "table",
-            table,
-            format!("`public.{table}` is the same table"),
-        )?;
-        tables.insert(table.trim_start_matches("public.").to_owned(), compile_rules(name, rules)?);
-    }
-    Ok(Compiled {
-        shared: compile_rules("shared".into(), shared_rules)?,
-        routes: routes.into_values().chain(preset_routes).collect(),
-        tables,
-        signature_schemes: compile_schemes(&file.signature)?,
-        ..Compiled::default()
-    })
-}
-
-fn compile_rules(name: String, rules: Vec<Rule>) -> Result<RuleSet, InvalidValue> {
-    let automaton = Automaton::compile(&rules).ok_or("it has too many overlapping wildcards");
-    let automaton = check_result(automaton, &name, &format!("{} rules", rules.len()))?;
-    Ok(RuleSet { name, rules, automaton: automaton.into() })
 }

@@ -88,6 +88,14 @@ impl RoutePattern {
         self.method.as_deref().is_none_or(|own| own == method || (own, method) == ("GET", "HEAD"))
     }
 
+    /// Whether the host is `localhost` or a loopback address, as that of a recorder is.
+    pub fn has_loopback_host(&self) -> bool {
+        let authority = self.host.as_deref().unwrap_or_default();
+        let host = authority.rsplit_once(':').map_or(authority, |(name, _)| name);
+        let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    }
+
     pub fn matches_authority(&self, authority: &str) -> bool {
         let Some(host) = &self.host else {
             return true;

@@ -10,6 +10,13 @@ pub enum Segment {
     AnyDepth,
 }
 
+impl Segment {
+    /// The key, or `*` for either wildcard.
+    pub fn as_key(&self) -> &str {
+        if let Self::Key(key) = self { key } else { "*" }
+    }
+}
+
 /// Parses `text`. The error completes the sentence "the selector is invalid, but".
 pub fn parse_selector(text: &str) -> Result<Vec<Segment>, &'static str> {
     let mut segments = Vec::new();

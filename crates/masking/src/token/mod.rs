@@ -8,6 +8,7 @@ mod datetime;
 mod ff1;
 mod number;
 mod span;
+mod symbol;
 mod word;
 
 use std::net::Ipv4Addr;
@@ -19,6 +20,7 @@ use ff1::Ff1;
 use span::split_at_digits;
 pub(crate) use span::{SpanKind, split_email, split_plain_words, split_spans};
 pub use span::{is_uuid, split_words};
+pub use symbol::is_symbol;
 pub(crate) use word::is_hex_word;
 
 use crate::Key;
@@ -62,6 +64,7 @@ impl Tokenizer {
                     self.write_words(piece, output);
                 }
             }
+            SpanKind::Symbols => self.write_symbols(text, output),
             SpanKind::Integer => self.write_integer(text, output),
             SpanKind::Uuid => self.write_uuid(text, output),
             SpanKind::DateTime => self.write_date_time(text, output),

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::card::find_brand_prefix_length;
 use super::datetime::DateTime;
 use super::number::is_complete_mobile_number;
+use super::symbol::is_symbol;
 use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
 use crate::jwt;
 
@@ -74,6 +75,8 @@ pub enum SpanKind {
     Uuid,
     DateTime,
     Ipv4,
+    /// A run of emoji or other symbols.
+    Symbols,
     /// The shape of a card number, with a wrong prefix or check digit.
     GroupedDigits,
     /// A word that contains a card number.
@@ -95,7 +98,7 @@ impl SpanKind {
 }
 
 /// Returns the byte ranges of the units that are tokenized independently: words, and whole cards,
-/// phones, emails, UUIDs, dates and decimals. The text between them is never changed.
+/// phones, emails, UUIDs, dates, decimals and runs of emoji. The text between them is never changed.
 pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
     split_spans(text).map(|(range, _)| range)
 }
@@ -103,9 +106,17 @@ pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
 pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
     let has_at_sign = memchr::memchr(b'@', text.as_bytes()).is_some();
     let (mut position, mut next_jwt_start) = (0, 0);
+    // Where the last run of symbols ended. To the span after it, that run is punctuation.
+    let mut symbols_end = 0;
     std::iter::from_fn(move || {
-        let start = position + text[position..].find(char::is_alphanumeric)?;
+        let is_start = |character: char| character.is_alphanumeric() || is_symbol(character);
+        let search_start = position.max(symbols_end);
+        let start = search_start + text[search_start..].find(is_start)?;
         let rest = &text[start..];
+        if rest.starts_with(is_symbol) {
+            symbols_end = start + get_prefix(rest, is_symbol).len();
+            return Some((start..symbols_end, SpanKind::Symbols));
+        }
         let preceding = &text.as_bytes()[position..start];
         let email_length = has_at_sign.then(|| match_email(rest)).flatten();
         if email_length.is_none()

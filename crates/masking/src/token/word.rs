@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::Tokenizer;
 use super::alphabet::find_in_alphabet;
 use super::ff1::{MAX_DOMAIN_SIZE, divide};
+use super::symbol::find_symbol;
 
 const DIGITS: &[char] = &['0', '1', '2', '3', '4', '5', '6', '7', '8', '9'];
 const LETTERS: &[char] = &[
@@ -105,6 +106,21 @@ impl Tokenizer {
                 return;
             }
             output.truncate(start);
+        }
+    }
+
+    /// Appends the token of a run of emoji or other symbols.
+    pub(super) fn write_symbols(&self, mut text: &str, output: &mut String) {
+        let create_symbol = |original| {
+            let (alphabet, index) = find_symbol(original).unwrap_or_default();
+            Symbol { original, alphabet, index, is_uppercase: false }
+        };
+        while !text.is_empty() {
+            let piece;
+            (piece, text) = text.split_at(text.floor_char_boundary(MAX_PIECE_LENGTH));
+            let mut symbols: Symbols = piece.chars().map(create_symbol).collect();
+            self.permute_symbols(&mut symbols);
+            output.extend(symbols.iter().map(Symbol::to_character));
         }
     }
 

@@ -45,7 +45,7 @@ fn json_keeps_layout_and_the_text_of_kept_values() {
 #[test]
 fn a_key_that_resembles_the_expected_one_gets_its_own_rule() {
     let expected_keys = r#"{"id":1,"id":2,"id":3},"#.repeat(3);
-    let others = r#"{"id":4,"ids":«55555»,"id":6,"i":«77777»,"id":8,"id\"":«99999»}"#;
+    let others = r#"{"id":4,"ids":«55555»,"id":6,"i":«77777»,"id":8,"«id»\"":«99999»}"#;
     let padding = " ".repeat(40);
     assert_body(KEEP, JSON, &format!("[{expected_keys}{others}{padding}]"));
     let template =
@@ -60,6 +60,20 @@ fn json_escapes_do_not_hide_a_value() {
     let expected =
         serde_json::json!({"a": tokenize("Margaret\n\"x\""), "note": tokenize("ann@example.test")});
     assert_eq!(serde_json::from_str::<serde_json::Value>(&masked).unwrap(), expected);
+}
+
+#[test]
+fn a_lone_surrogate_stays_and_the_text_around_it_is_masked() {
+    for template in [
+        r#"{"a":"«Margaret» \ud83d","b":"\udc8a«Ann»\\\ud83d\n«Lee»"}"#,
+        r#"{"note":"cut \ud83d","x":{"note":"«Ann»\ud83d"},"«Ann Lee»\ud83d":null}"#,
+        r#"{"note":"\ud83d «ann@example.test»","s":"{\"a\":\"«Ann»\\ud83d\"}"}"#,
+    ] {
+        assert_body(KEEP, JSON, template);
+    }
+    let masked = mask_body("", JSON, r#""\ud83d\ud83d\udc8a""#);
+    assert_eq!(masked, format!(r#""\ud83d{}""#, tokenize("💊")));
+    assert_eq!(get_drop_reason(JSON, "", br#""\ud83d\x""#), DropReason::Undecodable);
 }
 
 #[test]

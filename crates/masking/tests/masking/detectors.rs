@@ -1,7 +1,11 @@
 //! What is masked although a rule keeps it, or although it is a key.
 
+use std::io::Read;
+
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD;
+use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
+use flate2::Compression;
+use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use shadowtee_masking::{Action, ColumnType};
 
 use crate::{assert_body, create_masker, expand_template, mask_body, mask_request, tokenize};
@@ -70,6 +74,43 @@ fn finds_values_behind_encodings() {
     ] {
         assert_eq!(masker.scrub_text(text), tokenize(value));
     }
+}
+
+#[test]
+fn finds_values_in_a_kept_cookie_that_is_compressed_or_serialized() {
+    let encode_all = |content: &[u8]| {
+        let level = Compression::default();
+        let encoders: [Box<dyn Read>; 5] = [
+            Box::new(ZlibEncoder::new(content, level)),
+            Box::new(GzEncoder::new(content, level)),
+            Box::new(DeflateEncoder::new(content, level)),
+            Box::new(zstd::stream::read::Encoder::new(content, 1).unwrap()),
+            Box::new(b"\x80\x04\xfb\xff\xfe".chain(content)),
+        ];
+        encoders.map(|mut encoder| {
+            let mut bytes = Vec::new();
+            encoder.read_to_end(&mut bytes).unwrap();
+            bytes
+        })
+    };
+    let mask_cookie = |value: &str| {
+        let headers = [("cookie", &*format!("state={value}"))];
+        let masked =
+            mask_request("shared.keep = ['cookie.state']", "GET /", &headers, b"").unwrap();
+        str::from_utf8(&masked.headers.get("cookie").unwrap()["state=".len()..]).unwrap().to_owned()
+    };
+    for bytes in encode_all(br#"{"cart":[1,2,3],"contact":"margaret@example.test"}"#) {
+        for value in [STANDARD_NO_PAD.encode(&bytes), URL_SAFE_NO_PAD.encode(&bytes)] {
+            assert_eq!(mask_cookie(&format!(".{value}.Z3x")), format!(".{}.Z3x", tokenize(&value)));
+        }
+    }
+    for bytes in encode_all(br#"{"cart":[1,2,3],"theme":"dark","page":"checkout"}"#) {
+        let value = URL_SAFE_NO_PAD.encode(bytes);
+        assert_eq!(mask_cookie(&value), value);
+    }
+    // What expands too far to examine is not kept.
+    let value = URL_SAFE_NO_PAD.encode(&encode_all(&vec![b' '; 1 << 20])[0]);
+    assert_eq!(mask_cookie(&value), tokenize(&value));
 }
 
 #[test]

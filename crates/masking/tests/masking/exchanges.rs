@@ -224,7 +224,8 @@ fn reports_a_map_that_is_keyed_by_names_as_one_field() {
 #[test]
 fn presets_apply_only_to_their_providers_routes() {
     let mut masker = create_masker(
-        "presets = ['stripe', 'twilio']\n[outbound.'POST shop.test/v1/charges']\nkeep = ['request.tier']",
+        "presets = ['stripe', 'twilio']\npreset_hosts = { stripe = ['shop.test'], twilio = ['shop.test'] }\n\
+        [outbound.'POST shop.test/v1/charges']\nkeep = ['request.tier']",
     );
     for (request_line, template) in [
         (

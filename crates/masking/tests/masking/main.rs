@@ -4,8 +4,11 @@ mod bodies;
 mod columns;
 mod detectors;
 mod exchanges;
+mod generalize;
 mod mutation;
+mod names;
 mod policy;
+mod presets;
 mod signatures;
 mod tokens;
 

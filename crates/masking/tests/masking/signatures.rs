@@ -81,7 +81,7 @@ fn get_header(request: &Request, name: &str) -> String {
 fn list_cookie_values(policy: &str, cookie: &str) -> Vec<String> {
     let exchange = build_exchange("POST /hooks", &[("cookie", cookie)], b"");
     let fields = create_masker(policy).list_fields(Direction::Inbound, &exchange).unwrap();
-    fields.into_iter().map(|field| field.value).collect()
+    fields.leaves.into_iter().map(|field| field.value).collect()
 }
 
 #[test]

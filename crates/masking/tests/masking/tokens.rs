@@ -30,9 +30,13 @@ proptest! {
 
     #[test]
     fn keeps_length_and_character_classes(text in "[^%{\\[]{0,40}") {
+        let is_emoji = |symbol| {
+            matches!(symbol, '\u{2600}'..='\u{28ff}' | '\u{1f1e6}'..='\u{1faff}' | '\u{e0020}'..='\u{e007e}')
+        };
         let classify = |text: &str| -> Vec<_> {
             let describe = |symbol: char| match symbol.is_alphanumeric() {
                 true => (None, symbol.len_utf8(), symbol.is_ascii_digit(), symbol.to_lowercase().ne([symbol])),
+                false if is_emoji(symbol) => (None, symbol.len_utf8(), false, false),
                 false => (Some(symbol), 0, false, false),
             };
             text.chars().map(describe).collect()
@@ -282,4 +286,20 @@ fn tokens_are_stable_across_releases() {
         tokenize(text),
         "Xiq Eînagc 蜸巠 7136 4895334489981111 +447700166970 xiq@rryvlxo.test 1985-06-17 164.175.22.132 69.52"
     );
+}
+
+#[test]
+fn emoji_are_tokenized_and_leave_the_tokens_around_them_alone() {
+    for symbols in ["🤰💊🏥", "✡☪♿", "🇮🇱🇵🇸", "⠁⠝⠝"] {
+        let token = tokenize(symbols);
+        assert_eq!(token.len(), symbols.len());
+        assert!(
+            token.chars().zip(symbols.chars()).filter(|(left, right)| left == right).count() < 2
+        );
+        for (before, after) in [("Ann", "Lee"), ("1", ".5.5"), ("", "+447700900123")] {
+            let expected = tokenize(&format!("{before}§{after}")).replace('§', &token);
+            assert_eq!(tokenize(&format!("{before}{symbols}{after}")), expected);
+        }
+    }
+    assert_eq!(create_masker("").scrub_text("paid 🎉"), "paid 🎉");
 }

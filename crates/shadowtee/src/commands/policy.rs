@@ -33,9 +33,11 @@ enum Command {
   shadowtee policy suggest --har browser.har --outbound-har providers.har > policy.toml
   shadowtee policy suggest --live-socket /run/shadowtee/sample.sock --duration 1m > policy.toml")]
     Suggest(Sources),
-    /// Finds violated constraints, broken joins, undeclared routes and rules that never match.
+    /// Finds kept personal data, violated constraints, broken joins, undeclared routes and rules
+    /// that never match.
     ///
-    /// The exit status is 1 if it finds any. Without a source, it checks only the syntax.
+    /// The exit status is 1 if it finds any. Without a source, it checks the syntax and the
+    /// names under `keep`.
     #[command(after_help = "Examples:
   shadowtee policy check --database --har browser.har
   shadowtee policy check --policy draft.toml --openapi api.yaml --json")]
@@ -130,7 +132,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 has_input,
                 "no samples: pass --database, --openapi, --har, --outbound-har or --live-socket"
             );
-            write!(std::io::stdout(), "{}", suggest_policy(&samples, database.as_ref()))?;
+            let draft = runtime.block_on(suggest_policy(&samples, database.as_ref()))?;
+            write!(std::io::stdout(), "{draft}")?;
             Ok(ExitCode::SUCCESS)
         }
         Command::Check { policy, sources, json } => {
@@ -155,7 +158,7 @@ async fn run_check(
     } else {
         let mut output = std::io::stdout();
         for finding in &findings {
-            let severity = if finding.kind.is_error() { "error" } else { "note" };
+            let severity = finding.kind.get_severity();
             writeln!(
                 output,
                 "{severity} ({}): {}",

@@ -2,7 +2,7 @@
 
 use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, suggest_policy};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_masking::Policy;
+use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy};
 
 use crate::fixture::find_system_programs;
 use crate::production::Production;
@@ -45,7 +45,7 @@ async fn a_suggested_policy_passes_the_check_and_each_mistake_fails_it() {
         findings
     };
 
-    let policy = suggest_policy(&[], Some(&database));
+    let policy = suggest_policy(&[], Some(&database)).await.unwrap();
     assert!(
         !policy.to_lowercase().contains("margaret") && policy.contains("\"details.sku\""),
         "{policy}"
@@ -74,5 +74,71 @@ async fn a_suggested_policy_passes_the_check_and_each_mistake_fails_it() {
                 && error.message.contains(subject)),
             "{errors:?}"
         );
+    }
+}
+
+const CONSTRAINED_SCHEMA: &str = r#"
+    CREATE TABLE alembic_version (version_num varchar(32) PRIMARY KEY);
+    CREATE TABLE django_migrations (id serial PRIMARY KEY, app text, name text, applied timestamptz);
+    CREATE TABLE flyway_schema_history (version text, script text, checksum int, installed_by text);
+    CREATE TABLE _prisma_migrations (id varchar(36), checksum text, migration_name text, logs text);
+    CREATE TABLE customer_migrations (id serial, email text, name text);
+    CREATE TYPE ancestry AS ENUM ('first', 'second');
+    CREATE TABLE people (
+        id serial PRIMARY KEY, api_key text UNIQUE, password_hash text UNIQUE, race ancestry,
+        lupus_stage text CHECK (lupus_stage IN ('early', 'late')), age int CHECK (age >= 18 AND age < 30),
+        medicare_id text, born_at timestamptz, is_pregnant boolean, created_at timestamptz,
+        latitude float8, position point, longitude float8 UNIQUE
+    );
+    INSERT INTO people SELECT n, md5(n::text), md5(n || 'x'), 'first', 'late', 18 + n % 10, 'M' || n,
+        '1980-01-01', true, now(), 51.5 + n / 1e4, point(51.5, n / 1e4), n / 1e4 FROM generate_series(1, 50) AS n;
+    CREATE TABLE sessions (id text PRIMARY KEY, expires_at timestamptz);
+    CREATE TABLE stays (id int, nights daterange, EXCLUDE USING gist (nights WITH &&));
+    CREATE TABLE shifts (day date, state text, slots int[] CHECK (slots[1] < slots[2]));
+    CREATE UNIQUE INDEX one_shift ON shifts (day) WHERE state <> 'cancelled';
+    INSERT INTO shifts SELECT '2026-01-01', 'cancelled', ARRAY[n, n + 1] FROM generate_series(10, 60) AS n;
+    CREATE TABLE events (kind text) PARTITION BY LIST (kind);
+"#;
+
+#[tokio::test]
+async fn a_draft_satisfies_the_constraints_and_keeps_history_but_nothing_personal() {
+    let production = Production::start(&find_system_programs()).await;
+    production.execute(CONSTRAINED_SCHEMA).await;
+    let source_url = Some(production.format_url("reader"));
+    let config = DatabaseConfig { source_url, ..DatabaseConfig::default() };
+    let database = DatabaseSample::read(&config, 100).await.unwrap();
+    let list_errors = async |policy: &Policy| {
+        let findings = check_policy(policy, &[], Some(&database)).await.unwrap();
+        Vec::from_iter(findings.into_iter().filter(|it| it.kind.is_error()).map(|it| it.message))
+    };
+
+    let policy = Policy::parse(&suggest_policy(&[], Some(&database)).await.unwrap()).unwrap();
+    assert_eq!(list_errors(&policy).await, [""; 0], "{}", policy.text());
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &policy);
+    for (expected, columns) in [
+        (
+            Action::Keep,
+            "alembic_version.version_num django_migrations.app django_migrations.name \
+             flyway_schema_history.script flyway_schema_history.checksum people.created_at \
+             _prisma_migrations.migration_name sessions.expires_at stays.nights",
+        ),
+        (Action::Generalize, "people.latitude people.position"),
+        (
+            Action::Tokenize,
+            "customer_migrations.name flyway_schema_history.installed_by people.api_key people.race \
+             people.password_hash people.medicare_id people.born_at people.longitude sessions.id",
+        ),
+        (Action::Redact, "people.lupus_stage people.age people.is_pregnant"),
+    ] {
+        for (table, column) in columns.split_whitespace().filter_map(|name| name.split_once('.')) {
+            let masker = masker.create_column_masker("public", table, column, ColumnType::Integer);
+            assert_eq!(masker.action(), expected, "{table}.{column} in {}", policy.text());
+        }
+    }
+
+    let errors = list_errors(&Policy::parse("table.people.keep = ['race']").unwrap()).await;
+    for subject in ["stays_nights_excl", "one_shift", "shifts_slots_check", "events.kind", "`race`"]
+    {
+        assert!(errors.iter().any(|error| error.contains(subject)), "{subject}: {errors:?}");
     }
 }

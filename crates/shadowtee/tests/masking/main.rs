@@ -5,6 +5,7 @@
 #[allow(dead_code)]
 #[path = "../replay/cluster.rs"]
 mod cluster;
+mod drafts;
 mod limits;
 mod pipeline;
 mod policy;
@@ -36,8 +37,17 @@ impl Workspace {
     /// Runs `shadowtee` on the file `stdin`, asserts its exit status, and returns its stdout.
     #[track_caller]
     fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+        self.run_arguments(arguments.split(' '), expected_status)
+    }
+
+    #[track_caller]
+    fn run_arguments<'a>(
+        &self,
+        arguments: impl Iterator<Item = &'a str>,
+        expected_status: i32,
+    ) -> String {
         let mut command = Command::new(env!("CARGO_BIN_EXE_shadowtee"));
-        command.args(arguments.split(' ')).current_dir(self.0.path());
+        command.args(arguments).current_dir(self.0.path());
         let output =
             command.stdin(File::open(self.0.path().join("stdin")).unwrap()).output().unwrap();
         assert_eq!(output.status.code(), Some(expected_status), "{output:?}");

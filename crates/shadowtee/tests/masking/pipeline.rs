@@ -22,6 +22,7 @@ const POLICY: &str = r#"
     table.people.keep = ["id", "label", "note"]
     inbound."POST /find/{name}" = {}
     inbound."POST /repeat/{*rest}" = {}
+    inbound."POST /relay" = {}
     outbound."POST /provider" = {}
 "#;
 /// Every value that starts with `Planted` is sensitive, and so are these.
@@ -82,7 +83,7 @@ impl Deployment {
         let mut config = format!(
             "gateway.edge = {{ listen = '{gateway}', upstream = 'http://{service}', agent = 'host' }}
              recorder.out = {{ listen = '{recorder}', upstream = 'http://{provider}', agent = 'host' }}
-             egress.origins = ['http://{recorder}']
+             egress.origins = ['http://{recorder}', 'http://fairweather.provider.test']
              agent.host.idle_priority = false
              log.only.address = '{log}'
              controller.only.address = '{controller}'
@@ -125,7 +126,7 @@ impl Deployment {
     /// Posts through the gateway, and returns the response. `headers` are lines that end with CRLF.
     fn post(&self, target: &str, headers: &str, content_type: &str, body: &[u8]) -> String {
         let head = format!(
-            "POST {target} HTTP/1.1\r\nhost: shop.test\r\nconnection: close\r\n{headers}\
+            "POST {target} HTTP/1.1\r\nhost: plantedtenant.shop.test\r\nconnection: close\r\n{headers}\
              content-type: {content_type}\r\ncontent-length: {}\r\n\r\n",
             body.len()
         );
@@ -187,6 +188,7 @@ fn send_planted_requests(deployment: &Deployment) -> usize {
     let json_body = json!({
         "new_field": [{"deep": "Plantedjson"}], "embedded": r#"{"a":"Plantedembedded"}"#,
         "card": 4000056655665556_u64, "by_name": {"Plantedkey Lee": 1, "4155550198": 2},
+        "files": {"Plantedscan.pdf": 1, "ann.plantedlee": 2},
         "Plantedmail@example.test": true, "password": "Plantedsecret", "token": jwt,
         "user": {"tier": "gold", "last_name": "Plantedwildcard", "password": "Plantedsecret"},
         "note": format!("call 7700900461, {}", STANDARD.encode("Plantedencoded@example.test")),
@@ -209,12 +211,13 @@ fn send_planted_requests(deployment: &Deployment) -> usize {
     ];
     for (content_type, coding, body) in bodies {
         let headers = format!(
-            "{coding}x-label: {KEPT_VALUE}\r\ncookie: sid=Plantedsession; Plantedbare\r\n\
-             x-new: Plantedheader\r\nuser-agent: app (Plantedagent@example.test)\r\n\
+            "{coding}x-label: {KEPT_VALUE}\r\ncookie: sid=Plantedsession; Plantedbare; ann.planted=1\r\n\
+             origin: https://plantedorigin.shop.test\r\nvia: 1.1 Plantedvia\r\n\
+             x-new: Plantedheader\r\nuser-agent: app (Plantedagent@example.test; Plantedphone)\r\n\
              authorization: Basic {}\r\n",
             STANDARD.encode("Planteduser:Plantedsecret")
         );
-        let target = format!("/repeat/Plantedpath?to=Plantedquery%20Lee&t={jwt}");
+        let target = format!("/repeat/Plantedpath?to=Plantedquery%20Lee&ann.planted=1&t={jwt}");
         deployment.post(&target, &headers, content_type, body);
     }
     deployment.post("/Plantedroute", "", "text/plain", b"Plantedbody");
@@ -265,6 +268,22 @@ fn planted_values_are_in_nothing_that_the_cluster_wrote() {
     let leaks = deployment.scan(&[KEPT_VALUE], &["--log", "."])["leaks"].to_string();
     for location in ["capture ", "verdicts of run 1", "data/snapshots/", "report.html", ".log"] {
         assert_contains(&leaks, location);
+    }
+}
+
+#[test]
+fn a_request_with_masked_hosts_keys_and_emoji_matches() {
+    let deployment = Deployment::start("correct");
+    let body = r#"{"by_user":{"ann.lee":"💊 cut \ud83d","佐藤花子":2},"is_pregnant":true}"#;
+    deployment.post("/relay", "", "application/json", body.as_bytes());
+    let report = deployment.cluster.wait_for_report(1);
+    assert_eq!(report["verdicts"]["match"], 1, "{report}");
+    let captures = deployment.cluster.read_output(&["capture", "export"]);
+    assert_contains(&captures, ".provider.test");
+    for value in
+        ["fairweather", "plantedtenant", "ann.lee", "佐藤花子", "💊", r#"is_pregnant\":true"#]
+    {
+        assert!(!captures.contains(value), "{value}: {captures}");
     }
 }
 

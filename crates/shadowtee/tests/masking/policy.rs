@@ -52,7 +52,7 @@ fn build_har() -> String {
 }
 
 /// Returns the name of the list that has `selector` in a suggested policy.
-fn find_action<'a>(policy: &'a str, selector: &str) -> Option<&'a str> {
+pub fn find_action<'a>(policy: &'a str, selector: &str) -> Option<&'a str> {
     let before = &policy[..policy.find(&format!("\"{selector}\","))?];
     before.lines().rev().find_map(|line| line.strip_suffix(" = ["))
 }
@@ -90,11 +90,11 @@ fn suggests_a_policy_without_values_that_passes_the_check() {
 }
 
 #[test]
-fn suggests_provider_presets_and_keeps_fields_with_few_values() {
+fn suggests_provider_presets_and_keeps_a_field_that_is_named_like_an_enum() {
     let build_entry = |index: usize| {
         let packing = ["paper", "crate"][index % 2];
         let body = json!({"packing": packing, "alias": format!("m{index}"), "own": "margaret"});
-        let url = "https://sms.test/2010-04-01/Accounts/AC1/Messages.json";
+        let url = "https://api.twilio.com/2010-04-01/Accounts/AC1/Messages.json";
         json!({"request": {"method": "POST", "url": url, "postData": {"text": body.to_string()}}})
     };
     let workspace = Workspace::create();
@@ -153,7 +153,7 @@ fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one()
         })
     });
     workspace.write_file("in.har", inbound_har);
-    let url = "https://pay.test/v1/payment_intents";
+    let url = "https://api.stripe.com/v1/payment_intents";
     let build_payment =
         |index| json!({"customer": get_payer(index), "metadata": {"order_id": index}});
     workspace.write_file("out.har", build_har(url, &build_payment));

@@ -12,6 +12,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
 
 def run_query(query: str, value: str) -> str:
@@ -34,6 +35,8 @@ class Handler(BaseHTTPRequestHandler):
             result = {"id": run_query("SELECT id FROM people WHERE name = :'value'", name)}
         elif action == "provider":
             result = {"received": json.loads(body)}
+        elif action == "relay":
+            result = self.relay_request(content)
         else:
             result = self.repeat_request(body)
         content = json.dumps(result).encode()
@@ -42,6 +45,16 @@ class Handler(BaseHTTPRequestHandler):
         self.send_header("content-length", str(len(content)))
         self.end_headers()
         self.wfile.write(content)
+
+    def relay_request(self, content: bytes) -> Any:
+        """Calls a host from the service's settings, and adds keys of its own to the answer."""
+        headers = {"content-type": "application/json", "baggage": self.headers["baggage"]}
+        headers["host"] = "fairweather.provider.test"
+        request = urllib.request.Request(os.environ["PROVIDER_URL"] + "/provider", content, headers)
+        with urllib.request.urlopen(request) as response:
+            answer = json.load(response)
+        host = self.headers["host"]
+        return answer | {"hosts": {host: host, "Ann Lee": f"Thanks \U0001f389 from {host}"}}
 
     def repeat_request(self, body: str) -> dict[str, str]:
         """The faulty variant differs in all three, so that a verdict has their values."""

@@ -5,7 +5,7 @@ mod value;
 use shadowtee_masking::Masker;
 
 pub(crate) use self::value::ValueMasker;
-use crate::schema::Table;
+use crate::schema::{Column, Table};
 
 const NULL_FIELD: &str = "\\N";
 /// Each character that `COPY TO` escapes, and the letter that follows the backslash.
@@ -18,6 +18,21 @@ const ESCAPES: [(char, char); 7] = [
     ('\x0c', 'f'),
     ('\x0b', 'v'),
 ];
+
+/// Masks `values` of `column` as a snapshot would. The error contains no value.
+pub fn mask_column_values(
+    masker: &Masker,
+    table: &Table,
+    column: &Column,
+    values: &[Option<String>],
+) -> Result<Vec<Option<String>>, String> {
+    let mut masker = ValueMasker::new(masker, table, column);
+    let mut mask_value = |value: &String| {
+        let mut output = String::new();
+        masker.mask_value(value, &mut output).map(|()| output)
+    };
+    values.iter().map(|value| value.as_ref().map(&mut mask_value).transpose()).collect()
+}
 
 /// Masks the stored columns of one table. Its errors contain no value.
 pub(crate) struct RowMasker {

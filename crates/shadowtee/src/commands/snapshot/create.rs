@@ -64,7 +64,7 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
     let key = Key::load(key_file)?;
     let settings = admin.controller.get_settings().await?;
     let policy = settings.context("no policy is active yet: run `shadowtee apply`")?.policy;
-    let masker = Masker::new(&key, &Policy::parse(&policy.text)?);
+    let masker = Masker::new(&key, &Policy::parse_stored(&policy.text)?);
     ensure!(
         masker.fingerprint() == policy.fingerprint,
         "masking.key_file = {key_file:?} gives the fingerprint {}, but the cluster's is {}. Use the \

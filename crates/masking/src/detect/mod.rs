@@ -3,18 +3,16 @@
 //! A span is sensitive by its own shape, as a card is, or by its context, as the value in
 //! `phone=4155552671` is. Either way it gets the token that it has in a tokenized value.
 
+mod encoded;
+
 use std::ops::Range;
 
-use base64::Engine;
-use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
+pub use encoded::decode_word;
+use encoded::{MIN_ENCODED_LENGTH, find_sensitive_runs};
 
 use crate::names::{NameClass, classify_name};
-use crate::token::{SpanKind, is_hex_word, is_uuid, split_spans};
+use crate::token::{SpanKind, is_uuid, split_spans};
 
-/// A shorter word decodes to printable text by chance.
-const MIN_ENCODED_LENGTH: usize = 12;
-/// Only this many bytes of an encoded word are decoded.
-const MAX_ENCODED_LENGTH: usize = 64 << 10;
 const MIN_CREDENTIAL_LENGTH: usize = 16;
 const MIN_PHONE_DIGIT_COUNT: usize = 7;
 const MAX_PHONE_LENGTH: usize = 30;
@@ -74,14 +72,27 @@ pub fn has_sensitive_value(text: &str) -> bool {
     may_be_sensitive(text) && find_sensitive_spans(text).next().is_some()
 }
 
+/// Whether a text was itself decompressed. It is not decompressed again, which bounds the work.
+#[derive(Clone, Copy, PartialEq)]
+enum Nesting {
+    Outer,
+    Inner,
+}
+
 /// Iterates over the sensitive spans of `text`.
 pub fn find_sensitive_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
+    find_spans(text, Nesting::Outer)
+}
+
+fn find_spans(text: &str, nesting: Nesting) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
     let mut marked = find_marked_value(text, 0);
+    let mut runs = find_sensitive_runs(text, nesting).peekable();
     let (mut cue_end, mut sensitive_end) = (None, 0);
     split_spans(text).filter(move |(range, kind)| {
         while let Some(passed) = marked.as_ref().filter(|value| value.end <= range.start) {
             marked = find_marked_value(text, passed.end);
         }
+        while runs.next_if(|run| run.end <= range.start).is_some() {}
         let span = &text[range.clone()];
         if *kind == SpanKind::Word {
             if CUE_WORDS.iter().any(|cue| cue.eq_ignore_ascii_case(span)) {
@@ -98,32 +109,12 @@ pub fn find_sensitive_spans(text: &str) -> impl Iterator<Item = (Range<usize>, S
         kind.is_sensitive()
             || range.start < sensitive_end
             || marked.as_ref().is_some_and(|value| value.start < range.end)
+            || runs.peek().is_some_and(|run| run.start < range.end)
             || (*kind == SpanKind::Word
-                && decode_word(span).is_some_and(|decoded| has_sensitive_value(&decoded)))
+                && decode_word(span).is_some_and(|decoded| {
+                    may_be_sensitive(&decoded) && find_spans(&decoded, nesting).next().is_some()
+                }))
     })
-}
-
-/// Returns the text that `word` encodes in hexadecimal or base64, if it is printable.
-pub fn decode_word(word: &str) -> Option<String> {
-    const BASE64: GeneralPurpose = GeneralPurpose::new(
-        &base64::alphabet::STANDARD,
-        GeneralPurposeConfig::new()
-            .with_decode_allow_trailing_bits(true)
-            .with_decode_padding_mode(base64::engine::DecodePaddingMode::Indifferent),
-    );
-    if word.len() < MIN_ENCODED_LENGTH {
-        return None;
-    }
-    let digits = &word.as_bytes()[..word.len().min(MAX_ENCODED_LENGTH)];
-    let bytes = match is_hex_word(word) {
-        true => hex::decode(digits).ok()?,
-        false => BASE64.decode(digits).ok()?,
-    };
-    let is_printable = |text: &String| {
-        text.chars().all(|symbol| !symbol.is_control() || symbol.is_ascii_whitespace())
-            && text.bytes().filter(u8::is_ascii).count() * 4 >= text.len() * 3
-    };
-    String::from_utf8(bytes).ok().filter(is_printable)
 }
 
 /// Returns the length of the space and the credential that start `text`, or 0.

@@ -1,0 +1,86 @@
+//! Finds the fields that a policy keeps although they are personal.
+
+use shadowtee_masking::{
+    Policy, Sensitivity, classify_path, find_safe_kind, format_selector, split_name_words,
+};
+
+use super::{Finding, FindingKind};
+
+/// Fields with these last words hold what a person typed.
+const FREE_TEXT_WORDS: &[&str] =
+    &["bio", "comment", "comments", "feedback", "instructions", "memo", "note", "notes", "remarks"];
+/// These fields of an address say little about a person.
+const COARSE_WORDS: &[&str] = &["country", "currency", "id"];
+const ADVICE: &str = "Remove it from `keep`, or move it to `keep_sensitive` if it is not personal";
+
+fn build_finding(is_error: bool, subject: &str, problem: &str) -> Finding {
+    let kind = if is_error { FindingKind::KeptSensitiveData } else { FindingKind::DoubtfulKeep };
+    Finding { kind, message: format!("{subject} is kept, but {problem}. {ADVICE}") }
+}
+
+/// Judges the name of a kept field. `keys` starts with a root or a column.
+fn check_name(subject: &str, keys: &[impl AsRef<str>]) -> Option<Finding> {
+    let name = keys.last()?.as_ref();
+    match classify_path(keys) {
+        Sensitivity::SpecialCategory => {
+            Some(build_finding(true, subject, "it is named like special-category data"))
+        }
+        // A bare token can be a public one, and `has_password` is a flag.
+        Sensitivity::Identity => {
+            let first_word = split_name_words(name).next().unwrap_or_default();
+            let is_ambiguous = name == "token"
+                || ["has", "is"].contains(&first_word)
+                || (find_safe_kind(&[name], |_| false).is_some() && keys.len() > 1 && name != "id");
+            let problem = "it is named like a credential, an identity number or a date of birth";
+            Some(build_finding(!is_ambiguous, subject, problem))
+        }
+        _ => None,
+    }
+}
+
+/// Judges the selectors under `keep`, which needs no sample.
+pub fn check_keep_rules(policy: &Policy) -> impl Iterator<Item = Finding> {
+    policy.list_kept_fields().filter_map(|(section, keys)| {
+        check_name(&format!("`{}` in [{section}]", format_selector(keys.iter().copied())), &keys)
+    })
+}
+
+/// Judges a sampled `value` of the kept field at `keys`. `table` is empty for an exchange.
+pub fn check_kept_value(
+    subject: &str,
+    table: &str,
+    keys: &[String],
+    value: &str,
+) -> Option<Finding> {
+    let words = Vec::from_iter(split_name_words(keys.last()?).map(str::to_lowercase));
+    let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
+    let is_number = value.parse::<f64>().is_ok();
+    let is_prose =
+        value.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count() >= 3;
+    let is_personal_table = classify_path(&[table]) == Sensitivity::Personal
+        || classify_path(&[table]) == Sensitivity::SpecialCategory;
+    match classify_path(keys) {
+        _ if matches!(value, "" | "true" | "false") => None,
+        // `check_keep_rules` has reported these.
+        Sensitivity::SpecialCategory | Sensitivity::Identity => None,
+        Sensitivity::Personal if is_number && has_word(&["id"]) => None,
+        Sensitivity::Personal => Some(build_finding(
+            !has_word(COARSE_WORDS),
+            subject,
+            "it is named like personal data, or is below such a field",
+        )),
+        _ if is_personal_table
+            && find_safe_kind(keys, |_| true).is_none()
+            && !has_word(COARSE_WORDS) =>
+        {
+            Some(build_finding(!is_number, subject, "its table is named like personal data"))
+        }
+        _ if is_prose => {
+            Some(build_finding(has_word(FREE_TEXT_WORDS), subject, "it holds free text"))
+        }
+        _ if keys[0] == "cookie" && !shadowtee_masking::is_label(value) => {
+            Some(build_finding(false, subject, "its value is like a credential"))
+        }
+        _ => None,
+    }
+}

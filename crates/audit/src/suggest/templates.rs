@@ -1,0 +1,93 @@
+//! Infers path templates from samples.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shadowtee_masking::is_common_name;
+
+use super::keys::PersonalWords;
+use crate::Sample;
+
+/// Literal segments that often follow a collection's name.
+const ACTION_WORDS: &[&str] = &[
+    "batch", "comments", "count", "current", "export", "login", "logout", "me", "new", "search",
+    "settings", "sign_up", "signup",
+];
+/// More unknown segments than this after one prefix are the values of a parameter.
+const MAX_LITERAL_SIBLING_COUNT: usize = 12;
+
+/// Whether `segment` is a generated ID. A name such as `ada1990` must not be called one, as IDs
+/// are kept.
+fn is_number(segment: &str) -> bool {
+    segment.bytes().all(|byte| byte.is_ascii_digit())
+        || (segment.len() >= 16
+            && segment.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
+}
+
+fn is_common_segment(segment: &str) -> bool {
+    ACTION_WORDS.contains(&segment)
+        || (is_common_name(segment) && segment.bytes().filter(u8::is_ascii_digit).count() <= 1)
+}
+
+/// Returns each sample's template, deciding one segment index at a time.
+pub fn infer_templates(samples: &[Sample], personal_words: &PersonalWords) -> Vec<String> {
+    let paths: Vec<Vec<_>> = samples
+        .iter()
+        .map(|sample| sample.exchange.request.path().split('/').skip(1).collect())
+        .collect();
+    let mut templates = vec![String::new(); samples.len()];
+    for index in 0..paths.iter().map(Vec::len).max().unwrap_or(0) {
+        // The segments after each prefix that are neither IDs nor words that programs use.
+        let mut unknown_siblings = BTreeMap::<String, BTreeSet<&str>>::new();
+        for (path, prefix) in paths.iter().zip(&templates) {
+            let segment = path.get(index).filter(|it| !is_number(it) && !is_common_segment(it));
+            unknown_siblings.entry(prefix.clone()).or_default().extend(segment);
+        }
+        for (path, prefix) in paths.iter().zip(&mut templates) {
+            let Some(segment) = path.get(index) else { continue };
+            let parent = prefix.rsplit('/').next().unwrap_or_default();
+            let is_collection = parent.ends_with('s') && !parent.ends_with("ss")
+                || matches!(parent, "user" | "u" | "profile");
+            // Some APIs are versioned by date.
+            let is_version = (segment.len() <= 3 && segment.starts_with('v'))
+                || (index == 0
+                    && segment.len() == 10
+                    && segment.starts_with("20")
+                    && segment.matches('-').count() == 2);
+            let is_word =
+                segment.bytes().all(|byte| byte.is_ascii_lowercase() || b"_-.".contains(&byte));
+            let unknown_count = unknown_siblings[prefix.as_str()].len();
+            let has_many_siblings = index > 1 && unknown_count > MAX_LITERAL_SIBLING_COUNT;
+            let is_data = match is_common_segment(segment) {
+                _ if segment.is_empty() || ACTION_WORDS.contains(segment) => false,
+                // Among slugs, `gift-card` is one too.
+                true => has_many_siblings || (is_collection && unknown_count > 0),
+                false => {
+                    !(is_word || is_version)
+                        || is_collection
+                        || has_many_siblings
+                        || personal_words.occur_in(segment)
+                }
+            };
+            let noun = parent.trim_end_matches('s').replace(['-', '.'], "_");
+            prefix.push_str(&match (is_data, is_collection) {
+                (false, _) => format!("/{segment}"),
+                (true, true) if is_number(segment) => format!("/{{{noun}_id}}"),
+                (true, _) => format!("/{{segment{}}}", index + 1),
+            });
+        }
+    }
+    let choose =
+        |(sample, inferred): (&Sample, String)| sample.template.clone().unwrap_or(inferred);
+    unify_parameter_names(samples.iter().zip(templates).map(choose).collect())
+}
+
+/// Replaces templates that differ only in their parameters' names by the first declared or seen.
+fn unify_parameter_names(templates: Vec<String>) -> Vec<String> {
+    let mut first_by_shape = BTreeMap::new();
+    let unify = |template: String| {
+        let shape: String =
+            template.split(['{', '}']).step_by(2).flat_map(|literal| [literal, "{}"]).collect();
+        first_by_shape.entry(shape).or_insert(template).clone()
+    };
+    templates.into_iter().map(unify).collect()
+}

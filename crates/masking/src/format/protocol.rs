@@ -1,0 +1,183 @@
+//! The headers that only the `http` preset keeps. A client can put anything in them, so they keep
+//! their protocol's vocabulary, and other words are tokenized.
+
+use std::ops::Range;
+
+use crate::detect::find_sensitive_spans;
+use crate::error::Result;
+use crate::format::percent::has_escapes;
+use crate::names::is_plain_name;
+use crate::token::{SpanKind, is_hex_word, is_uuid, split_spans};
+use crate::vocabulary::{NEUTRAL, PROTOCOL};
+use crate::walker::Walker;
+
+const MEDIA_TYPES: &[&str] =
+    &["application", "audio", "font", "image", "message", "model", "multipart", "text", "video"];
+/// The headers whose usual values are times, numbers or identifiers, and so have no token.
+const VERBATIM_HEADERS: &[&str] = &[
+    "access-control-max-age",
+    "age",
+    "cache-control",
+    "content-range",
+    "date",
+    "expires",
+    "if-modified-since",
+    "if-unmodified-since",
+    "last-modified",
+    "range",
+    "retry-after",
+    "strict-transport-security",
+    "traceparent",
+    "x-envoy-expected-rq-timeout-ms",
+    "x-request-id",
+];
+
+/// What a header's value may have besides the vocabulary.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Grammar {
+    Words,
+    /// Language tags, such as `fil-PH`.
+    Languages,
+    /// Product names, such as `Shop/1.2.0.4`.
+    Products,
+    /// Media types, such as `application/vnd.shop+json`.
+    MediaTypes,
+}
+
+/// Whether the `http` preset leaves a usual value of the header `name` as it is.
+pub fn is_verbatim_header(name: &str) -> bool {
+    VERBATIM_HEADERS.contains(&name)
+}
+
+impl Walker<'_> {
+    /// Masks the `value` of the header `name`.
+    pub(crate) fn mask_protocol_header(
+        &mut self,
+        name: &str,
+        value: &str,
+        output: &mut String,
+    ) -> Result<bool> {
+        let is_header_name =
+            |item: &str| is_plain_name(item.trim()) && !item.contains(char::is_uppercase);
+        let grammar = match name {
+            "origin" | "access-control-allow-origin" | "x-forwarded-host" => {
+                return self.write_origins(value, output).map(|()| true);
+            }
+            "x-request-id" if is_request_id(value) => return self.mask_text(value, true, output),
+            "access-control-request-headers" if value.split(',').all(is_header_name) => {
+                return self.mask_text(value, true, output);
+            }
+            "accept" | "accept-patch" => Grammar::MediaTypes,
+            "accept-language" | "content-language" => Grammar::Languages,
+            "user-agent" | "server" | "x-powered-by" => Grammar::Products,
+            _ => Grammar::Words,
+        };
+        self.mask_protocol_text(grammar, value, output)
+    }
+
+    pub(crate) fn mask_protocol_text(
+        &mut self,
+        grammar: Grammar,
+        text: &str,
+        output: &mut String,
+    ) -> Result<bool> {
+        if self
+            .caches
+            .as_ref()
+            .is_some_and(|all| all.clean_headers[grammar as usize].contains(text))
+        {
+            return Ok(false);
+        }
+        if has_escapes(text, true) || text.contains("&#") || text.contains("\\u") {
+            return self.mask_text(text, false, output);
+        }
+        let mut sensitive_spans = find_sensitive_spans(text).peekable();
+        let spans = split_spans(text).filter(|span| {
+            sensitive_spans.next_if_eq(span).is_some() || !grammar.allows_span(text, span)
+        });
+        let is_replaced = self.mask_spans(text, spans, output)?;
+        if let (Some(caches), false) = (&mut self.caches, is_replaced) {
+            caches.clean_headers[grammar as usize].insert(text);
+        }
+        Ok(is_replaced)
+    }
+
+    /// Appends a list of `[SCHEME://]HOST[:PORT]`.
+    fn write_origins(&mut self, text: &str, output: &mut String) -> Result<()> {
+        for item in text.split_inclusive([',', ' ']) {
+            let (scheme, rest) = item.split_at(item.find("://").map_or(0, |index| index + 3));
+            let is_member = |symbol: char| symbol.is_alphanumeric() || ".-_:[]@".contains(symbol);
+            let length = rest.find(|symbol| !is_member(symbol)).unwrap_or(rest.len());
+            // A bare word, such as `null`, is more likely a value than a host.
+            let is_host = !scheme.is_empty() || rest[..length].contains(['.', ':']);
+            let (host, rest) = rest.split_at(if is_host { length } else { 0 });
+            self.write_protocol_words(scheme, output)?;
+            self.write_authority(host, output)?;
+            self.write_protocol_words(rest, output)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_protocol_words(&mut self, text: &str, output: &mut String) -> Result<()> {
+        if !self.mask_protocol_text(Grammar::Words, text, output)? {
+            output.push_str(text);
+        }
+        Ok(())
+    }
+}
+
+/// Whether `value` is like a generated ID or a test's label. Reports are joined with logs by it.
+fn is_request_id(value: &str) -> bool {
+    let is_member = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:/+=|#".contains(&byte);
+    is_uuid(value)
+        || (value.bytes().all(is_member) && value.contains(|it: char| it.is_ascii_digit()))
+}
+
+impl Grammar {
+    pub const COUNT: usize = 4;
+
+    fn allows_span(self, text: &str, (range, kind): &(Range<usize>, SpanKind)) -> bool {
+        let word = &text[range.clone()];
+        match kind {
+            SpanKind::Integer | SpanKind::Decimal | SpanKind::DateTime | SpanKind::Uuid => true,
+            SpanKind::Ipv4 => self == Self::Products && text[..range.start].ends_with('/'),
+            SpanKind::Word if word.is_ascii() => {
+                let max_length = if self == Self::Languages { 3 } else { 2 };
+                let is_known = |letters: &str| {
+                    letters.len() <= max_length
+                        || PROTOCOL.contains(letters)
+                        || NEUTRAL.contains(letters)
+                };
+                (is_hex_word(word) && word.len() >= 8)
+                    || word.split(|symbol: char| symbol.is_ascii_digit()).all(is_known)
+                    || self.is_in_name(text, range)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the word at `range` is in the name of a product or of a media type.
+    fn is_in_name(self, text: &str, range: &Range<usize>) -> bool {
+        const MAX_NAME_LENGTH: usize = 128;
+        let count_name_bytes = |bytes: &mut dyn Iterator<Item = u8>| {
+            let is_member = |byte: &u8| byte.is_ascii_alphanumeric() || b".+-_".contains(byte);
+            bytes.take(MAX_NAME_LENGTH).take_while(is_member).count()
+        };
+        let (before, after) = (&text[..range.start], &text[range.end..]);
+        match self {
+            Self::Products => {
+                let rest = &after.as_bytes()[count_name_bytes(&mut after.bytes())..];
+                matches!(rest, [b'/', b'0'..=b'9', ..] | [b'/', b'v', b'0'..=b'9', ..])
+            }
+            Self::MediaTypes => {
+                let start = before.len() - count_name_bytes(&mut before.bytes().rev());
+                let main_type = before[..start].strip_suffix('/').unwrap_or_default();
+                MEDIA_TYPES.iter().any(|name| {
+                    main_type.ends_with(name)
+                        || (*name == &text[range.clone()] && after.starts_with('/'))
+                })
+            }
+            Self::Words | Self::Languages => false,
+        }
+    }
+}

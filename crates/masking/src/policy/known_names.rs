@@ -1,0 +1,46 @@
+//! The keys and hosts that a policy names, which are therefore not data.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashSet;
+
+/// What the whole policy names. It is the same for every section, so that a key has one spelling
+/// in a request, a response and a column.
+#[derive(Debug, Default)]
+pub struct KnownNames {
+    /// The keys of every selector, and every `known_keys`.
+    pub keys: FxHashSet<String>,
+    /// The routes' hosts and `known_hosts`, in lower case and without ports.
+    pub hosts: BTreeSet<String>,
+    /// The words of the routes' literal segments, in lower case.
+    pub path_words: BTreeSet<String>,
+    /// Whether the policy has `known_hosts`, so that other domains are tokenized.
+    pub has_host_list: bool,
+}
+
+impl KnownNames {
+    /// Records `HOST[:PORT]`.
+    pub fn add_host(&mut self, authority: &str) {
+        let host = authority.rsplit_once(':').map_or(authority, |(host, _)| host);
+        self.hosts.insert(host.to_ascii_lowercase());
+    }
+
+    pub fn has_path_word(&self, word: &str) -> bool {
+        self.path_words.contains(word)
+    }
+
+    /// Returns where the longest known domain that ends `host` starts: 0 if `*.DOMAIN` matches.
+    pub fn find_known_domain(&self, host: &str) -> Option<usize> {
+        if self.hosts.is_empty() {
+            return None;
+        }
+        // A DNS name has at most 127 labels.
+        let host = host.to_ascii_lowercase();
+        let starts = || host.rmatch_indices('.').take(127).map(|(index, _)| index + 1).chain([0]);
+        let mut wildcards = self.hosts.iter().map_while(|known| known.strip_prefix('*'));
+        match wildcards.any(|suffix| host.ends_with(suffix)) {
+            true => Some(0),
+            false => starts().filter(|&start| self.hosts.contains(&host[start..])).last(),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Personal data in keys, names, hosts, protocol headers and booleans.
+
+use shadowtee_masking::{ColumnType, Direction};
+
+use crate::{
+    assert_body, build_exchange, create_masker, expand_template, mask_body, mask_request, tokenize,
+};
+
+const JSON: &str = "application/json";
+const FORM: &str = "application/x-www-form-urlencoded";
+
+#[track_caller]
+fn assert_header(policy: &str, name: &str, template: &str) {
+    let (value, expected) = expand_template(template);
+    let masked = mask_request(policy, "GET /", &[(name, &value)], b"").unwrap();
+    assert_eq!(str::from_utf8(masked.headers.get(name).unwrap()).unwrap(), expected);
+}
+
+#[track_caller]
+fn assert_host(policy: &str, template: &str) {
+    let (authority, expected) = expand_template(template);
+    let mut exchange = build_exchange("GET /", &[], b"");
+    exchange.request.authority = authority;
+    let masked = create_masker(policy).mask_exchange(Direction::Inbound, &exchange).unwrap();
+    assert_eq!(masked.request.authority, expected);
+}
+
+#[test]
+fn a_name_that_is_not_a_plain_identifier_is_tokenized_wherever_it_is() {
+    let names = "ann.fairweather 佐藤花子 Ольга Müller 192.0.2.7 Fairweather_scan.pdf user:margaret \
+        uploads/margaret margaret.shop.test ann.lee.id fairweather.json qT7vXbN2wKpLzR9mYcD4 k3x9q2m7v5b8 dKwPzXmQvBnRtYlG 💊💊";
+    for name in names.split_whitespace() {
+        assert_body("", JSON, &format!(r#"{{"a":{{"«{name}»":null}}}}"#));
+        assert_header("", "cookie", &format!("a=; «{name}»="));
+        assert_header("", "baggage", &format!("«{name}»="));
+        assert_body("", FORM, &format!("a[«{name}»]=&«{name}»="));
+    }
+    assert_body("", "text/xml", "<«ann.fairweather» «ann.lee»=''></«ann.fairweather»>");
+    assert_header("", "set-cookie", "a=; «ann.fairweather»=");
+}
+
+#[test]
+fn the_names_that_programs_use_stay() {
+    let names = "Body __typename @odata.context $filter hydra:member connect.sid session.sig \
+        .AspNetCore.Session ASP.NET_SessionId __Host-next-auth.csrf-token ctl00$Main$txtName i18n \
+        thumb_1024 x5t oauth2ClientId isHTTPSOnlyURL getByIdOrKey sha256WithRSAEncryption en-GB \
+        items.0.id unitPriceWithTax IPv4Address utm_source";
+    for name in names.split_whitespace() {
+        assert_body("", JSON, &format!(r#"{{"{name}":null}}"#));
+    }
+    assert_body("shared.tokenize = ['body.価格']", JSON, r#"{"a":{"価格":null}}"#);
+}
+
+#[test]
+fn with_a_list_of_known_keys_other_keys_are_tokenized() {
+    let policy = r#"
+        inbound."POST /" = { keep = ["request.gizmo"], known_keys = ["sprocket"] }
+        table.carts = { known_keys = ["flange"] }
+    "#;
+    let template = r#"{"gizmo":1,"sprocket":{"«margaret»":null,"flange":null,"17":null},"error_message":null}"#;
+    assert_body(policy, JSON, template);
+    assert_body(policy, FORM, "sprocket[0].gizmo=&«margaret»=&«sprocket.lee»=");
+    let headers = [("cookie", "fairweather=; sessionid="), ("x-gadget", "")];
+    let masked = mask_request(policy, "POST /", &headers, b"").unwrap().headers;
+    let expected = format!("{}=; sessionid=", tokenize("fairweather"));
+    assert_eq!(
+        [masked.get("cookie"), masked.get("x-gadget")],
+        [Some(expected.as_bytes()), Some(b"")]
+    );
+
+    let (value, expected) = expand_template(template.replace(":1,", ":null,").as_str());
+    for (table, expected) in [("carts", &expected), ("other", &value)] {
+        let mut masker =
+            create_masker(policy).create_column_masker("public", table, "c", ColumnType::Json);
+        let mut output = String::new();
+        masker.mask_value(&value, &mut output).unwrap();
+        assert_eq!(output, *expected);
+    }
+    let fingerprints =
+        [policy, &policy.replace("sprocket", "cog")].map(|it| create_masker(it).fingerprint());
+    assert_ne!(fingerprints[0], fingerprints[1]);
+}
+
+#[test]
+fn a_subdomain_that_can_name_a_customer_is_tokenized() {
+    for template in [
+        "«ann»-«fairweather».shop.test:8443",
+        "api.«Margaret».eu-west-1.shop.co.uk",
+        "t-«90210447».shop.test.",
+        "orders-api2.staging.svc.cluster.local",
+        "gullane.test",
+        "checkout-svc:80",
+        "192.0.2.7:80",
+        "[2001:db8::1]:80",
+    ] {
+        assert_host("", template);
+    }
+    assert_host("[inbound.'GET zeus.shop.test/']", "zeus.shop.test");
+    assert_host("[inbound.'GET *.zeus.shop.test/']", "«ann».zeus.shop.test");
+    let policy = "known_hosts = ['zeus.shop.test', '*.cdn.test']";
+    for template in
+        ["ZEUS.shop.test:80", "«ann».zeus.shop.test", "ann.cdn.test", "www.«fairweather».test"]
+    {
+        assert_host(policy, template);
+    }
+    assert_header("", "location", "https://«ann».shop.test/");
+    assert_header("", "set-cookie", "a=; Domain=.«ann».shop.test");
+    assert_header("", "origin", "https://«ann».shop.test:8443");
+    assert_header("", "x-forwarded-host", "«ann».shop.test, www.shop.test");
+}
+
+#[test]
+fn a_protocol_header_keeps_only_its_vocabulary() {
+    for (name, template) in [
+        ("user-agent", "Gullane/3.2 («Margaret»'s iPhone; «192.0.2.7»; «ann@example.test»)"),
+        (
+            "user-agent",
+            "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/120.0.0.0 Safari/537.36",
+        ),
+        ("user-agent", "Mozilla/5.0 (iPhone; CPU iPhone OS 19_2 like Mac OS X) Mobile/15E148"),
+        ("accept", "text/html,application/vnd.gullane.v2+json;q=0.9;for=«Margaret»,*/*"),
+        ("accept-language", "en-GB,fil;q=0.8,zh-Hant,x-«margaret»"),
+        ("cache-control", "private, max-age=31536000, stale-while-revalidate=5, owner=«Margaret»"),
+        ("www-authenticate", r#"Bearer realm="«Margaret» «Fairweather»", error="invalid_token""#),
+        ("via", "1.1 «margarets»-«laptop», 1.1 varnish"),
+        ("date", "Thu, 07 Jan 2027 08:05:09 GMT"),
+        ("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"),
+        ("access-control-request-headers", "x-gizmo,content-type"),
+        ("prefer", "«who»=«Ann»%20«Lee»"),
+        ("x-request-id", "warmup-12"),
+        ("x-request-id", "«ann».«fairweather»"),
+        ("set-cookie", "a=; SameSite=«Margaret»; Priority=High"),
+    ] {
+        assert_header("", name, template);
+    }
+    assert_header("shared.keep = ['header.user-agent']", "user-agent", "Margaret's iPhone");
+}
+
+#[test]
+fn a_boolean_with_a_special_category_name_is_redacted_unless_a_rule_names_it() {
+    let body =
+        r#"{"isPregnant":true,"medical":{"takes_pills":[true]},"hiv_positive":"true","paid":true}"#;
+    let expected = r#"{"isPregnant":false,"medical":{"takes_pills":[false]},"hiv_positive":"false","paid":true}"#;
+    for policy in ["", "shared.keep = ['body.*']", "shared.tokenize = ['body.isPregnant']"] {
+        assert_eq!(mask_body(policy, JSON, body), expected);
+    }
+    assert_eq!(mask_body("", FORM, "smoker=true&paid=true"), "smoker=false&paid=true");
+    assert_body("shared.keep = ['body.is_halal']", JSON, r#"{"is_halal":true}"#);
+    for (column, expected) in [("is_pregnant", "f"), ("is_paid", "t")] {
+        let mut masker =
+            create_masker("").create_column_masker("public", "t", column, ColumnType::Boolean);
+        let mut output = String::new();
+        masker.mask_value("t", &mut output).unwrap();
+        assert_eq!((&*output, masker.is_identity()), (expected, expected == "t"));
+    }
+}

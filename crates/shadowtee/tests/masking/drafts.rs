@@ -1,0 +1,149 @@
+//! A draft keeps nothing personal, renames nothing of the service's, and passes its own check.
+
+use serde_json::{Value, json};
+
+use crate::policy::find_action;
+use crate::{MASK_JSON, Workspace};
+
+fn build_entry(url: &str, body: &Value) -> Value {
+    let post_data = json!({"mimeType": "application/json", "text": body.to_string()});
+    json!({"request": {"method": "POST", "url": url, "postData": post_data}})
+}
+
+impl Workspace {
+    fn write_har(&self, entries: impl IntoIterator<Item = Value>) {
+        self.write_file("a.har", json!({"log": {"entries": Vec::from_iter(entries)}}).to_string());
+    }
+
+    /// Drafts `policy.toml` from `sources`, and asserts that it passes the check against them.
+    #[track_caller]
+    fn draft_policy(&self, sources: &str) -> String {
+        let policy = self.run_command(&format!("policy suggest {sources}"), 0);
+        self.write_file("policy.toml", &policy);
+        self.run_command(&format!("policy check --policy policy.toml {sources}"), 0);
+        policy
+    }
+
+    /// Masks `body` by the draft's shared rules and those of `route`.
+    fn mask_by_draft(&self, route: &str, body: &Value) -> String {
+        self.write_file("stdin", body.to_string());
+        let arguments = MASK_JSON.split(' ').chain(["--policy", "policy.toml", "--route", route]);
+        self.run_arguments(arguments, 0)
+    }
+}
+
+#[test]
+fn a_draft_keeps_no_personal_field_and_the_check_refuses_each() {
+    let build_body = |index: usize| {
+        let value = ["first", "second"][index % 2];
+        json!({
+            "hiv_status": value, "lupus_stage": value, "ownerTaxId": 7000 + index, "status": value,
+            "born_at": "1980-01-01T00:00:00Z", "address": {"type": value, "line1": value},
+            "access_token": value, "note": "ring the bell twice", "latitude": 51.5073,
+        })
+    };
+    let workspace = Workspace::create();
+    workspace
+        .write_har((0..40).map(|index| build_entry("https://shop.test/a", &build_body(index))));
+    let policy = workspace.draft_policy("--har a.har");
+    assert_eq!(find_action(&policy, "request.status"), Some("keep"));
+    assert_eq!(find_action(&policy, "request.lupus_stage"), Some("tokenize"));
+    assert!(workspace.mask_by_draft("POST /a", &build_body(0)).contains(r#""latitude":51.51,"#));
+    for field in
+        "hiv_status ownerTaxId born_at address.type address.line1 access_token note".split(' ')
+    {
+        let selector = format!("request.{field}");
+        assert_eq!(find_action(&policy, &selector), Some("tokenize"), "{field}");
+        for (list_name, status) in [("keep", 1), ("keep_sensitive", 0)] {
+            workspace
+                .write_file("kept.toml", format!("inbound.'POST /a'.{list_name} = ['{selector}']"));
+            let output =
+                workspace.run_command("policy check --policy kept.toml --har a.har", status);
+            assert_eq!(output.contains("error (kept_sensitive_data)"), status == 1, "{output}");
+        }
+    }
+}
+
+#[test]
+fn a_draft_gives_a_preset_only_to_its_provider() {
+    let body = json!({"customer": "Ann Lee", "reason": "chemotherapy"});
+    let mut through_recorder = build_entry("http://127.0.0.1:81/v1/customers/cus_1", &json!({}));
+    through_recorder["request"]["headers"] = json!([{"name": "User-Agent", "value": "Stripe/v1"}]);
+    let workspace = Workspace::create();
+    workspace
+        .write_har([build_entry("http://127.0.0.1:82/v1/customers/101", &body), through_recorder]);
+    let policy = workspace.draft_policy("--outbound-har a.har");
+    assert!(policy.contains(r#"preset_hosts.stripe = ["127.0.0.1:81"]"#), "{policy}");
+    let masked = workspace.mask_by_draft("POST 127.0.0.1:82/v1/customers/101", &body);
+    assert!(!masked.contains("Ann") && !masked.contains("chemotherapy"), "{masked}");
+}
+
+#[test]
+fn a_draft_knows_the_services_keys_paths_and_hosts_but_not_its_customers() {
+    let names =
+        ["Basil Price", "Ann Cart", "Margaret Lee", "Quentin Ode", "Ottoline Roe", "Zed Fox"];
+    let entries = (0..30).map(|index| {
+        let name = names[index % names.len()];
+        let friend = format!("friend{}", char::from(b'a' + index as u8 % 26));
+        let tenant = name.split(' ').next().unwrap().to_lowercase();
+        let body =
+            json!({"full_name": name, "price": 5, "basil": 1, "gizmo": null, "likes": {friend: 1}});
+        build_entry(&format!("https://{tenant}.gullane.test/cart/basil"), &body)
+    });
+    let workspace = Workspace::create();
+    workspace.write_har(entries);
+    let policy = workspace.draft_policy("--har a.har");
+    assert!(policy.contains(r#"[inbound."POST /cart/basil"]"#), "{policy}");
+    assert!(policy.contains(r#"known_hosts = ["gullane.test"]"#), "{policy}");
+    assert!(!policy.contains("friendz") && !policy.contains("margaret"), "{policy}");
+    let body = json!({"price": 5, "basil": null, "gizmo": null, "fairweather": null});
+    let masked = workspace.mask_by_draft("POST /cart/basil", &body);
+    let kept_keys = ["price", "basil", "gizmo", "fairweather"].map(|key| masked.contains(key));
+    assert_eq!(kept_keys, [true, true, true, false], "{masked}");
+}
+
+#[test]
+fn a_draft_renames_no_declared_property() {
+    let names = ["order_id", "thumb_1024", "threeds2.outcome", "Full Name", "価格", "20240101x"];
+    let properties: Value = names.iter().map(|&name| (name, json!({"type": "string"}))).collect();
+    let details = json!({"properties": properties, "additionalProperties": {"type": "string"}});
+    let schema = json!({"properties": {"details": details}});
+    let operation = json!({
+        "parameters": [{"name": "threeds2.outcome", "in": "query"}],
+        "requestBody": {"content": {"application/json": {"schema": schema}}},
+    });
+    let workspace = Workspace::create();
+    let paths = json!({"/a/{base}...{head}": {"post": operation}});
+    workspace.write_file("api.json", json!({"paths": paths}).to_string());
+    workspace.draft_policy("--openapi api.json");
+    let details: Value =
+        names.iter().chain(&["fairweather"]).map(|&name| (name, Value::Null)).collect();
+    let masked = workspace.mask_by_draft("POST /a/1...2", &json!({"details": details}));
+    assert!(
+        names.iter().all(|name| masked.contains(name)) && !masked.contains("fairweather"),
+        "{masked}"
+    );
+}
+
+#[test]
+fn a_draft_reads_the_archives_that_exporters_write_and_passes_their_check() {
+    let entries = r#"[
+        {"request": {"method": "POST", "url": "https://shop.test/log", "headers": null, "postData":
+            {"mimeType": "multipart/form-data", "params": [{"name": "cart", "value": {"id": 7}}, {"name": "page", "value": 2}]}},
+         "response": null},
+        {"request": {"method": "GET", "url": "https://shop.test/logo", "headers": [{"name": "x-note", "value": "cut \ud83d"}]},
+         "response": {"content": {"mimeType": "image/png", "encoding": "base64", "text": "iVBORw0KGgo="}}},
+        {"request": {"method": "PUT", "url": "https://shop.test/cart", "postData": {"mimeType": "application/json", "text": "{\"quantity\":1}"}},
+         "response": {"content": {"mimeType": "text/plain; charset=utf-16", "text": "odd"}}},
+        {"request": {"method": "PUT", "url": "https://shop.test/cart", "postData": {"mimeType": "application/json", "text": "{\"quantity\""}}}
+    ]"#;
+    let workspace = Workspace::create();
+    workspace.write_file("a.har", format!(r#"{{"log": {{"entries": {entries}}}}}"#));
+    let policy = workspace.draft_policy("--har a.har");
+    for selector in ["request.cart.id", "request.page", "request.quantity"] {
+        assert_eq!(find_action(&policy, selector), Some("keep"), "{policy}");
+    }
+    assert_eq!(policy.matches("cannot be decoded").count(), 1, "{policy}");
+    workspace.write_file("policy.toml", "inbound.'* /{*rest}' = {}");
+    workspace.run_command("policy check --policy policy.toml --har a.har", 1);
+}

@@ -1,0 +1,65 @@
+# Personal data outside values, and what a draft may keep
+
+## Problem
+
+Masking failed closed for values and open for everything else. Planted values reached `capture export` in JSON keys
+(`john.ravenscroft`, a name in kanji, an IP address, a file name, a random token), parameter and cookie names, subdomains,
+the headers of the `http` preset, booleans such as `is_pregnant`, emoji, and a kept cookie that was compressed.
+
+`policy suggest` had the same fault: it kept a field unless a denylist knew its name. So it kept `hiv_status` (ends in
+`status`), `race` (few distinct values), `customer_tax_id` (ends in `id`) and `born_at` (ends in `at`).
+
+## Keys
+
+| Option | Result |
+|---|---|
+| Add more patterns of data-like keys | Rejected: each of the five examples needed its own pattern |
+| Keep only `[A-Za-z_][A-Za-z0-9_-]*` | Rejected by reasoning: it renames `connect.sid`, `session.sig` and `.AspNetCore.Session`, so no login works |
+| Keep a plain identifier, and a qualified name whose last word is a common one | Chosen, for a policy without a list |
+| `known_keys` per section, each with its own names | Rejected by reasoning: a key would be a token in the request and clear in the response that echoes it |
+| `known_keys` per section, with one set of names for the whole file | Chosen. A section that the user adds later is not strict by accident, as it would be with one global switch |
+
+With a list, a key of only common words is kept too. A sample never shows a provider's rare error answer, and its
+`error` and `message` are not data. The cost is that a customer called Price leaks as a map key.
+
+The comparison already tried the token of a side's key. That misses `user:TOKEN`, which a service builds from a literal
+and masked data while production's key has two tokens, so it now tries each subset of up to five words.
+
+## Hosts
+
+A registered domain is kept without `known_hosts`: tokenizing it fails the `ALLOWED_HOSTS` check of every existing
+deployment. Unknown words of a subdomain get their ordinary tokens, so a tenant's host still joins with its row.
+
+For recorded calls, the first idea was to mask the candidate's host before each comparison of origins. That has six call
+sites in three crates. Instead the worker gives a recording its declared host back when it decodes it. The host is in
+the run's configuration, so nothing is revealed.
+
+## Protocol headers
+
+Tokenizing them whole breaks content negotiation and version checks. They keep a vocabulary and a grammar instead.
+`X-Request-Id` stays if it has a digit, because reports are joined with logs by it.
+
+## Booleans
+
+A keyed permutation of two values hides nothing, so the choice is between keeping and redacting. Redacting every unlisted
+boolean sends both sides down the wrong branch of most requests. So this is the one denylist left.
+
+## Drafts
+
+A name must consist of neutral words, and its values must fit it. The rule about 2 to 12 distinct values is removed, not
+refined: an `owner` with two values is two people. The lists are model-written. Names above the field still use a
+denylist, since requiring a known table or parent name would tokenize the `status` of most tables.
+
+Which actions satisfy a constraint is measured, not guessed: the draft is masked and evaluated in PostgreSQL, and changed
+for up to six rounds. An exclusion constraint is the exception. A sample without a conflict proves nothing, because
+tokens keep no order, so any masked column under an operator other than `=` is an error.
+
+## Presets and fingerprints
+
+The fingerprint covers the presets' rules, so editing them would have made saved ranges unreplayable. Leaving the
+fingerprint alone would have compared old captures by new rules. The first release's files are therefore frozen, and
+the text that `apply` stores ends with a marker of the version. A test pins the fingerprint that the first release's code
+computes. The new rules come from Stripe's OpenAPI description 2026-09-30 and Twilio's `api_v2010` and `verify_v2`.
+
+Compiling a preset took cubic time in its number of `**` rules, and `suggest` compiled it once per route. States that differ
+only in the rules that end there now share their transitions, and `suggest` compiles one policy.
