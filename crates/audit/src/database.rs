@@ -29,7 +29,7 @@ impl DatabaseSample {
     /// Reads the schema, and up to `row_count` rows of each table.
     pub async fn read(config: &DatabaseConfig, row_count: usize) -> Result<Self, AuditError> {
         let source = Source::new(config)?;
-        let client = source.connect().await?;
+        let client = source.connect_for_rows().await?;
         let mut tables = Vec::new();
         for table in
             read_schema(config).await?.tables.into_iter().filter(|table| !table.is_partition())
@@ -37,14 +37,14 @@ impl DatabaseSample {
             // `format` uses the type's output function, as `COPY` does. A cast to text does not.
             let select_column = |column: &Column| {
                 format!(
-                    "CASE WHEN num_nulls({0}) = 0 THEN format('%s', {0}) END",
+                    "CASE WHEN pg_catalog.num_nulls({0}) = 0 THEN pg_catalog.format('%s', {0}) END",
                     quote_identifier(&column.name)
                 )
             };
             let columns: Vec<_> = table.columns.iter().map(select_column).collect();
             let query = format!(
                 "SELECT {} FROM (SELECT * FROM {} LIMIT {row_count}) AS sampled_row \
-                 WHERE pg_column_size(sampled_row.*) <= {MAX_ROW_BYTES}",
+                 WHERE pg_catalog.pg_column_size(sampled_row.*) <= {MAX_ROW_BYTES}",
                 columns.join(", "),
                 table.name.quote(),
             );

@@ -24,6 +24,9 @@ pub struct DatabaseConfig {
     /// Each `HOST:PORT` at which the service reaches its database in production. In the sandbox
     /// they lead to the overlay.
     pub addresses: Vec<String>,
+    /// Each `HOST:PORT` of a read replica. In the sandbox they lead to a hot standby of the overlay.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub replica_addresses: Vec<String>,
     /// The directory of PostgreSQL's programs. Default: an installed release with production's
     /// major version, or else the next newer one.
     pub bin_directory: Option<PathBuf>,
@@ -43,6 +46,7 @@ impl Default for DatabaseConfig {
         Self {
             source_url: None,
             addresses: Vec::new(),
+            replica_addresses: Vec::new(),
             bin_directory: None,
             overlay_backend: None,
             overlay_quota: ByteSize::gib(20),
@@ -143,6 +147,14 @@ impl DatabaseConfig {
         for address in &self.addresses {
             let is_valid = Endpoint::parse(address, None).is_some();
             InvalidValue::check(is_valid, "database.addresses", address, "it must be HOST:PORT")?;
+        }
+        for address in &self.replica_addresses {
+            InvalidValue::check(
+                Endpoint::parse(address, None).is_some() && !self.addresses.contains(address),
+                "database.replica_addresses",
+                address,
+                "it must be a HOST:PORT that is not in database.addresses",
+            )?;
         }
         for name in self.settings.keys() {
             InvalidValue::check(

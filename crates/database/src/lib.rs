@@ -17,6 +17,8 @@ pub mod replication;
 mod server;
 mod server_log;
 mod shadow;
+mod spool;
+mod standby;
 mod store;
 mod writer;
 
@@ -25,7 +27,7 @@ pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
 pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{
-    ADMIN_ROLE, Connector, Server, ServerSpec, TEXT_FORMAT_OPTIONS, get_file_owner,
+    ADMIN_OPTIONS, ADMIN_ROLE, Connector, Server, ServerSpec, TEXT_FORMAT_OPTIONS, get_file_owner,
     initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
@@ -37,7 +39,7 @@ pub use crate::store::{
 };
 pub use crate::writer::{RowWriter, SourceWriter, StatementError, TriggerName, list_triggers};
 
-/// Puts every schema on the search path of a session in a sandbox.
+/// Puts every schema on the search path of a session, and returns the path.
 pub const SEARCH_PATH_STATEMENT: &str = include_str!("search_path.sql");
 
 /// Returns `name` as an SQL identifier.

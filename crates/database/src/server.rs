@@ -21,6 +21,8 @@ use tokio_postgres::{Client, NoTls};
 use crate::error::{DatabaseError, Result, SqlContext};
 use crate::replication::ReplicationConnection;
 use crate::server_log::{LINE_PREFIX, ServerLog};
+use crate::spool::SpooledSocket;
+use crate::standby::{PRIMARY_SOCKET_PATH, add_standby_settings};
 use crate::{ConnectionCount, Programs};
 
 /// The cluster's bootstrap superuser. It can connect only through the unix socket, which the
@@ -33,7 +35,8 @@ pub const TEXT_FORMAT_OPTIONS: &str = "-c DateStyle=ISO,YMD -c IntervalStyle=pos
     -c TimeZone=UTC -c bytea_output=hex -c extra_float_digits=3 -c lc_monetary=C \
     -c xmloption=content -c standard_conforming_strings=on -c search_path=pg_catalog \
     -c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0";
-const ADMIN_OPTIONS: &str = "-c default_transaction_read_only=off -c synchronous_commit=on \
+/// Connection options that override what a database sets for the superuser's sessions.
+pub const ADMIN_OPTIONS: &str = "-c default_transaction_read_only=off -c synchronous_commit=on \
     -c role=none \
     -c default_transaction_isolation=read\\ committed";
 
@@ -122,6 +125,15 @@ pub struct Server {
 impl Server {
     /// Starts a server and waits until it accepts connections.
     pub async fn start(sandbox: &Sandbox, spec: ServerSpec<'_>) -> Result<Self> {
+        Self::start_as(sandbox, spec, None).await
+    }
+
+    /// With `primary`, the server is its hot standby, and shares its log.
+    pub(crate) async fn start_as(
+        sandbox: &Sandbox,
+        mut spec: ServerSpec<'_>,
+        primary: Option<&Self>,
+    ) -> Result<Self> {
         if !spec.socket_directory.exists() {
             get_file_owner().create_directory(spec.socket_directory)?;
         }
@@ -131,13 +143,27 @@ impl Server {
         let _ = std::fs::remove_file(spec.data_directory.join("postmaster.pid"));
         let _ = std::fs::remove_file(connector.get_socket_path().with_added_extension("lock"));
 
-        let mut process = sandbox.spawn_process(describe_server(sandbox, &spec, port)?).await?;
+        if let Some(primary) = primary {
+            add_standby_settings(
+                &mut spec.settings,
+                primary.connector.port,
+                spec.programs.major_version,
+            );
+            let signal_path = spec.data_directory.join("standby.signal");
+            // The server opens it only to flush it, and ignores a failure.
+            File::create(&signal_path).describe_path("create", &signal_path)?;
+        }
+        let mut process_spec = describe_server(sandbox, &spec, port)?;
+        process_spec.data_directories.extend(primary.map(|primary| {
+            bind_directory(&primary.connector.socket_directory, PRIMARY_SOCKET_PATH)
+        }));
+        let mut process = sandbox.spawn_process(process_spec).await?;
         if let Some(MountSource::Fuse(fuse_server)) = spec.relations.map(Overlay::get_mount_source)
             && let Some(device) = process.take_fuse_device()
         {
             fuse_server.serve(device).describe_path("serve the overlay of", spec.data_directory)?;
         }
-        let log = ServerLog::default();
+        let log = primary.map(|primary| primary.log.clone()).unwrap_or_default();
         let log_reader = Some(tokio::spawn(log.clone().collect_output(process.take_stderr())));
         let mut server = Self { process, connector: connector.clone(), log, log_reader };
         tokio::select! {
@@ -192,8 +218,9 @@ impl Server {
 }
 
 fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Result<ProcessSpec> {
-    let hba_rules =
-        format!("local all all trust\nhost all {ADMIN_ROLE} all reject\nhost all all all trust\n");
+    let hba_rules = format!(
+        "local all,replication all trust\nhost all {ADMIN_ROLE} all reject\nhost all all all trust\n"
+    );
     let mut files = vec![GeneratedFile::new(HBA_PATH, hba_rules)];
     let mut settings = spec.settings.clone();
     let mut set = |name: &str, value: &str| settings.insert(name.into(), value.into());
@@ -314,7 +341,9 @@ impl Connector {
         &self,
         database: &str,
     ) -> Result<ReplicationConnection> {
-        let stream = Box::new(self.connect_socket().await?);
+        let file = tempfile::tempfile_in(&self.socket_directory);
+        let file = file.describe_path("create a file in", &self.socket_directory)?;
+        let stream = Box::new(SpooledSocket::new(self.connect_socket().await?, file));
         ReplicationConnection::connect(stream, ADMIN_ROLE, None, database).await
     }
 

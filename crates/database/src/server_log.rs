@@ -16,6 +16,7 @@ const CODE_SEPARATOR: &str = "| ";
 pub(crate) const BARRIER_MESSAGE: &str = "shadowtee barrier ";
 /// Lack of descriptors, disk or memory; an I/O error; a corrupt table or index.
 const HOST_FAILURE_CODES: [&str; 6] = ["53000", "53100", "53200", "58030", "XX001", "XX002"];
+const CORRUPTION_CLASS: &str = "XX";
 const MAX_LINE_BYTES: u64 = 1024;
 const MAX_LINE_COUNT: usize = 12;
 const MAX_CLIENT_COUNT: usize = 256;
@@ -43,6 +44,7 @@ struct State {
     last_lines: VecDeque<String>,
     connection_counts: BTreeMap<(String, String), u64>,
     first_host_failure: Option<String>,
+    has_corruption: bool,
 }
 
 impl ServerLog {
@@ -73,6 +75,7 @@ impl ServerLog {
         if HOST_FAILURE_CODES.contains(&code) || code.starts_with("58") && line.contains("\"base/")
         {
             state.first_host_failure.get_or_insert_with(|| line.into());
+            state.has_corruption |= code.starts_with(CORRUPTION_CLASS);
         }
         if let Some((role, database)) = parse_connection(line) {
             if role != ADMIN_ROLE && state.connection_counts.len() < MAX_CLIENT_COUNT {
@@ -96,6 +99,11 @@ impl ServerLog {
 
     pub(crate) fn find_storage_failure(&self) -> Option<String> {
         self.state.lock().first_host_failure.clone()
+    }
+
+    /// Whether the server has read a corrupt table or index.
+    pub(crate) fn has_corruption(&self) -> bool {
+        self.state.lock().has_corruption
     }
 
     pub(crate) fn get_last_lines(&self) -> String {

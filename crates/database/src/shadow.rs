@@ -13,6 +13,7 @@ use shadowtee_sandbox::Sandbox;
 
 use crate::error::{DatabaseError, Result};
 use crate::server::RELATIONS_DIRECTORY;
+use crate::standby::{Standby, add_primary_settings};
 use crate::*;
 
 const DATA_DIRECTORY: &str = "data";
@@ -50,6 +51,7 @@ const REQUIRED_SETTINGS: [(&str, &str); 4] = [
 pub struct DatabaseImage(Arc<ImageState>);
 
 struct ImageState {
+    snapshot: Snapshot,
     programs: Programs,
     database_name: String,
     settings: BTreeMap<String, String>,
@@ -58,7 +60,7 @@ struct ImageState {
     data_directory: PathBuf,
     relations: Arc<dyn Image>,
     /// Present if the image is a frozen shadow database.
-    _storage: Option<OwnedDirectory>,
+    storage: Option<OwnedDirectory>,
     migration_effects: Vec<MigrationEffect>,
 }
 
@@ -72,7 +74,8 @@ impl DatabaseImage {
     ) -> Result<Self> {
         let description = snapshot.manifest().description.clone();
         let data_directory = snapshot.get_data_directory();
-        let (config, work_directory) = (config.clone(), work_directory.to_owned());
+        let (snapshot, config, work_directory) =
+            (snapshot.clone(), config.clone(), work_directory.to_owned());
         run_blocking(move || {
             let major_versions = description.major_version..=description.major_version;
             let programs = find_programs(config.bin_directory.as_deref(), Some(major_versions))?;
@@ -90,13 +93,14 @@ impl DatabaseImage {
                 .map(|(name, value)| (name.to_ascii_lowercase(), value))
                 .collect();
             Ok(Self(Arc::new(ImageState {
+                snapshot,
                 programs,
                 database_name: description.database_name,
                 settings,
                 change_log: description.change_log.map(Arc::new),
                 data_directory,
                 relations,
-                _storage: None,
+                storage: None,
                 migration_effects: Vec::new(),
             })))
         })
@@ -141,6 +145,7 @@ struct Files {
     overlay: Box<dyn Overlay>,
     storage: OwnedDirectory,
     image: DatabaseImage,
+    standby: Option<Box<Files>>,
 }
 
 impl Files {
@@ -156,31 +161,48 @@ impl Files {
         let overlay_directory = storage.path().join(OVERLAY_DIRECTORY);
         let overlay =
             image.0.relations.clone().create_overlay(&overlay_directory, get_file_owner())?;
-        Ok(Self { overlay, storage, image })
-    }
-
-    fn recover(image: DatabaseImage, directory: &Path) -> Result<Self> {
-        let overlay_directory = directory.join(OVERLAY_DIRECTORY);
-        let overlay =
-            image.0.relations.clone().recover_overlay(&overlay_directory, get_file_owner())?;
-        Ok(Self { overlay, storage: OwnedDirectory::adopt(directory.into()), image })
+        Ok(Self { overlay, storage, image, standby: None })
     }
 
     fn get_size(&self) -> Result<u64> {
         let data_size = get_directory_size(&self.storage.path().join(DATA_DIRECTORY))?;
-        Ok(data_size + self.overlay.get_size()?)
+        let standby_size = self.standby.as_deref().map_or(Ok(0), Self::get_size)?;
+        Ok(data_size + self.overlay.get_size()? + standby_size)
+    }
+
+    /// Starts a server on these files, as the standby of `primary` if there is one.
+    async fn start_server(&self, sandbox: &Sandbox, primary: Option<&Server>) -> Result<Server> {
+        let (image, mut settings) = (&self.image.0, self.image.0.settings.clone());
+        if self.standby.is_some() {
+            add_primary_settings(&mut settings);
+        }
+        let spec = ServerSpec {
+            programs: &image.programs,
+            data_directory: &self.storage.path().join(DATA_DIRECTORY),
+            relations: Some(&*self.overlay),
+            socket_directory: &self.storage.path().join(SOCKET_DIRECTORY),
+            listen_address: primary
+                .map_or(sandbox.database_address(), |_| sandbox.replica_address()),
+            settings,
+        };
+        Server::start_as(sandbox, spec, primary).await.inspect_err(|error| {
+            if matches!(error, DatabaseError::Program { .. } | DatabaseError::Sql { .. }) {
+                image.snapshot.mark_suspect();
+            }
+        })
     }
 
     fn freeze(self) -> Result<DatabaseImage> {
         let image = &self.image.0;
         Ok(DatabaseImage(Arc::new(ImageState {
+            snapshot: image.snapshot.clone(),
             programs: image.programs.clone(),
             database_name: image.database_name.clone(),
             settings: image.settings.clone(),
             change_log: image.change_log.clone(),
             data_directory: self.storage.path().join(DATA_DIRECTORY),
             relations: self.overlay.freeze()?,
-            _storage: Some(self.storage),
+            storage: Some(self.storage),
             migration_effects: image.migration_effects.clone(),
         })))
     }
@@ -194,48 +216,56 @@ impl Files {
 /// plain directory.
 pub struct ShadowDatabase {
     server: Server,
+    standby: Option<Standby>,
     /// Locked while it is measured.
     files: Arc<parking_lot::Mutex<Option<Files>>>,
     database_name: String,
     change_log: Option<Arc<ChangeLogDescription>>,
+    snapshot: Snapshot,
+}
+
+impl Drop for ShadowDatabase {
+    fn drop(&mut self) {
+        if self.server.log().has_corruption() {
+            self.snapshot.mark_suspect();
+        }
+    }
 }
 
 impl ShadowDatabase {
     /// Creates an overlay of `image` in `directory`, which must not exist, starts a server on it
-    /// and waits until that accepts connections.
+    /// and waits until that accepts connections. If `sandbox` has a replica address, it also starts
+    /// a standby, in directories that have the name of `directory` with an extension.
     pub async fn start(sandbox: &Sandbox, image: &DatabaseImage, directory: &Path) -> Result<Self> {
-        let (image, directory) = (image.clone(), directory.to_owned());
-        Self::start_server(sandbox, run_blocking(move || Files::create(image, &directory)).await?)
-            .await
-    }
-
-    /// Starts a server on what a killed process left in `directory`, for example to examine it.
-    /// PostgreSQL can repair a page that the kill tore only under `full_page_writes=on`.
-    pub async fn recover(
-        sandbox: &Sandbox,
-        image: &DatabaseImage,
-        directory: &Path,
-    ) -> Result<Self> {
-        let (image, directory) = (image.clone(), directory.to_owned());
-        Self::start_server(sandbox, run_blocking(move || Files::recover(image, &directory)).await?)
-            .await
-    }
-
-    async fn start_server(sandbox: &Sandbox, files: Files) -> Result<Self> {
-        let image = files.image.clone();
-        let spec = ServerSpec {
-            programs: &image.0.programs,
-            data_directory: &files.storage.path().join(DATA_DIRECTORY),
-            relations: Some(&*files.overlay),
-            socket_directory: &files.storage.path().join(SOCKET_DIRECTORY),
-            listen_address: sandbox.database_address(),
-            settings: image.0.settings.clone(),
+        let create_files = async |image: &DatabaseImage, extension: &str| {
+            let (image, directory) = (image.clone(), directory.with_added_extension(extension));
+            run_blocking(move || Files::create(image, &directory)).await
         };
-        let server = Server::start(sandbox, spec).await?;
-        let files = Arc::new(parking_lot::Mutex::new(Some(files)));
-        let (database_name, change_log) =
-            (image.0.database_name.clone(), image.0.change_log.clone());
-        Ok(Self { server, files, database_name, change_log })
+        let (mut image, has_standby) = (image.clone(), sandbox.replica_address().is_some());
+        // A standby cannot start from a cluster that last ran with wal_level=minimal.
+        if has_standby && image.0.storage.is_none() {
+            let files = create_files(&image, "base").await?;
+            files.start_server(sandbox, None).await?.stop().await?;
+            image = run_blocking(move || files.freeze()).await?;
+        }
+        let mut files = create_files(&image, "").await?;
+        if has_standby {
+            files.standby = Some(Box::new(create_files(&image, "standby").await?));
+        }
+        let server = files.start_server(sandbox, None).await?;
+        let mut standby = None;
+        if let Some(files) = &files.standby {
+            let standby_server = files.start_server(sandbox, Some(&server)).await?;
+            standby = Some(Standby::watch(standby_server, server.connector().clone()));
+        }
+        Ok(Self {
+            server,
+            standby,
+            files: Arc::new(parking_lot::Mutex::new(Some(files))),
+            database_name: image.0.database_name.clone(),
+            change_log: image.0.change_log.clone(),
+            snapshot: image.0.snapshot.clone(),
+        })
     }
 
     /// Starts reporting the transactions that commit from now on. It waits for open transactions
@@ -286,6 +316,7 @@ impl ShadowDatabase {
     /// until its last clone and shadow database are dropped. Drop any change stream first.
     pub async fn freeze(mut self) -> Result<DatabaseImage> {
         self.server.stop().await?;
+        self.stop_standby().await;
         let files = self.files.clone();
         run_blocking(move || files.lock().take().expect("only consumers take the files").freeze())
             .await
@@ -302,7 +333,14 @@ impl ShadowDatabase {
     /// Kills the server and deletes its files.
     pub async fn discard(mut self) {
         self.server.kill().await;
+        self.stop_standby().await;
         let files = self.files.clone();
         run_blocking(move || drop(files.lock().take())).await;
+    }
+
+    async fn stop_standby(&mut self) {
+        if let Some(standby) = self.standby.take() {
+            standby.kill().await;
+        }
     }
 }

@@ -50,17 +50,6 @@ impl Image for ClonedImage {
         copy_directory(&self.files_directory, &files_directory, None, self.method, owner)?;
         Ok(Box::new(ClonedOverlay { image: self, files_directory, storage }))
     }
-
-    fn recover_overlay(
-        self: Arc<Self>,
-        directory: &Path,
-        _owner: Owner,
-    ) -> Result<Box<dyn Overlay>, OverlayError> {
-        let files_directory = directory.join(FILES_DIRECTORY);
-        files_directory.metadata().describe_path("open", &files_directory)?;
-        let storage = OwnedDirectory::adopt(directory.into());
-        Ok(Box::new(ClonedOverlay { image: self, files_directory, storage }))
-    }
 }
 
 struct ClonedOverlay {

@@ -38,14 +38,6 @@ pub trait Image: Send + Sync {
         directory: &Path,
         owner: Owner,
     ) -> Result<Box<dyn Overlay>, OverlayError>;
-
-    /// Opens the overlay of this image that a killed process left in `directory`. It has every
-    /// change that was acknowledged, unless the host has restarted since.
-    fn recover_overlay(
-        self: Arc<Self>,
-        directory: &Path,
-        owner: Owner,
-    ) -> Result<Box<dyn Overlay>, OverlayError>;
 }
 
 /// A private, writable view of an [`Image`]. Dropping it deletes its changes.

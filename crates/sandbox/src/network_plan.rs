@@ -31,6 +31,7 @@ pub(crate) struct NetworkPlan {
     pub(crate) destinations: Destinations,
     pub(crate) routes: Routes,
     pub(crate) database_address: Option<SocketAddr>,
+    pub(crate) replica_address: Option<SocketAddr>,
     pub(crate) database_hosts: Vec<String>,
     /// The configuration key that claimed each address.
     owners: BTreeMap<SocketAddr, String>,
@@ -40,13 +41,10 @@ impl NetworkPlan {
     pub(crate) fn new(spec: &SandboxSpec) -> Result<Self> {
         spec.egress.validate().map_err(|error| SandboxError::InvalidSpec(error.to_string()))?;
         let mut plan = Self::default();
-        for address in &spec.database_addresses {
-            let endpoint = parse_endpoint("database.addresses", address)?;
-            let address = plan.destinations.assign_address(&endpoint);
-            let listen_address = *plan.database_address.get_or_insert(address);
-            plan.add_route("database.addresses", &endpoint, Target::Listener(listen_address))?;
-            plan.database_hosts.push(endpoint.host);
-        }
+        plan.database_address =
+            plan.add_database("database.addresses", &spec.database_addresses)?;
+        plan.replica_address =
+            plan.add_database("database.replica_addresses", &spec.replica_addresses)?;
         for (name, service) in &spec.egress.services {
             plan.add_service(&format!("egress.service.{name}"), service)?;
         }
@@ -67,6 +65,22 @@ impl NetworkPlan {
             plan.destinations.proxies.insert(endpoint);
         }
         Ok(plan)
+    }
+
+    /// Returns the address to which all of `addresses` lead.
+    fn add_database(&mut self, key: &str, addresses: &[String]) -> Result<Option<SocketAddr>> {
+        let mut listen_address = None;
+        for address in addresses {
+            let endpoint = parse_endpoint(key, address)?;
+            let address = self.destinations.assign_address(&endpoint);
+            self.add_route(
+                key,
+                &endpoint,
+                Target::Listener(*listen_address.get_or_insert(address)),
+            )?;
+            self.database_hosts.push(endpoint.host);
+        }
+        Ok(listen_address)
     }
 
     fn add_service(&mut self, key: &str, service: &ServiceConfig) -> Result<()> {

@@ -97,6 +97,11 @@ impl Sandbox {
         self.namespace.plan.database_address
     }
 
+    /// Where a standby must listen to be reached at the addresses of production's read replicas.
+    pub fn replica_address(&self) -> Option<SocketAddr> {
+        self.namespace.plan.replica_address
+    }
+
     /// Issues a certificate for the hosts of all production addresses of the database.
     pub fn issue_database_certificate(&self) -> Result<ServerCertificate> {
         let hosts = self.namespace.plan.database_hosts.clone();

@@ -17,6 +17,8 @@ pub struct SandboxSpec {
     /// Each `HOST:PORT` of production's database. All lead to
     /// [`Sandbox::database_address`](crate::Sandbox::database_address).
     pub database_addresses: Vec<String>,
+    /// The same for its read replicas and [`Sandbox::replica_address`](crate::Sandbox::replica_address).
+    pub replica_addresses: Vec<String>,
     /// The service that will run here, for its port, addresses and proxy settings. With one,
     /// undeclared hostnames resolve to the interceptor, so that their refusal can be attributed to
     /// a request. Without one, they do not resolve.
@@ -36,6 +38,7 @@ impl Default for SandboxSpec {
             helper_program: "/proc/self/exe".into(),
             egress: EgressConfig::default(),
             database_addresses: Vec::new(),
+            replica_addresses: Vec::new(),
             service: None,
             hidden_paths: Vec::new(),
             image_directory: None,
@@ -64,6 +67,9 @@ impl SandboxSpec {
                 .database
                 .iter()
                 .flat_map(|database| database.addresses.clone())
+                .collect(),
+            replica_addresses: (config.database.iter())
+                .flat_map(|database| database.replica_addresses.clone())
                 .collect(),
             hidden_paths: secret_paths
                 .into_iter()

@@ -55,7 +55,7 @@ pub(crate) async fn list_violations(
     masker: &Masker,
     database: &DatabaseSample,
 ) -> Result<Vec<Violation>, AuditError> {
-    let client = database.source.connect().await?;
+    let client = database.source.connect_for_rows().await?;
     let indexes = client.query(include_str!("indexes.sql"), &[]).await;
     let indexes = indexes.describe_sql("list the exclusion constraints and unique indexes")?;
     let mut violations = Vec::new();
@@ -200,7 +200,7 @@ impl<'a> TableChecker<'a> {
         let key = format!("ROW({})", elements.join(", "));
         let predicate = index.get::<_, Option<&str>>("predicate").unwrap_or("true");
         let query = format!(
-            "SELECT count(*) - count(DISTINCT {key}) FROM masked WHERE ({predicate}) AND {key} IS NOT NULL"
+            "SELECT count(*) - pg_catalog.count(DISTINCT {key}) FROM masked WHERE ({predicate}) AND {key} IS NOT NULL"
         );
         let problem = match self.count_failures(&columns, &query).await {
             None if columns
@@ -226,8 +226,9 @@ impl<'a> TableChecker<'a> {
                 continue;
             };
             let (name, type_name) = (&column.name, masked.type_name);
-            let query =
-                format!("SELECT count(value::{type_name}) FROM unnest($1::text[]) AS value");
+            let query = format!(
+                "SELECT pg_catalog.count(value::{type_name}) FROM pg_catalog.unnest($1::text[]) AS value"
+            );
             let message = if column.is_partition_key && !self.accepts_any_key().await {
                 format!("{table}.{name} is a masked partition key, so a row may fit no partition")
             } else if self.client.query_one(&query, &[&masked.values]).await.is_err() {
@@ -255,7 +256,7 @@ impl<'a> TableChecker<'a> {
     async fn count_failures(&self, columns: &[&MaskedColumn<'_>], query: &str) -> Option<String> {
         let format_column = |(index, column): (usize, &&MaskedColumn)| {
             let name = quote_identifier(column.name);
-            format!("unnest(${}::text[])::{} AS {name}", index + 1, column.type_name)
+            format!("pg_catalog.unnest(${}::text[])::{} AS {name}", index + 1, column.type_name)
         };
         let list = Vec::from_iter(columns.iter().enumerate().map(format_column)).join(", ");
         let query = format!("WITH masked AS (SELECT {list}) {query}");

@@ -36,6 +36,8 @@ const FOLLOWER_DIRECTORY: &str = ".follower";
 const SERVER_LOCK_FILE: &str = ".server.lock";
 /// Marks a snapshot whose original is on another machine.
 const FETCHED_MARKER_FILE: &str = "fetched";
+/// Marks a snapshot that a server has failed on, until its checksums are verified.
+const SUSPECT_MARKER_FILE: &str = "suspect";
 const CHECKSUM_THREAD_COUNT: usize = 4;
 
 /// A complete snapshot on this machine. Cloning is cheap.
@@ -54,6 +56,7 @@ impl Snapshot {
     }
 
     /// Opens the snapshot in `directory`, and checks its manifest and the length of every file.
+    /// If a server has failed on it since the last check, it also verifies the checksums.
     pub fn open(directory: &Path) -> Result<Self> {
         let refuse =
             |reason| DatabaseError::InvalidSnapshot { directory: directory.into(), reason };
@@ -62,7 +65,20 @@ impl Snapshot {
         let manifest = Manifest::decode(&encoded, get_name(directory)).map_err(refuse)?;
         let snapshot = Self { directory: directory.into(), manifest: Arc::new(manifest) };
         snapshot.check_files(|path, expected| Ok(fs::metadata(path)?.len() == expected.size))?;
+        let marker_path = directory.join(SUSPECT_MARKER_FILE);
+        if marker_path.exists() {
+            snapshot.verify()?;
+            // A marker that remains only causes another verification.
+            let _ = fs::remove_file(marker_path);
+        }
         Ok(snapshot)
+    }
+
+    /// Makes the next [`open`](Self::open), in any process, verify the checksums.
+    pub(crate) fn mark_suspect(&self) {
+        if let Err(error) = File::create(self.directory.join(SUSPECT_MARKER_FILE)) {
+            tracing::warn!("cannot mark the snapshot {} for verification: {error}", self.name());
+        }
     }
 
     /// Reads every file and compares it with its checksum.

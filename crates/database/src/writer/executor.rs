@@ -1,8 +1,11 @@
 //! Prepares the statements for groups of rows, and executes them as one pipeline.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use shadowtee_capture::{RowOperation, TableSchema};
 use tokio_postgres::types::ToSql;
@@ -123,17 +126,23 @@ impl Executor {
     }
 
     /// Sends `prologue`, `executions` and `epilogue` without waiting, and returns the rows of each
-    /// execution or the first error.
+    /// execution or the first error. The rows may have `max_bytes` in total.
     pub(super) async fn execute_pipeline(
         &self,
         prologue: &str,
         executions: &[Execution<'_>],
         epilogue: &str,
+        max_bytes: usize,
     ) -> Result<Vec<Vec<Row>>, StatementError> {
+        let byte_count = AtomicUsize::new(0);
+        let is_within_limit =
+            |row: &Row| byte_count.fetch_add(row.raw_size_bytes(), Ordering::Relaxed) <= max_bytes;
         // Each request is sent when its future is first polled, which happens in this order.
         let steps = (0..executions.len() + 2).map(async |index| {
             match index.checked_sub(1).and_then(|index| executions.get(index)) {
-                Some(execution) => self.execute_statement(execution).await.map(Some),
+                Some(execution) => {
+                    self.execute_statement(execution, &is_within_limit).await.map(Some)
+                }
                 None => {
                     self.client.batch_execute(if index == 0 { prologue } else { epilogue }).await?;
                     Ok(None)
@@ -146,21 +155,32 @@ impl Executor {
     async fn execute_statement(
         &self,
         execution: &Execution<'_>,
+        is_within_limit: &impl Fn(&Row) -> bool,
     ) -> Result<Vec<Row>, StatementError> {
         let Execution { group, statement, parameters } = execution;
-        let parameters: Vec<_> = parameters.iter().map(|value| &**value as _).collect();
         let to_error = |row_count| StatementError::RowCount {
             operation: group.shape.operation,
             table: self.targets[group.target_index].quoted_name.clone(),
             expected_count: group.write_indexes.len(),
             row_count,
         };
-        let rows = self.client.query(statement, &parameters).await.map_err(|error| {
+        let convert_error = |error: tokio_postgres::Error| {
             let message = error.as_db_error().map_or("", |error| error.message());
             let count =
                 message.split_once(ROW_COUNT_MARKER).map(|parts| parts.1.trim_end_matches('"'));
             count.and_then(|count| count.parse().ok()).map_or_else(|| error.into(), to_error)
-        })?;
+        };
+        let values: Vec<_> =
+            parameters.iter().map(|value| &**value as &(dyn ToSql + Sync)).collect();
+        let mut stream =
+            pin!(self.client.query_raw(statement, values).await.map_err(convert_error)?);
+        let mut rows = Vec::new();
+        while let Some(row) = stream.try_next().await.map_err(convert_error)? {
+            if !is_within_limit(&row) {
+                return Err(StatementError::ImagesTooLarge);
+            }
+            rows.push(row);
+        }
         let has_images = self.output == Output::Images && !parameters.is_empty();
         if has_images && rows.len() != group.write_indexes.len() {
             return Err(to_error(rows.len()));

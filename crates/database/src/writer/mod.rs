@@ -45,6 +45,9 @@ pub enum StatementError {
     /// The change does not fit the schema, or has no row images.
     #[error("a change cannot be written: {0}")]
     Incompatible(String),
+    /// The rows that several changes replace are too large to hold in memory together.
+    #[error("the row images of a batch exceed their size limit")]
+    ImagesTooLarge,
 }
 
 impl StatementError {
@@ -166,7 +169,10 @@ impl RowWriter {
         let executions = self.executor.prepare_groups(groups, writes).await?;
         self.is_interrupted = true;
         // After an error, the server takes COMMIT as ROLLBACK.
-        let result = self.executor.execute_pipeline(begin_statement, &executions, "COMMIT").await;
+        let result = self
+            .executor
+            .execute_pipeline(begin_statement, &executions, "COMMIT", usize::MAX)
+            .await;
         self.is_interrupted = false;
         result.map(drop)
     }

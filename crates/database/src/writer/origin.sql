@@ -13,5 +13,7 @@ BEGIN
 END $$;
 SELECT pg_replication_origin_create('shadowtee_writer_' || pg_backend_pid());
 SELECT pg_replication_origin_session_setup('shadowtee_writer_' || pg_backend_pid());
+-- A standby, if there is one, has the rows when a call returns.
+SET synchronous_commit = remote_apply;
 -- Shorter than deadlock_timeout, so that a deadlock fails this session and not the service's.
 SET lock_timeout = '200ms';

@@ -19,6 +19,9 @@ use crate::decoding::TableName;
 use crate::error::Result;
 use crate::{LoggedChange, SEARCH_PATH_STATEMENT};
 
+/// Production reports only the keys of the rows that it replaces, whatever their size.
+const MAX_IMAGE_BYTES: usize = 16 << 20;
+
 /// The session that writes to the follower's cluster.
 pub struct SourceWriter {
     executor: Executor,
@@ -38,7 +41,8 @@ impl SourceWriter {
     /// names and `is_key`. Its `old_values` need only the key, or without one, the stored columns.
     ///
     /// Returns each change as a change stream would report it, or `None` if it had no column to set.
-    /// After an error or a cancellation, call [`roll_back`](Self::roll_back).
+    /// [`StatementError::ImagesTooLarge`] has no effect, and fewer changes can be applied next. After
+    /// any other error or a cancellation, call [`roll_back`](Self::roll_back).
     pub async fn apply_changes(
         &mut self,
         changes: &[LoggedChange],
@@ -57,14 +61,12 @@ impl SourceWriter {
             false => "BEGIN; SAVEPOINT batch",
         };
         let mut groups = plan_batches(&writes, &self.executor.targets, Assignment::AllColumns);
-        let results = match self.execute_groups(prologue, &groups, &writes).await? {
-            Ok(results) => results,
-            Err(_) => {
-                self.executor.client.batch_execute("ROLLBACK TO batch").await?;
-                groups = plan_serially(&writes, &self.executor.targets, Assignment::AllColumns);
-                self.execute_groups("", &groups, &writes).await??
-            }
-        };
+        let mut result = self.execute_groups(prologue, &groups, &writes).await?;
+        if result.as_ref().is_err_and(|error| !matches!(error, StatementError::ImagesTooLarge)) {
+            groups = plan_serially(&writes, &self.executor.targets, Assignment::AllColumns);
+            result = self.execute_groups("", &groups, &writes).await?;
+        }
+        let results = result?;
         let mut stored_changes = vec![None; changes.len()];
         for (Group { shape, write_indexes, .. }, rows) in groups.iter().zip(results) {
             if shape.operation == RowOperation::Truncate {
@@ -87,7 +89,7 @@ impl SourceWriter {
         Ok(stored_changes)
     }
 
-    /// The outer error means that nothing was sent.
+    /// After an inner error, the transaction is as it was before the call.
     async fn execute_groups(
         &mut self,
         prologue: &str,
@@ -95,7 +97,12 @@ impl SourceWriter {
         writes: &[Write<'_>],
     ) -> Result<Result<Vec<Vec<Row>>, StatementError>, StatementError> {
         let executions = self.executor.prepare_groups(groups, writes).await?;
-        Ok(self.executor.execute_pipeline(prologue, &executions, "").await)
+        let max_bytes = if writes.len() > 1 { MAX_IMAGE_BYTES } else { usize::MAX };
+        let result = self.executor.execute_pipeline(prologue, &executions, "", max_bytes).await;
+        if result.is_err() {
+            self.executor.client.batch_execute("ROLLBACK TO batch").await?;
+        }
+        Ok(result)
     }
 
     async fn get_reported_table(&mut self, oid: u32) -> Result<Arc<TableSchema>, StatementError> {

@@ -10,10 +10,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 
 use super::direct_reads::block_map::BLOCK_BYTES;
-use super::journal::ContentChange;
-
-/// Makes a change durable before it takes effect.
-pub(super) type Recorder<'a> = &'a dyn Fn(ContentChange) -> io::Result<()>;
 
 /// One file in one layer.
 pub(super) struct Content {
@@ -52,17 +48,11 @@ impl State {
         block * BLOCK_BYTES < self.lower_size && word & (1 << (block % 64)) == 0
     }
 
-    fn apply_change(&mut self, change: ContentChange) {
-        match change {
-            ContentChange::Materialize => self.is_materialized = true,
-            ContentChange::LimitLower(size) => self.lower_size = size,
-            ContentChange::CopyBlocks(blocks) => {
-                let word_count = blocks.end.div_ceil(64) as usize;
-                self.copied_blocks.resize(word_count.max(self.copied_blocks.len()), 0);
-                for block in blocks {
-                    self.copied_blocks[(block / 64) as usize] |= 1 << (block % 64);
-                }
-            }
+    fn mark_copied(&mut self, blocks: Range<u64>) {
+        let word_count = blocks.end.div_ceil(64) as usize;
+        self.copied_blocks.resize(word_count.max(self.copied_blocks.len()), 0);
+        for block in blocks {
+            self.copied_blocks[(block / 64) as usize] |= 1 << (block % 64);
         }
     }
 }
@@ -110,19 +100,6 @@ impl Content {
         self.lower.as_ref().filter(|_| !self.state.read().is_materialized).unwrap_or(self).clone()
     }
 
-    pub(super) fn replay_change(&self, change: ContentChange) {
-        self.state.write().apply_change(change);
-    }
-
-    /// Takes the length from the sparse file, after the journal has been replayed.
-    pub(super) fn recover_size(&self, record: Recorder<'_>) -> io::Result<()> {
-        let mut state = self.state.upgradable_read();
-        if !state.is_materialized {
-            return Ok(());
-        }
-        commit_size(&mut state, self.path.metadata()?.len(), record)
-    }
-
     /// Deletes the sparse file. The content must have no name and no user.
     pub(super) fn delete_storage(&self) {
         // A file that remains only takes space until the overlay is discarded.
@@ -143,27 +120,6 @@ impl Content {
 }
 
 type WriterGuard<'a> = RwLockUpgradableReadGuard<'a, State>;
-
-fn commit_change(
-    state: &mut WriterGuard<'_>,
-    change: ContentChange,
-    record: Recorder<'_>,
-) -> io::Result<()> {
-    record(change.clone())?;
-    state.with_upgraded(|state| state.apply_change(change));
-    Ok(())
-}
-
-/// Takes note that the sparse file now has the length `size`.
-fn commit_size(state: &mut WriterGuard<'_>, size: u64, record: Recorder<'_>) -> io::Result<()> {
-    if size < state.lower_size {
-        commit_change(state, ContentChange::LimitLower(size), record)?;
-    }
-    if size != state.size {
-        state.with_upgraded(|state| state.size = size);
-    }
-    Ok(())
-}
 
 /// A content and the descriptors of its layers, each opened on first use.
 pub(super) struct OpenContent {
@@ -219,28 +175,24 @@ impl OpenContent {
         Ok(())
     }
 
-    /// The data reaches the sparse file before the journal says so. A kill between the two leaves
-    /// the old bytes visible.
-    pub(super) fn write(&self, data: &[u8], offset: u64, record: Recorder<'_>) -> io::Result<()> {
+    pub(super) fn write(&self, data: &[u8], offset: u64) -> io::Result<()> {
         if data.is_empty() {
             return Ok(());
         }
         let mut state = self.content.state.upgradable_read();
-        let file = self.materialize(&mut state, record)?;
+        let file = self.materialize(&mut state)?;
         let end = offset + data.len() as u64;
         let blocks = offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
         self.copy_from_lower(&state, file, blocks.start * BLOCK_BYTES..offset)?;
         self.copy_from_lower(&state, file, end..blocks.end * BLOCK_BYTES)?;
         file.write_all_at(data, offset)?;
         if let Some(last_block) = blocks.clone().rfind(|&block| state.is_in_lower(block)) {
-            commit_change(
-                &mut state,
-                ContentChange::CopyBlocks(blocks.start..last_block + 1),
-                record,
-            )?;
+            state.with_upgraded(|state| state.mark_copied(blocks.start..last_block + 1));
         }
-        let size = state.size.max(end);
-        commit_size(&mut state, size, record)
+        if end > state.size {
+            state.with_upgraded(|state| state.size = end);
+        }
+        Ok(())
     }
 
     /// Copies the part of one block that a write leaves unchanged, if the block is not copied yet.
@@ -258,21 +210,23 @@ impl OpenContent {
     pub(super) fn resize(
         &self,
         compute_size: impl FnOnce(u64) -> io::Result<u64>,
-        record: Recorder<'_>,
     ) -> io::Result<()> {
         let mut state = self.content.state.upgradable_read();
         let size = compute_size(state.size)?;
-        let file = self.materialize(&mut state, record)?;
+        let file = self.materialize(&mut state)?;
         // No reader may pass the end of a file that is shrinking.
-        state.with_upgraded(|state| file.set_len(size).map(|()| state.size = size))?;
-        commit_size(&mut state, size, record)
+        state.with_upgraded(|state| {
+            file.set_len(size)?;
+            (state.size, state.lower_size) = (size, size.min(state.lower_size));
+            Ok(())
+        })
     }
 
-    fn materialize(&self, state: &mut WriterGuard<'_>, record: Recorder<'_>) -> io::Result<&File> {
+    fn materialize(&self, state: &mut WriterGuard<'_>) -> io::Result<&File> {
         let file = self.get_file(!state.is_materialized)?;
         if !state.is_materialized {
             file.set_len(state.size)?;
-            commit_change(state, ContentChange::Materialize, record)?;
+            state.with_upgraded(|state| state.is_materialized = true);
         }
         Ok(file)
     }

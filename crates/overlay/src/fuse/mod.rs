@@ -1,12 +1,11 @@
 //! The block-level copy-on-write filesystem.
 //!
 //! An overlay's directory holds one sparse file for each file that was written, named by its inode
-//! number, and a journal of everything else: names, and which blocks were copied. Unchanged blocks
-//! are read from the image, so all overlays share the image's page cache.
+//! number. Names, and which blocks were copied, are only in memory. Unchanged blocks are read from
+//! the image, so all overlays share the image's page cache.
 
 mod content;
 mod direct_reads;
-mod journal;
 mod server;
 mod tree;
 mod volume;
@@ -17,7 +16,6 @@ use std::sync::Arc;
 use shadowtee_config::OverlayBackend;
 
 pub use self::direct_reads::DirectReads;
-use self::journal::Journal;
 pub use self::server::FuseServer;
 use self::tree::Tree;
 use self::volume::Volume;
@@ -48,24 +46,8 @@ impl Image for FuseImage {
         owner: Owner,
     ) -> Result<Box<dyn Overlay>, OverlayError> {
         let storage = OwnedDirectory::create(directory)?;
-        let journal = Journal::create(storage.path(), self.tree.compute_digest());
-        let journal = journal.describe_path("create a journal in", directory)?;
-        let volume = Arc::new(Volume::new(&self.tree, storage.path(), journal));
+        let volume = Arc::new(Volume::new(&self.tree, storage.path()));
         Ok(Box::new(FuseOverlay { volume, owner, storage, image: self }))
-    }
-
-    fn recover_overlay(
-        self: Arc<Self>,
-        directory: &Path,
-        owner: Owner,
-    ) -> Result<Box<dyn Overlay>, OverlayError> {
-        let volume = Journal::open(directory, self.tree.compute_digest())
-            .and_then(|(journal, records)| {
-                Volume::new(&self.tree, directory, journal).recover(records)
-            })
-            .describe_path("recover the overlay in", directory)?;
-        let storage = OwnedDirectory::adopt(directory.into());
-        Ok(Box::new(FuseOverlay { volume: Arc::new(volume), owner, storage, image: self }))
     }
 }
 

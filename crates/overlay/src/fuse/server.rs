@@ -15,7 +15,7 @@ use fuser::*;
 use parking_lot::Mutex;
 
 use super::DirectReads;
-use super::journal::{EntryName, TreeChange};
+use super::tree::{EntryName, TreeChange};
 use super::volume::{Status, Volume};
 
 const THREAD_COUNT: usize = 4;

@@ -2,22 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::hash::{Hash, Hasher};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use rustix::io::Errno;
 use walkdir::WalkDir;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::content::Content;
-use super::journal::{EntryName, TreeChange};
 
 pub(super) type Inode = u64;
 pub(super) type Directory = BTreeMap<OsString, Inode>;
 
 const ROOT_INODE: Inode = 1;
+
+/// A name in a directory.
+#[derive(Clone)]
+pub(super) struct EntryName {
+    pub(super) parent: Inode,
+    pub(super) name: OsString,
+}
+
+/// A change of the directory tree.
+pub(super) enum TreeChange {
+    Create { entry: EntryName, is_directory: bool },
+    Remove { entry: EntryName },
+    Rename { source: EntryName, target: EntryName },
+}
 
 pub(super) enum Node {
     Directory(Directory),
@@ -55,18 +66,6 @@ impl Tree {
             ancestors.push(tree.add_node(name, node)?);
         }
         Ok(tree)
-    }
-
-    /// Returns a digest of the names, inode numbers and lengths.
-    pub(super) fn compute_digest(&self) -> u64 {
-        let mut hasher = Xxh3::new();
-        for node in self.nodes.values() {
-            match node {
-                Node::Directory(entries) => entries.hash(&mut hasher),
-                Node::File(content) => content.get_size().hash(&mut hasher),
-            }
-        }
-        hasher.finish()
     }
 
     /// Returns the same names, with each file's content replaced.

@@ -13,8 +13,7 @@ use rustix::io::Errno;
 
 use super::content::{Content, OpenContent};
 use super::direct_reads::{BlockMap, DirectReads};
-use super::journal::{ContentChange, EntryName, Journal, Record, TreeChange};
-use super::tree::{Inode, Node, Tree};
+use super::tree::{EntryName, Inode, Node, Tree, TreeChange};
 
 const BLOCK_MAP_DIRECTORY: &str = "map";
 
@@ -28,7 +27,6 @@ pub(super) struct Status {
 
 pub(super) struct Volume {
     pub(super) directory: PathBuf,
-    journal: Journal,
     block_map: OnceLock<BlockMap>,
     state: RwLock<State>,
 }
@@ -58,32 +56,12 @@ impl State {
 
 impl Volume {
     /// Creates an unchanged view of `image`, which keeps its changes in `directory`.
-    pub(super) fn new(image: &Tree, directory: &Path, journal: Journal) -> Self {
+    pub(super) fn new(image: &Tree, directory: &Path) -> Self {
         let tree = image.map_contents(|inode, lower| {
             Content::create_layer(get_content_path(directory, inode), Some(lower.clone()))
         });
         let state = RwLock::new(State { tree, open_files: HashMap::new() });
-        Self { directory: directory.into(), journal, block_map: OnceLock::new(), state }
-    }
-
-    /// Applies the records of an earlier process to an unchanged view.
-    pub(super) fn recover(self, records: Vec<Record>) -> io::Result<Self> {
-        let mut state = self.state.write();
-        for record in records {
-            match record {
-                Record::Tree(change) => self.apply_change(&mut state, change)?,
-                Record::Content(inode, change) => match state.tree.get_content(inode) {
-                    Ok(content) => content.replay_change(change),
-                    // The file was written after its removal.
-                    Err(_) => drop(std::fs::remove_file(get_content_path(&self.directory, inode))),
-                },
-            }
-        }
-        for (inode, content) in state.tree.list_contents() {
-            content.recover_size(&self.create_recorder(inode))?;
-        }
-        drop(state);
-        Ok(self)
+        Self { directory: directory.into(), block_map: OnceLock::new(), state }
     }
 
     /// Starts maintaining a block map. Nothing may be using the volume yet.
@@ -132,11 +110,6 @@ impl Volume {
     pub(super) fn change_tree(&self, change: TreeChange) -> io::Result<()> {
         let mut state = self.state.write();
         state.tree.check_change(&change)?;
-        self.journal.append(&Record::Tree(change.clone()))?;
-        self.apply_change(&mut state, change)
-    }
-
-    fn apply_change(&self, state: &mut State, change: TreeChange) -> io::Result<()> {
         let create_content =
             |inode| Content::create_layer(get_content_path(&self.directory, inode), None);
         if let Some((inode, Node::File(content))) =
@@ -184,7 +157,7 @@ impl Volume {
 
     pub(super) fn write_file(&self, inode: Inode, data: &[u8], offset: u64) -> io::Result<()> {
         self.mark_changed(inode, offset..offset + data.len() as u64)?;
-        self.get_open_content(inode)?.write(data, offset, &self.create_recorder(inode))
+        self.get_open_content(inode)?.write(data, offset)
     }
 
     /// Changes a file's length to what `compute_size` makes of it. The file need not be open.
@@ -198,19 +171,13 @@ impl Volume {
             self.mark_changed(inode, size..old_size).map(|()| size)
         };
         self.open_file(inode)?;
-        let result = self
-            .get_open_content(inode)
-            .and_then(|content| content.resize(compute_size, &self.create_recorder(inode)));
+        let result = self.get_open_content(inode).and_then(|content| content.resize(compute_size));
         self.close_file(inode);
         result
     }
 
     fn get_open_content(&self, inode: Inode) -> io::Result<Arc<OpenContent>> {
         Ok(self.state.read().open_files.get(&inode).ok_or(Errno::BADF)?.content.clone())
-    }
-
-    fn create_recorder(&self, inode: Inode) -> impl Fn(ContentChange) -> io::Result<()> {
-        move |change| self.journal.append(&Record::Content(inode, change))
     }
 }
 

@@ -42,8 +42,6 @@ enum Step {
     Apply(Operation),
     /// Continues on a new overlay of the frozen one.
     Freeze,
-    /// Continues from the overlay's directory alone, as after a kill.
-    Recover,
 }
 
 /// Mostly at or beside a block boundary.
@@ -67,7 +65,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         1 => path().prop_map(Operation::RemoveDirectory),
         2 => (path(), path()).prop_map(|(source, target)| Operation::Rename(source, target)),
     ];
-    prop_oneof![30 => operation.prop_map(Step::Apply), 1 => Just(Step::Freeze), 1 => Just(Step::Recover)]
+    prop_oneof![30 => operation.prop_map(Step::Apply), 1 => Just(Step::Freeze)]
 }
 
 /// No byte is zero, so data and holes differ.
@@ -169,8 +167,8 @@ fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseEr
     let model_root = scratch.path().join("model");
     copy_directory(&workspace.get_base_directory(), &model_root, None, CopyMethod::Copy, OWNER)
         .unwrap();
-    let (mut image, mut directory) = (workspace.open_image(), scratch.path().join("overlay"));
-    let mut mounted = Mounted::new(image.clone().create_overlay(&directory, OWNER).unwrap());
+    let (image, directory) = (workspace.open_image(), scratch.path().join("overlay"));
+    let mut mounted = Mounted::new(image.create_overlay(&directory, OWNER).unwrap());
     let mut frozen_images = Vec::new();
     let mut clients = [Client::new(&model_root), Client::new(&mounted.path)];
     // 9 ranges of `a` for each of two handles, and 5 of `b`.
@@ -187,16 +185,9 @@ fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseEr
         }
         drop(clients);
         let (overlay, next_directory) = (mounted.unmount(), scratch.path().join(index.to_string()));
-        mounted = Mounted::new(if let Step::Freeze = step {
-            image = overlay.freeze().unwrap();
-            frozen_images.push((image.clone(), read_tree(&model_root)));
-            image.clone().create_overlay(&next_directory, OWNER).unwrap()
-        } else {
-            fs::rename(&directory, &next_directory).unwrap();
-            drop(overlay);
-            image.clone().recover_overlay(&next_directory, OWNER).unwrap()
-        });
-        directory = next_directory;
+        let image = overlay.freeze().unwrap();
+        frozen_images.push((image.clone(), read_tree(&model_root)));
+        mounted = Mounted::new(image.create_overlay(&next_directory, OWNER).unwrap());
         clients = [Client::new(&model_root), Client::new(&mounted.path)];
         check_direct_reads(&mounted, &clients);
     }

@@ -68,6 +68,11 @@ impl Launcher<'_> {
         let mut spec = SandboxSpec {
             egress: run.egress.clone(),
             database_addresses: run.database.iter().flat_map(|to| to.addresses.clone()).collect(),
+            replica_addresses: run
+                .database
+                .iter()
+                .flat_map(|to| to.replica_addresses.clone())
+                .collect(),
             service: Some(self.service.config.clone()),
             ..context.host.sandbox_spec.clone()
         };

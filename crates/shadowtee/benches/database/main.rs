@@ -4,6 +4,7 @@
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
 
+mod follower;
 mod overlay;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/database/production.rs"]
@@ -16,7 +17,7 @@ const BINARY: &str = env!("CARGO_BIN_EXE_shadowtee");
 
 #[derive(Parser)]
 struct Arguments {
-    /// Default: both, at small sizes.
+    /// Default: all, at small sizes.
     #[command(subcommand)]
     command: Option<Command>,
     /// Passed by `cargo bench`.
@@ -28,7 +29,9 @@ struct Arguments {
 enum Command {
     /// Compares the overlay backends with a plain directory, under pgbench.
     Overlay(overlay::Options),
-    /// Measures `snapshot create` and the follower.
+    /// Measures the follower, and an overlay that applies its change log.
+    Follower(follower::Options),
+    /// Measures `snapshot create`.
     Snapshot(snapshot::Options),
 }
 
@@ -44,7 +47,9 @@ async fn main() -> anyhow::Result<()> {
     match Arguments::parse().command {
         Some(Command::Overlay(options)) => overlay::run_benchmark(options).await,
         Some(Command::Snapshot(options)) => snapshot::run_benchmark(options).await,
+        Some(Command::Follower(options)) => follower::run_benchmark(options).await,
         None => {
+            follower::run_benchmark(Parser::parse_from([""])).await?;
             snapshot::run_benchmark(Parser::parse_from([""])).await?;
             overlay::run_benchmark(Parser::parse_from([""])).await
         }

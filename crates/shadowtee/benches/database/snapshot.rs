@@ -1,33 +1,33 @@
 //! The rate at which rows pass from production through the masker into a snapshot.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::json;
-use shadowtee_config::{Config, DatabaseConfig, SnapshotMethod};
+use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::{SnapshotStore, find_programs};
 use shadowtee_masking::{Key, Masker, Policy};
-use shadowtee_snapshot::{Generator, Phase, Progress, SnapshotBuilder};
+use shadowtee_snapshot::{Phase, Progress, SnapshotBuilder};
 
 use crate::production::Production;
 use crate::{BINARY, read_proc_field};
 
 /// A row is about 380 bytes of `COPY` text. Every value differs between rows.
-const TABLE: &str = "CREATE TABLE orders (id bigint PRIMARY KEY, customer_id bigint, status text, \
+pub const TABLE: &str = "CREATE TABLE orders (id bigint PRIMARY KEY, customer_id bigint, status text, \
     total_cents int, placed_at timestamptz, token uuid, email text, phone text, address text, items jsonb)";
-const INSERT: &str = "INSERT INTO orders SELECT n, n * 7919 % 1000003, 'delivered', n % 9973, \
+pub const INSERT: &str = "INSERT INTO orders SELECT n, n * 7919 % 1000003, 'delivered', n % 9973, \
     timestamptz '2027-01-01' + n * interval '1.3 s', gen_random_uuid(), \
     'customer' || n || '@example.test', '+4479' || lpad(n::text, 8, '0'), n % 997 || ' Marine Terrace, Flat ' || n % 89, \
     (SELECT jsonb_agg(jsonb_build_object('sku', 'dish-' || (n + i) % 5003, 'quantity', i, 'price_cents', 500 + n % 1499)) \
      FROM generate_series(1, 4) i) FROM generate_series($1::bigint, $2) n";
-const POLICIES: [(&str, &str); 2] = [
+pub const POLICIES: [(&str, &str); 2] = [
     (
         "three columns tokenized",
         "table.orders.keep = ['id', 'customer_id', 'status', 'total_cents', 'placed_at', 'token', 'items.*']",
     ),
     ("everything tokenized", ""),
 ];
-const FOLLOWED_ROW_COUNT: i64 = 200_000;
 
 #[derive(clap::Parser)]
 pub struct Options {
@@ -53,37 +53,42 @@ async fn time_row_phase(progress: &Progress) -> (f64, f64) {
     ((end.0 - start.0).as_secs_f64(), end.1 - start.1)
 }
 
+pub fn create_builder(
+    production: &Production,
+    directory: &Path,
+    policy: &str,
+    stream_count: usize,
+) -> SnapshotBuilder {
+    let mut config = Config::default();
+    config.cluster.data_directory = directory.into();
+    let mut database =
+        DatabaseConfig { source_url: Some(production.format_url("reader")), ..Default::default() };
+    database.snapshot.stream_count = stream_count;
+    SnapshotBuilder {
+        config: database,
+        masker: Masker::new(&Key::generate(), &Policy::parse(policy).unwrap()),
+        store: SnapshotStore::new(&config),
+        clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
+        helper_program: BINARY.into(),
+        progress: Progress::default(),
+    }
+}
+
 pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
     let production = Production::start(&find_programs(None, None)?).await;
-    production.set_parameter("max_slot_wal_keep_size", "2GB").await;
     let client = production.connect().await;
     client.batch_execute(TABLE).await?;
     client.execute(INSERT, &[&1i64, &options.row_count]).await?;
     client.batch_execute("VACUUM orders").await?;
     let directory = tempfile::tempdir()?;
-    let mut config = Config::default();
-    config.cluster.data_directory = directory.path().into();
-    let create_builder = |policy: &str, stream_count: usize| {
-        let mut database = DatabaseConfig {
-            source_url: Some(production.format_url("reader")),
-            ..Default::default()
-        };
-        database.snapshot.stream_count = stream_count;
-        SnapshotBuilder {
-            config: database,
-            masker: Masker::new(&Key::generate(), &Policy::parse(policy).unwrap()),
-            store: SnapshotStore::new(&config),
-            clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
-            helper_program: BINARY.into(),
-            progress: Progress::default(),
-        }
-    };
-
     for _ in 0..options.round_count {
         for ((policy_name, policy), stream_count) in
             [(POLICIES[0], 1), (POLICIES[0], 4), (POLICIES[1], 1)]
         {
-            let (builder, started_at) = (create_builder(policy, stream_count), Instant::now());
+            let (builder, started_at) = (
+                create_builder(&production, directory.path(), policy, stream_count),
+                Instant::now(),
+            );
             let timer = async { anyhow::Ok(time_row_phase(&builder.progress).await) };
             let (snapshot, (row_seconds, cpu_seconds)) =
                 tokio::try_join!(async { Ok(builder.create_snapshot().await?) }, timer)?;
@@ -103,22 +108,5 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
             builder.store.remove_snapshot(&snapshot.to_generation(None))?;
         }
     }
-
-    let mut builder = create_builder(POLICIES[0].1, 4);
-    builder.config.snapshot.method = Some(SnapshotMethod::Follow);
-    let mut generator = Generator::start(builder.clone()).await?;
-    builder.store.remove_snapshot(&generator.create_snapshot().await?.to_generation(None))?;
-    for first_id in (options.row_count + 1..).step_by(100).take(FOLLOWED_ROW_COUNT as usize / 100) {
-        client.execute(INSERT, &[&first_id, &(first_id + 99)]).await?;
-    }
-    let started_at = (Instant::now(), shadowtee_capture::Timestamp::from(SystemTime::now()));
-    let snapshot = generator.create_snapshot().await?;
-    // A snapshot is stamped when the follower has caught up.
-    let catch_up_time = snapshot.manifest().description.timestamp.duration_since(started_at.1);
-    let result = json!({
-        "follower_rows_per_second": (FOLLOWED_ROW_COUNT as f64 / catch_up_time.as_secs_f64()).round(),
-        "cut_seconds": (started_at.0.elapsed() - catch_up_time).as_secs_f32(),
-    });
-    println!("{result}");
-    Ok(generator.stop().await?)
+    Ok(())
 }

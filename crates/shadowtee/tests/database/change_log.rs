@@ -99,7 +99,12 @@ fn omit_unchanged(mut rows: Vec<RowChange>, transactions: &[LoggedTransaction]) 
 async fn check_spelling(programs: &Programs) {
     // Production's sequences continue, so that both sides write the same rows.
     let script = format!("{SCHEMA} RESET ROLE; {MAKE_FOLLOWABLE}; {REMOVE_MASKED_VALUES}");
-    let mut followed = Followed::start(programs, &script, KEEP_ALL_POLICY).await;
+    let mut followed = Followed::start(
+        programs,
+        &script,
+        "table.'*'.keep = ['*', 'email', 'E-mail', 'token', 'host']",
+    )
+    .await;
     let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     shadow.query("SELECT setval('orders_id_seq', 3), setval('customers_id_seq', 2)").await;
     let mut stream = shadow.database.open_change_stream().await.unwrap();
@@ -198,15 +203,21 @@ async fn the_watermark_covers_every_visible_commit_and_passes_an_open_transactio
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_transaction_is_logged_in_parts() {
     let mut followed = Followed::start_on_items().await;
-    let insert =
-        "INSERT INTO items SELECT n, 0, repeat('x', 1 << 18) FROM generate_series(1, 140) n";
-    let transactions = followed.commit(insert).await;
     let count_items = |part: &LoggedTransaction| {
         part.changes.iter().filter(|change| change.row.table.name == "items").count()
     };
-    assert!(transactions.iter().all(|part| count_items(part) < 20));
-    assert!(transactions.iter().all(|part| part.timestamp == transactions[0].timestamp));
-    assert_eq!(transactions.iter().map(|part| part.changes.len()).sum::<usize>(), 2 * 140);
+    // Production's WAL has only the keys of the rows that the last two replace.
+    for statement in [
+        "INSERT INTO items SELECT n, 0, repeat('x', 1 << 18) FROM generate_series(1, 280) n",
+        "UPDATE items SET note = NULL WHERE id <= 140",
+        "DELETE FROM items WHERE id > 140",
+    ] {
+        let row_count = followed.production.execute(statement, &[]).await.unwrap() as usize;
+        let parts = followed.read_through_now().await.unwrap();
+        assert!(parts.iter().all(|part| count_items(part) <= 64), "{statement}");
+        assert!(parts.iter().all(|part| part.timestamp == parts[0].timestamp));
+        assert_eq!(parts.iter().map(count_items).sum::<usize>(), row_count);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -244,3 +244,23 @@ async fn fails_after_the_host_has_made_a_statement_fail() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_is_built_concurrently_while_nobody_reads_the_stream() {
+    // A column's default makes the WAL sender take a snapshot, for which the index waits.
+    let script = "SET ROLE app; CREATE TABLE items (id serial, note text);
+        INSERT INTO items SELECT id, repeat('x', 500) FROM generate_series(1, 3000) id";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    for _ in 0..2 {
+        shadow.query("UPDATE items SET id = -id").await;
+        shadow.query("SELECT pg_sleep(0.05)").await;
+        let create = shadow.query("CREATE INDEX CONCURRENTLY ON items (id)");
+        tokio::time::timeout(std::time::Duration::from_secs(30), create)
+            .await
+            .expect("it deadlocked");
+        let rows = crate::row_writer::read_rows(&mut stream).await;
+        assert_eq!(rows.len(), 3000);
+    }
+}

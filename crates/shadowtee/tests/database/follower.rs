@@ -2,8 +2,10 @@
 
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::Programs;
-use shadowtee_snapshot::Generator;
+use shadowtee_masking::{Key, Masker, Policy};
+use shadowtee_snapshot::{Generator, list_follow_problems};
 
+use crate::change_log::Followed;
 use crate::fixture::*;
 
 const SCHEMA: &str = r#"
@@ -211,4 +213,87 @@ async fn refuses_an_unsafe_production_before_it_creates_a_slot() {
     fixture.production.execute("ALTER TABLE audited ENABLE TRIGGER audit").await;
     fixture.builder.config.snapshot.empty_tables = vec!["keyless".into(), "cache".into()];
     Generator::start(fixture.builder.clone()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn never_becomes_a_synchronous_standby() {
+    let mut followed = Followed::start_on_items().await;
+    // The slot advances, although the follower has no flush position that would make it a candidate.
+    let position = query_text(
+        &followed.production,
+        "INSERT INTO items VALUES (1); SELECT pg_current_wal_lsn()",
+    )
+    .await;
+    let query = format!(
+        "SELECT confirmed_flush_lsn >= '{position}', flush_lsn FROM pg_replication_slots, pg_stat_replication"
+    );
+    wait_until_ok(async || {
+        followed.read_through_now().await.unwrap();
+        let state = query_text(&followed.production, &query).await;
+        (state == "t|NULL").then_some(()).ok_or(state)
+    })
+    .await;
+
+    followed.fixture.production.set_parameter("synchronous_standby_names", "*").await;
+    assert_eq!(followed.read_through_now().await, None);
+    assert_eq!(query_text(&followed.production, SLOTS_QUERY).await, "");
+    let mut builder = followed.fixture.builder.clone();
+    builder.config.snapshot.method = Some(SnapshotMethod::Follow);
+    let error = Generator::start(builder).await.err().unwrap();
+    assert_contains(&error.to_string(), "synchronous_standby_names");
+    // Without a configured method, the generation is copied.
+    let snapshot = followed.generator.create_snapshot().await.unwrap();
+    assert!(!followed.fixture.open_image(&snapshot).await.has_change_log());
+    assert_eq!(query_text(&followed.production, SLOTS_QUERY).await, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reloads_after_a_failover_that_keeps_the_slot() {
+    let script = "SET ROLE app; CREATE TABLE items (id int PRIMARY KEY)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let standby = followed.fixture.production.start_standby().await;
+    standby.execute("SELECT pg_promote()").await;
+    standby
+        .execute("SELECT pg_create_logical_replication_slot('shadowtee', 'test_decoding')")
+        .await;
+    followed.commit("INSERT INTO items SELECT generate_series(1, 1000)").await;
+    followed.generator.stop().await.unwrap();
+    for first_id in (1001..3000).step_by(100) {
+        standby
+            .execute(&format!(
+                "INSERT INTO items SELECT generate_series({first_id}, {first_id} + 99)"
+            ))
+            .await;
+    }
+
+    let mut fixture = followed.fixture;
+    fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    let shadow = fixture.start_shadow_on(&generator.create_snapshot().await.unwrap()).await;
+    assert_eq!(shadow.query("SELECT min(id), count(*) FROM items").await, "1001|2000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_partitions_whose_keys_repeat_in_each_other() {
+    let script = "SET ROLE app;
+        CREATE TABLE events (id int, region text, count int) PARTITION BY LIST (lower(region));
+        CREATE TABLE east PARTITION OF events (PRIMARY KEY (id)) FOR VALUES IN ('east');
+        CREATE TABLE west PARTITION OF events (PRIMARY KEY (id)) FOR VALUES IN ('west');
+        INSERT INTO events SELECT id, region, 0 FROM generate_series(1, 2) id, unnest('{east,west}'::text[]) region";
+    let mut followed = Followed::start(
+        &find_system_programs(),
+        script,
+        "table.events.keep = ['id', 'region', 'count']",
+    )
+    .await;
+    let changes = "UPDATE west SET count = 7 WHERE id = 1; DELETE FROM west WHERE id = 2";
+    let transactions = followed.commit(changes).await;
+    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+    let query = "TABLE events ORDER BY region, id";
+    assert_eq!(lane.query(query).await, "1|east|0\n2|east|0\n1|west|7");
+
+    let masker = Masker::new(&Key::generate(), &Policy::default());
+    let problems = list_follow_problems(&followed.fixture.builder.config, &masker).await.unwrap();
+    assert_contains(&problems.concat(), "a partition key that the policy masks");
 }

@@ -1,4 +1,4 @@
-//! PostgreSQL's own checks pass on an overlay, after load and after `kill -9`.
+//! PostgreSQL's own checks pass on an overlay, and a killed owner leaves nothing running.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -135,22 +135,18 @@ async fn survives_migration_and_load_on_the_newest_release() {
     check_migration_and_load(&find_newest_programs()).await;
 }
 
-async fn start_in_directory(snapshot: &Snapshot, programs: &Programs, recovers: bool) -> Shadow {
+async fn start_in_directory(snapshot: &Snapshot, programs: &Programs) -> Shadow {
     let parent_directory = snapshot.directory().ancestors().nth(2).unwrap();
     let config = create_config(programs, OverlayBackend::Fuse);
     let image = DatabaseImage::open(snapshot, &config, parent_directory).await.unwrap();
     let (sandbox, directory) = (create_sandbox().await, parent_directory.join("killed"));
-    let database = match recovers {
-        true => ShadowDatabase::recover(&sandbox, &image, &directory).await,
-        false => ShadowDatabase::start(&sandbox, &image, &directory).await,
-    };
+    let database = ShadowDatabase::start(&sandbox, &image, &directory).await;
     Shadow { database: database.unwrap(), sandbox, directory }
 }
 
 /// Serves an overlay under load, and prints a line for each commit, until it is killed.
 async fn run_overlay_owner(snapshot_directory: &Path, programs: &Programs) {
-    let shadow =
-        start_in_directory(&Snapshot::open(snapshot_directory).unwrap(), programs, false).await;
+    let shadow = start_in_directory(&Snapshot::open(snapshot_directory).unwrap(), programs).await;
     let superuser = shadow.connect_as("postgres").await.unwrap();
     let checkpoint = async {
         while superuser.batch_execute("CHECKPOINT; SELECT pg_sleep(0.05)").await.is_ok() {}
@@ -160,7 +156,7 @@ async fn run_overlay_owner(snapshot_directory: &Path, programs: &Programs) {
     std::future::pending().await
 }
 
-async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
+async fn check_kills(programs: &Programs, test_name: &str) {
     if let Some(snapshot_directory) = std::env::var_os(SNAPSHOT_VARIABLE) {
         return run_overlay_owner(snapshot_directory.as_ref(), programs).await;
     }
@@ -177,8 +173,7 @@ async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
             .unwrap();
         let mut lines = BufReader::new(owner.stdout.take().unwrap()).lines().map(Result::unwrap);
         let is_commit = |line: &String| line == "committed";
-        let mut acknowledged_count = lines.by_ref().filter(is_commit).take(1000).count();
-        assert_eq!(acknowledged_count, 1000);
+        assert_eq!(lines.by_ref().filter(is_commit).take(1000).count(), 1000);
         let processes = list_process_tree(owner.id());
         let postmaster =
             find_process(owner.id(), programs.get_path("postgres").to_str().unwrap()).unwrap();
@@ -187,42 +182,33 @@ async fn check_recovery_after_kills(programs: &Programs, test_name: &str) {
         assert!(!read_mounts(owner.id()).contains("shadowtee "));
         if kills_postgres_first {
             postmaster.send_signal(rustix::process::Signal::KILL);
-            acknowledged_count +=
-                lines.by_ref().take_while(|line| line != "disconnected").filter(is_commit).count();
+            assert!(lines.any(|line| line == "disconnected"));
         }
         owner.kill().unwrap();
         owner.wait().unwrap();
-        acknowledged_count += lines.filter(is_commit).count();
         // The mount exists only in the namespaces of these processes.
         wait_until("the sandbox has ended", || {
             processes.iter().all(ProcessHandle::has_exited).then_some(())
         });
-
-        let shadow = start_in_directory(&snapshot, programs, true).await;
-        let count = check_integrity(&shadow, programs).await;
-        assert!(
-            (acknowledged_count..=acknowledged_count + CLIENT_COUNT).contains(&count),
-            "{count} after {acknowledged_count}"
-        );
-        shadow.database.discard().await;
+        std::fs::remove_dir_all(fixture.directory.path().join("killed")).unwrap();
     }
     snapshot.verify().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn recovers_after_kills_on_the_system_release() {
-    check_recovery_after_kills(
+async fn a_kill_leaves_no_mount_and_an_intact_snapshot_on_the_system_release() {
+    check_kills(
         &find_system_programs(),
-        "overlays::recovers_after_kills_on_the_system_release",
+        "overlays::a_kill_leaves_no_mount_and_an_intact_snapshot_on_the_system_release",
     )
     .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn recovers_after_kills_on_the_newest_release() {
-    check_recovery_after_kills(
+async fn a_kill_leaves_no_mount_and_an_intact_snapshot_on_the_newest_release() {
+    check_kills(
         &find_newest_programs(),
-        "overlays::recovers_after_kills_on_the_newest_release",
+        "overlays::a_kill_leaves_no_mount_and_an_intact_snapshot_on_the_newest_release",
     )
     .await;
 }

@@ -14,7 +14,7 @@ pub const CHANGES: [&str; 10] = [
                '{"z": null, "aa": [true]}', 'a => Quixote', 'Quixote', '[1,5]')"#,
     "UPDATE customers SET name = name || 'x', home = NULL",
     "UPDATE orders SET total = 7, is_gift = NOT is_gift, ratio = 0.1",
-    "INSERT INTO orders (customer_id, note, placed_at, token) SELECT 1, repeat('Quixote', n), '2026-01-02', uuid_nil() FROM generate_series(1, 3) n",
+    "INSERT INTO orders (customer_id, note, placed_at, token) SELECT 1, repeat('Quixote', n), '2026-01-02 09:00+09', uuid_nil() FROM generate_series(1, 3) n",
     "UPDATE orders SET id = id + 100 WHERE note = 'Quixote'; DELETE FROM orders WHERE id = 3",
     r#"INSERT INTO "Billing Dept"."Line ""Items""" VALUES ('2027-05-05', 'Zebediah', 77);
        UPDATE "Billing Dept"."Line ""Items""" SET amount = -amount WHERE amount IN (2, 77);

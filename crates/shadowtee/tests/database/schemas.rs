@@ -1,9 +1,11 @@
 //! A snapshot has production's schema and rows, with every unlisted value masked.
 
+use shadowtee_audit::{DatabaseSample, FindingKind, check_policy};
 use shadowtee_database::Programs;
-use shadowtee_masking::ColumnType;
+use shadowtee_masking::{ColumnType, Policy};
 use shadowtee_snapshot::{ConstraintKind, Source, ValueType, read_schema};
 
+use crate::change_log::Followed;
 use crate::fixture::*;
 use crate::production::PASSWORD;
 
@@ -135,4 +137,45 @@ async fn describes_columns_and_constraints() {
             ("total", ConstraintKind::Check { expression: "(total >= (0)::numeric)".into() }),
         ]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn omits_what_depends_on_an_omitted_extension() {
+    // The renamed extension stands in for pg_cron, which has a schema and a table with a policy.
+    let script = "CREATE EXTENSION tsm_system_rows; CREATE SCHEMA cron; CREATE TABLE cron.job (owner text);
+        ALTER EXTENSION tsm_system_rows ADD SCHEMA cron; ALTER EXTENSION tsm_system_rows ADD TABLE cron.job;
+        UPDATE pg_extension SET extname = 'pg_cron' WHERE extname = 'tsm_system_rows';
+        GRANT USAGE ON SCHEMA cron TO app; GRANT SELECT ON cron.job TO app;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA cron GRANT SELECT ON TABLES TO app;
+        ALTER TABLE cron.job ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON cron.job USING (true);
+        CREATE VIEW jobs AS TABLE cron.job; CREATE VIEW own_jobs AS TABLE jobs; GRANT SELECT ON own_jobs TO app;
+        CREATE TABLE items AS SELECT 1 AS id; GRANT SELECT ON items TO app";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    assert_eq!(shadow.query("SELECT id, to_regclass('jobs') FROM items").await, "1|NULL");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_and_follows_tables_whose_functions_rely_on_the_search_path() {
+    let script = r#"CREATE SCHEMA "Text Tools"; CREATE EXTENSION unaccent SCHEMA "Text Tools";
+        GRANT USAGE ON SCHEMA "Text Tools" TO PUBLIC; SET search_path = public, "Text Tools";
+        ALTER ROLE app SET search_path = public, "Text Tools"; SET ROLE app;
+        CREATE FUNCTION simplify(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT unaccent($1)';
+        CREATE TABLE users (id int PRIMARY KEY, name text CHECK (simplify(name) <> ''),
+                            plain text GENERATED ALWAYS AS (simplify(name)) STORED);
+        CREATE INDEX ON users (simplify(name)); INSERT INTO users VALUES (1, 'é')"#;
+    let policy = "table.users.keep = ['id', 'name', 'plain']";
+    let mut followed = Followed::start(&find_system_programs(), script, policy).await;
+    let sample = DatabaseSample::read(&followed.fixture.builder.config, 10).await.unwrap();
+    let findings = check_policy(&Policy::parse(policy).unwrap(), &[], Some(&sample)).await.unwrap();
+    assert!(
+        findings.iter().all(|finding| finding.kind != FindingKind::ViolatedConstraint),
+        "{findings:?}"
+    );
+
+    let insert = r#"SET search_path = public, "Text Tools"; INSERT INTO users VALUES (2, 'ü')"#;
+    let transactions = followed.commit(insert).await;
+    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+    assert_eq!(lane.query("SELECT plain FROM users ORDER BY id").await, "e\nu");
 }

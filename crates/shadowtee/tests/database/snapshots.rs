@@ -225,3 +225,27 @@ async fn verifies_productions_certificate_as_sslmode_says() {
         Some(format!("{url}?sslmode=verify-full&sslrootcert={correct}"));
     assert_eq!(fixture.start_shadow().await.query("SELECT country FROM people").await, "Scotland");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_is_lost_once_a_shadow_database_has_read_a_corrupt_page() {
+    let fixture = Fixture::create("SET ROLE app; CREATE TABLE items AS SELECT 1 AS id", "").await;
+    let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    let (store, generation) = (&fixture.builder.store, snapshot.to_generation(None));
+    let path = fixture
+        .start_shadow_on(&snapshot)
+        .await
+        .query("SELECT pg_relation_filepath('items')")
+        .await;
+    let path = snapshot.get_data_directory().join(path);
+    let content = std::fs::read(&path).unwrap();
+    std::fs::write(&path, [&content[..8000], &[0x55; 192]].concat()).unwrap();
+
+    let shadow = fixture.start_shadow_on(&store.get_snapshot(&generation).await.unwrap()).await;
+    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    shadow.connect().await.batch_execute("TABLE items").await.unwrap_err();
+    stream.read_committed().await.unwrap_err();
+    shadow.database.discard().await;
+    assert!(store.get_snapshot(&generation).await.unwrap_err().is_snapshot_lost());
+    std::fs::write(&path, content).unwrap();
+    store.get_snapshot(&generation).await.unwrap();
+}

@@ -4,33 +4,52 @@
 //! it stays in memory.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use shadowtee_database::{DatabaseError, Programs, SqlContext};
+use shadowtee_database::{
+    ADMIN_OPTIONS, DatabaseError, Programs, SEARCH_PATH_STATEMENT, SqlContext,
+};
 use shadowtee_overlay::PathContext;
 use tokio::process::Command;
 
+use super::contents::{Entry, remove_with_dependents};
 use super::{Globals, SourceView, Target};
-use crate::error::Result;
+use crate::error::{Result, SnapshotError};
 
 /// The archive is standard input. Parallel jobs open it by name.
 const ARCHIVE_PATH: &str = "/proc/self/fd/0";
 /// Extensions that replicate, schedule or audit, and that cannot be created without their library.
 const OPERATIONAL_EXTENSIONS: [&str; 5] =
     ["pg_cron", "pg_net", "pg_squeeze", "pgaudit", "pglogical"];
+const EXIT_ON_ERROR: &str = "--exit-on-error";
+const CLEAR_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', '', false);";
 
 pub(super) struct SchemaArchive {
     file: File,
-    /// The lines of its table of contents that are restored.
-    entries: Vec<String>,
+    /// What is restored.
+    entries: Vec<Entry>,
+    /// Grants and policies that are restored if their objects exist.
+    optional_entries: Vec<Entry>,
+    /// The connection option that gives `pg_restore` every schema on its search path.
+    search_path_option: String,
 }
 
 impl SchemaArchive {
     pub(super) async fn dump(view: &SourceView, programs: &Programs) -> Result<Self> {
         let file = memfd_create("schema", MemfdFlags::CLOEXEC)
             .describe_path("create", ARCHIVE_PATH.as_ref())?;
-        let mut archive = Self { file: file.into(), entries: Vec::new() };
+        let row = view.source.connect().await?.query_one(SEARCH_PATH_STATEMENT, &[]).await;
+        let search_path: String = row.describe_sql("list production's schemas")?.get(0);
+        let search_path = search_path.replace('\\', "\\\\").replace(' ', "\\ ");
+        let mut archive = Self {
+            file: file.into(),
+            entries: Vec::new(),
+            optional_entries: Vec::new(),
+            search_path_option: format!("-c search_path={search_path}"),
+        };
         let mut command = view.source.create_client_command(&programs.get_path("pg_dump"));
         command
             .args(["--format=custom", "--schema-only", "--no-password", "--lock-wait-timeout=60s"])
@@ -45,11 +64,13 @@ impl SchemaArchive {
         run_program("pg_dump", &mut command).await?;
 
         let mut command = Command::new(programs.get_path("pg_restore"));
-        command.args(["--list", ARCHIVE_PATH]).stdin(archive.clone_file()?).stdout(Stdio::piped());
+        command
+            .args(["--list", "--verbose", ARCHIVE_PATH])
+            .stdin(archive.clone_file()?)
+            .stdout(Stdio::piped());
         let contents = run_program("pg_restore", &mut command).await?;
-        let entries = contents.lines().filter(|line| !line.starts_with(';'));
-        let entries = entries.filter(|entry| !get_description(entry).starts_with("USER MAPPING "));
-        archive.entries = entries.map(String::from).collect();
+        archive.entries = Entry::parse_list(&contents);
+        archive.entries.retain(|entry| !entry.get_description().starts_with("USER MAPPING "));
         Ok(archive)
     }
 
@@ -75,29 +96,26 @@ impl SchemaArchive {
         let client = target.connect().await?;
         let result = client.query("SELECT name::text FROM pg_available_extensions", &[]).await;
         let available_extensions = result.describe_sql("list the installed extensions")?;
-        self.entries.retain(|entry| {
-            let Some(name) = get_description(entry).strip_prefix("EXTENSION - ") else {
-                return true;
-            };
-            let name = name.trim_end();
-            let is_restored = !OPERATIONAL_EXTENSIONS.contains(&name)
-                && available_extensions.iter().any(|row| row.get::<_, &str>(0) == name);
-            if !is_restored {
-                tracing::warn!("the snapshot omits the extension {name}, which cannot run here");
-            }
-            is_restored
+        self.optional_entries = remove_with_dependents(&mut self.entries, |entry| {
+            entry.get_description().strip_prefix("EXTENSION - ").is_some_and(|name| {
+                OPERATIONAL_EXTENSIONS.contains(&name)
+                    || available_extensions.iter().all(|row| row.get::<_, &str>(0) != name)
+            })
         });
+        self.keep_search_path().describe_path("edit", ARCHIVE_PATH.as_ref())?;
 
         // A foreign server is replaced by one without options, for its tables to belong to.
-        let is_server = |entry: &String| get_description(entry).starts_with("SERVER ");
+        let is_server = |entry: &Entry| entry.get_description().starts_with("SERVER ");
         let first_server = self.entries.iter().position(is_server).unwrap_or(self.entries.len());
         self.entries.retain(|entry| !is_server(entry));
         let (before_servers, after_servers) = self.entries.split_at(first_server);
-        self.restore_entries(target, before_servers, &["--section=pre-data"]).await?;
+        self.restore_entries(target, before_servers, &[EXIT_ON_ERROR, "--section=pre-data"])
+            .await?;
         if !globals.foreign_server_statements.is_empty() {
             let result = client.batch_execute(&globals.foreign_server_statements).await;
             result.describe_sql("create the placeholders of foreign servers")?;
-            self.restore_entries(target, after_servers, &["--section=pre-data"]).await?;
+            self.restore_entries(target, after_servers, &[EXIT_ON_ERROR, "--section=pre-data"])
+                .await?;
         }
         Ok(self)
     }
@@ -109,22 +127,54 @@ impl SchemaArchive {
         job_count: usize,
     ) -> Result<()> {
         let jobs = format!("--jobs={job_count}");
-        self.restore_entries(target, &self.entries, &["--section=post-data", &jobs]).await
+        self.restore_entries(target, &self.entries, &[EXIT_ON_ERROR, "--section=post-data", &jobs])
+            .await?;
+        if self.optional_entries.is_empty() {
+            return Ok(());
+        }
+        let has_only_missing_objects = |output: &str| {
+            let mut errors = output.lines().filter(|line| line.contains(" error: ")).peekable();
+            errors.peek().is_some()
+                && errors.all(|line| {
+                    line.ends_with("\" does not exist") || line.ends_with(") does not exist")
+                })
+        };
+        match self.restore_entries(target, &self.optional_entries, &[]).await {
+            Err(SnapshotError::Database(DatabaseError::Program { output, .. }))
+                if has_only_missing_objects(&output) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// `pg_restore` empties the search path, which fails an index or a generated column whose
+    /// function names something without its schema. No option prevents that, so this makes the
+    /// archive's statement restore the connection's path.
+    fn keep_search_path(&self) -> std::io::Result<()> {
+        let content = std::fs::read(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
+        let offset = memchr::memmem::find(&content, CLEAR_SEARCH_PATH.as_bytes());
+        // The archive stores the length of each statement.
+        let statement = format!("{:1$}", "RESET search_path;", CLEAR_SEARCH_PATH.len());
+        offset.map_or(Ok(()), |offset| self.file.write_all_at(statement.as_bytes(), offset as u64))
     }
 
     async fn restore_entries(
         &self,
         target: &Target,
-        entries: &[String],
+        entries: &[Entry],
         arguments: &[&str],
     ) -> Result<()> {
         let list_path = target.scratch_directory.path().join("contents");
-        std::fs::write(&list_path, entries.join("\n")).describe_path("write", &list_path)?;
+        let lines: Vec<_> = entries.iter().map(|entry| entry.line.as_str()).collect();
+        std::fs::write(&list_path, lines.join("\n")).describe_path("write", &list_path)?;
         let program = target.programs.get_path("pg_restore");
         let mut command = target.connector().create_client_command(&program, &target.database_name);
+        command.env("PGOPTIONS", format!("{ADMIN_OPTIONS} {}", self.search_path_option));
         // An empty --dbname makes it connect to PGDATABASE, which is never parsed as a URL.
         command
-            .args(["--dbname=", "--exit-on-error", "--no-tablespaces", "--use-list"])
+            .args(["--dbname=", "--no-tablespaces", "--use-list"])
             .arg(&list_path)
             .args(arguments)
             .arg(ARCHIVE_PATH)
@@ -135,11 +185,6 @@ impl SchemaArchive {
     fn clone_file(&self) -> Result<File> {
         Ok(self.file.try_clone().describe_path("open", ARCHIVE_PATH.as_ref())?)
     }
-}
-
-/// Returns what follows the three numbers of an entry such as `7; 3079 16385 EXTENSION - citext`.
-fn get_description(entry: &str) -> &str {
-    entry.splitn(4, ' ').nth(3).unwrap_or_default()
 }
 
 /// Returns the program's standard output, if that is a pipe.

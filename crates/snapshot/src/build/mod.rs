@@ -1,6 +1,7 @@
 //! Builds a masked cluster from one transaction snapshot of production.
 
 mod archive;
+mod contents;
 mod globals;
 mod rows;
 mod sequences;

@@ -105,7 +105,7 @@ pub(super) async fn copy_chunks(
     let mut tasks = JoinSet::new();
     for _ in 0..stream_count {
         let loaders = try_join_all((0..loader_count).map(|_| target.connect()));
-        let (source_client, loaders) = tokio::try_join!(view.source.connect(), loaders)?;
+        let (source_client, loaders) = tokio::try_join!(view.source.connect_for_rows(), loaders)?;
         let mut stream = CopyStream {
             source_client,
             loaders,
@@ -180,8 +180,9 @@ impl CopyStream {
         let name = table.name.quote();
         let statement = format!("LOCK TABLE ONLY {name} IN ACCESS SHARE MODE");
         client.batch_execute(&statement).await.map_err(describe_source_error)?;
-        let result =
-            client.query_one("SELECT pg_relation_filenode($1::text::regclass)", &[&name]).await;
+        let result = client
+            .query_one("SELECT pg_catalog.pg_relation_filenode($1::text::regclass)", &[&name])
+            .await;
         if result.map_err(describe_source_error)?.get::<_, Option<u32>>(0) != Some(table.file_node)
         {
             return Err("production truncated, rewrote or replaced it during the snapshot. Try \

@@ -43,7 +43,25 @@ pub(super) struct Batch {
     pub(super) end: Option<(Lsn, Timestamp)>,
 }
 
+impl Batch {
+    /// Removes the later half of the transactions, or of the changes of the only one.
+    fn split_off_half(&mut self) -> Self {
+        let mut commits = self.commits.split_off(self.commits.len() / 2);
+        let mut change_count = self.commits.iter().map(|commit| commit.change_count).sum();
+        if self.commits.is_empty() {
+            change_count = self.changes.len() / 2;
+            commits.iter_mut().for_each(|commit| commit.change_count -= change_count);
+        }
+        let end = self.commits.last().map(|commit| (commit.position, Timestamp(0)));
+        let (changes, end) =
+            (self.changes.split_off(change_count), std::mem::replace(&mut self.end, end));
+        Self { changes, commits, truncated_tables: Vec::new(), end }
+    }
+}
+
 pub(super) struct Commit {
+    /// The end of its record.
+    pub(super) position: Lsn,
     /// How many of the batch's changes are in this transaction.
     pub(super) change_count: usize,
     pub(super) timestamp: Timestamp,
@@ -89,18 +107,38 @@ impl Applier {
 
     /// After a cancellation, call [`connect`](Self::connect) or [`disconnect`](Self::disconnect).
     pub(super) async fn apply_batch(&mut self, batch: Batch) -> Result<()> {
-        let writer = self.writer.as_mut().expect("a session connects the applier");
-        let stored_changes = writer.apply_changes(&batch.changes).await.map_err(to_divergence)?;
+        let mut stack = vec![batch];
+        while let Some(mut batch) = stack.pop() {
+            match self.get_writer().apply_changes(&batch.changes).await {
+                Err(StatementError::ImagesTooLarge) => {
+                    stack.extend([batch.split_off_half(), batch])
+                }
+                result => {
+                    if self.log_batch(batch, result.map_err(to_divergence)?) {
+                        // It is sent without a suspension, so no cancellation parts it from the log.
+                        self.get_writer().commit().await.map_err(to_divergence)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_writer(&mut self) -> &mut SourceWriter {
+        self.writer.as_mut().expect("a session connects the applier")
+    }
+
+    /// Returns whether `batch` ends between transactions, and so must be committed.
+    fn log_batch(&mut self, batch: Batch, stored_changes: Vec<Option<LoggedChange>>) -> bool {
         let (mut stored_changes, applied) = (stored_changes.into_iter(), &mut self.applied);
         applied.truncated_tables.extend(batch.truncated_tables);
         let Some((position, complete_through)) = batch.end else {
             let changes: Vec<_> = stored_changes.flatten().collect();
             write_log(&mut self.log, |log| log.stage_changes(&changes));
-            return Ok(());
+            return false;
         };
-        // Nothing suspends from here until the commit is sent, so a cancellation cannot part them.
         let previous_watermark = applied.log_time.complete_through;
-        for &Commit { change_count, timestamp, time_error } in &batch.commits {
+        for &Commit { change_count, timestamp, time_error, .. } in &batch.commits {
             let transaction = LoggedTransaction {
                 timestamp: applied.log_time.add_commit(timestamp, time_error),
                 time_error,
@@ -113,7 +151,7 @@ impl Applier {
             write_log(&mut self.log, |log| log.publish(applied.log_time.complete_through));
         }
         applied.position = position;
-        writer.commit().await.map_err(to_divergence)
+        true
     }
 
     /// Starts the segment of the generation at `timestamp`, which has all that is applied.

@@ -3,13 +3,12 @@
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::SqlContext;
 use shadowtee_database::replication::APPLICATION_NAME;
-use shadowtee_masking::Masker;
+use shadowtee_masking::{Action, ColumnType, Masker};
 
 use crate::Source;
 use crate::build::{SourceView, select_tables};
 use crate::error::Result;
-use crate::masking::ValueMasker;
-use crate::schema::{DatabaseSchema, Table};
+use crate::schema::{DatabaseSchema, QualifiedName, Table};
 
 const MAX_LISTED_TABLE_COUNT: usize = 10;
 pub(super) const SYNCHRONOUS_STANDBY_PROBLEM: &str = "synchronous_standby_names has \"*\" or \
@@ -41,6 +40,11 @@ pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> R
     {
         problems.push(SYNCHRONOUS_STANDBY_PROBLEM.into());
     }
+    if problems.is_empty()
+        && let Err(error) = view.source.connect_for_replication().await
+    {
+        problems.push(format!("a replication connection is refused: {error}"));
+    }
     let mut check_tables = |has_problem: &dyn Fn(&Table) -> bool, problem: &str| {
         let names =
             tables.iter().filter(|table| has_problem(table)).map(|table| table.name.to_string());
@@ -71,8 +75,12 @@ pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> R
     );
     // The WAL would not say to which partition masking has moved a row.
     let has_masked_partition_key = |table: &Table| {
-        let columns = table.columns.iter().filter(|column| column.selects_partition);
-        columns.into_iter().any(|column| !ValueMasker::new(masker, table, column).is_identity())
+        let QualifiedName { schema, name } = &table.root_name;
+        table.columns.iter().filter(|column| column.selects_partition).any(|column| {
+            let column_type = ColumnType::Text { max_length: None };
+            masker.create_column_masker(schema, name, &column.name, column_type).action()
+                != Action::Keep
+        })
     };
     check_tables(
         &|table| table.has_partition_local_key() && has_masked_partition_key(table),

@@ -212,7 +212,7 @@ impl Session {
                 let (batch, batch_bytes) = &mut self.batch;
                 let (timestamp, time_error) = self.sample.convert_time(time);
                 let change_count = transaction.changes.len();
-                batch.commits.push(Commit { change_count, timestamp, time_error });
+                batch.commits.push(Commit { position, change_count, timestamp, time_error });
                 batch.changes.append(&mut transaction.changes);
                 batch.truncated_tables.append(&mut transaction.truncated_tables);
                 *batch_bytes += *byte_count;

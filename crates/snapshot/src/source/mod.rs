@@ -1,13 +1,18 @@
 //! Connections to production.
 
+mod pooler;
 mod tls;
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::replication::{ReplicationConnection, Socket};
-use shadowtee_database::{SqlContext, TEXT_FORMAT_OPTIONS, describe_sql_error};
+use shadowtee_database::{
+    SEARCH_PATH_STATEMENT, SqlContext, TEXT_FORMAT_OPTIONS, describe_sql_error,
+};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
 use tokio_postgres::config::{Host, SslMode};
@@ -30,6 +35,8 @@ pub struct Source {
     role: String,
     database_name: String,
     tls: TlsOptions,
+    /// Whether the address has turned out to be a pooler in session mode.
+    is_pooler: Arc<AtomicBool>,
 }
 
 impl Source {
@@ -72,7 +79,7 @@ impl Source {
         }
         // `connect_socket` has already negotiated TLS.
         config.ssl_mode(SslMode::Disable).application_name("shadowtee");
-        Ok(Self { config, host, port, role, database_name, tls })
+        Ok(Self { config, host, port, role, database_name, tls, is_pooler: Arc::default() })
     }
 
     /// The name of production's database.
@@ -91,10 +98,39 @@ impl Source {
         Ok(client)
     }
 
+    /// Like [`connect`](Self::connect), with every schema on the search path. Planning a query of a
+    /// table needs that if a function in one of its indexes names something without its schema.
+    pub async fn connect_for_rows(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        client.batch_execute(SEARCH_PATH_STATEMENT).await.describe_sql("set the search path")?;
+        Ok(client)
+    }
+
     pub(crate) async fn connect_with_options(&self, options: &str) -> Result<Client> {
+        let options = format!("{options} {READ_ONLY_OPTION}");
+        if !self.is_pooler.load(Ordering::Relaxed) {
+            match self.open_connection(Some(&format!("{options} {}", pooler::MARKER_OPTION))).await
+            {
+                Ok(client) if pooler::has_options(&client).await? => return Ok(client),
+                Err(error) if !error.to_string().contains(pooler::REFUSAL_TEXT) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+            let clients = tokio::try_join!(self.open_connection(None), self.open_connection(None))?;
+            pooler::check_session_mode(clients.into()).await?;
+            self.is_pooler.store(true, Ordering::Relaxed);
+        }
+        let client = self.open_connection(None).await?;
+        pooler::set_options(&client, &options).await.map(|()| client)
+    }
+
+    /// `options` follow those of the URL.
+    async fn open_connection(&self, options: Option<&str>) -> Result<Client> {
         let mut config = self.config.clone();
-        let user_options = self.config.get_options().unwrap_or_default();
-        config.options(format!("{user_options} {options} {READ_ONLY_OPTION}"));
+        if let Some(options) = options {
+            config.options(format!("{} {options}", self.config.get_options().unwrap_or_default()));
+        }
         let (client, connection) = self
             .limit_connect_time(async {
                 let socket = self.connect_socket().await?;
@@ -165,10 +201,12 @@ impl Source {
             .env_clear()
             .envs([("PGUSER", &self.role), ("PGDATABASE", &self.database_name)])
             .envs([("PGHOST", self.format_host()), ("PGPORT", self.port.to_string())])
-            .env("PGOPTIONS", format!("{user_options} {READ_ONLY_OPTION}"))
             .env("PGAPPNAME", "shadowtee")
             .envs(self.tls.list_environment())
             .kill_on_drop(true);
+        if !self.is_pooler.load(Ordering::Relaxed) {
+            command.env("PGOPTIONS", format!("{user_options} {READ_ONLY_OPTION}"));
+        }
         if let Some(password) = self.config.get_password() {
             command.env("PGPASSWORD", &*String::from_utf8_lossy(password));
         }
