@@ -1,4 +1,4 @@
-.PHONY: cgroup-test baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: deploy-test cgroup-test baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
 FORMAT_TEST = SHADOWTEE_LOG=error PYTHONPATH=tests unshare --net python3 -B -m formats
@@ -55,6 +55,11 @@ fault-test: build test-dependencies
 promise-check: build test-dependencies
 	@PYTHONPATH=tests .tools/python/bin/python -B -m promises $(ARGUMENTS)
 
+deploy-test: build
+	@scripts/install-dependencies deploy
+	@scripts/install-deploy-tools
+	@PATH="$(CURDIR)/target/release:$(CURDIR)/.tools/deploy/bin:$$PATH" PYTHONPATH=tests unshare --net python3 -B -m deploy
+
 cgroup-test:
 	@scripts/install-dependencies runtime
 	@scripts/test-cgroups
@@ -66,7 +71,7 @@ lint: test-dependencies
 	.tools/python/bin/ruff format --check
 	.tools/python/bin/mypy --strict benches tests/formats
 	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
-	.tools/python/bin/mypy --strict tests/promises
+	.tools/python/bin/mypy --strict tests/promises tests/deploy
 	.tools/python/bin/mypy --strict --follow-imports=silent tests/accuracy/*.py tests/accuracy/delivery
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

@@ -1,6 +1,7 @@
 # Envoy with the tee on an inbound and an outbound listener. `make build` creates the module:
 #   ENVOY_DYNAMIC_MODULES_SEARCH_PATH=target/release envoy --config-path deploy/envoy/envoy.yaml
 # Put the filter directly before the router, so that it sees what the service sends and receives.
+# The agent needs socket = "/run/shadowtee/tee.sock", and Envoy's user the agent's group.
 admin:
   address: {socket_address: {address: 127.0.0.1, port_value: 9901}}
 static_resources:

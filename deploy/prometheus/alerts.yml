@@ -55,7 +55,11 @@ groups:
         annotations:
           summary: "Run {{ $labels.run }} is falling behind. Past replay.max_lag it sheds sessions."
       - alert: ShadowteeCandidateRefused
-        expr: max by (run) (increase(shadowtee_run_refusals_total{side="candidate"}[10m])) > 0
+        # `increase` misses the refusals before a run's first scrape, such as those at start-up.
+        expr: >-
+          max by (run) (increase(shadowtee_run_refusals_total{side="candidate"}[10m])) > 0
+          or (max by (run) (shadowtee_run_refusals_total{side="candidate"}) > 0
+          unless max by (run) (shadowtee_run_refusals_total{side="candidate"} offset 10m))
         labels: {severity: info}
         annotations:
           summary: "The candidate of run {{ $labels.run }} tried to reach an undeclared destination."

@@ -6,7 +6,7 @@ use crate::{GroupStatus, Member};
 
 /// Returns the status of every replica on a node.
 pub const LIST_GROUPS: Method<(), Vec<GroupStatus>> =
-    Method::new("raft.list_groups", &[Role::Admin, Role::Controller]).idempotent();
+    Method::new("raft.list_groups", &[Role::Admin, Role::Controller, Role::Log]).idempotent();
 
 /// Calls [`Group::change_members`](crate::Group::change_members) on the named group's leader. The
 /// response is `None` once the change is complete, and until then says what it is waiting for.

@@ -41,14 +41,22 @@ fn take_over_own_cgroup() -> Result<PathBuf, String> {
         return Err(format!("{} has no cgroup v2 memory controller", directory.display()));
     }
     // The kernel enables controllers only for a cgroup that has no process of its own.
-    if read_file("cgroup.procs").trim() != std::process::id().to_string() {
+    // In a container, the worker's parent is a PID 1 that only reaps orphans, and moves with it.
+    let (process_list, own_pid) = (read_file("cgroup.procs"), std::process::id().to_string());
+    let is_movable =
+        |pid| pid == own_pid || (pid == "1" && std::os::unix::process::parent_id() == 1);
+    if !process_list.lines().all(is_movable) {
         return Err(format!("{} has other processes", directory.display()));
     }
     let controllers: String =
         CONTROLLERS.into_iter().filter(is_available).flat_map(|name| [" +", name]).collect();
     let own_directory = directory.join("shadowtee");
     fs::create_dir(&own_directory)
-        .and_then(|()| fs::write(own_directory.join("cgroup.procs"), "0"))
+        .and_then(|()| {
+            process_list
+                .lines()
+                .try_for_each(|pid| fs::write(own_directory.join("cgroup.procs"), pid))
+        })
         .and_then(|()| fs::write(directory.join("cgroup.subtree_control"), controllers))
         .map_err(|error| format!("{} is not delegated: {error}", directory.display()))?;
     Ok(directory)

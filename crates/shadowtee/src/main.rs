@@ -1,6 +1,7 @@
 //! The `shadowtee` command: every role and tool in one binary.
 
 mod commands;
+mod reaper;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::process::ExitCode;
@@ -40,7 +41,9 @@ fn main() -> ExitCode {
     });
     raise_descriptor_limit();
     let result = catch_unwind(AssertUnwindSafe(|| {
-        cli.command.run().unwrap_or_else(|error| {
+        let needs_reaper = rustix::process::getpid().is_init() && cli.command.creates_orphans();
+        let result = if needs_reaper { reaper::run_as_child() } else { cli.command.run() };
+        result.unwrap_or_else(|error| {
             print_diagnostic!("error: {error:#}");
             ExitCode::from(ERROR_STATUS)
         })

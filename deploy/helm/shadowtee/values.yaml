@@ -13,10 +13,12 @@ shardCount: 8
 # "RELEASE-snapshot-0.RELEASE-snapshot.NAMESPACE.svc:7400".
 config: ""
 
-# Workers and the snapshot node create sandboxes. Install both profiles of deploy/security on their
-# Kubernetes nodes: the seccomp profile under the kubelet's seccomp directory, with this name.
+# Workers and the snapshot node create sandboxes. Install deploy/security/worker-seccomp.json on their
+# Kubernetes nodes, under the kubelet's seccomp directory, with this name.
 seccompProfile: shadowtee/worker-seccomp.json
-appArmorProfile: shadowtee
+# Empty is Unconfined, which a node accepts with or without AppArmor. Where AppArmor restricts user
+# namespaces, as on Ubuntu 24.04, load deploy/security/shadowtee.apparmor and name it here: shadowtee.
+appArmorProfile: ""
 
 roles:
   log:
@@ -36,6 +38,8 @@ roles:
     # overlays, add the resource of a device plugin that supplies /dev/fuse.
     resources:
       requests: {cpu: "8", memory: 16Gi}
+      # In a container, a service's limits.memory_bytes is only sampled. This limit protects the node.
+      limits: {memory: 16Gi}
     # The services' OCI images or directories.
     volumes: []
     volumeMounts: []

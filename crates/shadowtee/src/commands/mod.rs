@@ -45,6 +45,7 @@ mod ledger;
 mod log;
 mod mask;
 mod policy;
+mod ready;
 mod recorder;
 mod replay;
 mod report;
@@ -74,6 +75,7 @@ define_commands! {
     Log => log,
     Mask => mask,
     Policy => policy,
+    Ready => ready,
     Recorder => recorder,
     Replay => replay,
     Report => report,
@@ -89,6 +91,11 @@ define_commands! {
 }
 
 impl Command {
+    /// Whether the command runs unattended and leaves orphaned processes to PID 1.
+    pub fn creates_orphans(&self) -> bool {
+        self.is_long_running() && matches!(self, Self::Snapshot(_) | Self::Up(_) | Self::Worker(_))
+    }
+
     /// Whether the command runs unattended, so that it must never wait for a reader of its output.
     pub fn is_long_running(&self) -> bool {
         match self {

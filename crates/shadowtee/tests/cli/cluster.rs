@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use shadowtee_config::Config;
 use shadowtee_testing::output::UnwritableOutput;
-use shadowtee_testing::processes::{ChildGuard, ProcessHandle, list_process_tree};
+use shadowtee_testing::processes::{ChildGuard, ProcessHandle, find_process, list_process_tree};
 use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
 
 use crate::build_command;
@@ -150,4 +150,44 @@ fn a_cluster_runs_without_its_output_log_files_and_metrics_address() {
     drop(occupant);
     wait_until("the metrics listener", || std::net::TcpStream::connect(metrics_address).ok());
     stop_cluster(supervisor);
+}
+
+#[test]
+fn a_worker_that_is_pid_1_reaps_orphans_and_stops_on_a_signal() {
+    let directory = tempfile::tempdir().unwrap();
+    initialize(directory.path());
+    // After the `exec`, `sleep` is a child of PID 1 that the worker did not start.
+    let script = r#"sleep 1000 & exec "$0" worker --name worker-1"#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-current-user", "--pid", "--kill-child", "sh", "-c", script]);
+    command.arg(env!("CARGO_BIN_EXE_shadowtee")).current_dir(&directory);
+    let mut container = ChildGuard(command.env_remove("SHADOWTEE_CONFIG").spawn().unwrap());
+    wait_until("the worker has started", || directory.path().join("data/worker").read_dir().ok());
+    let orphan = wait_until("the orphan", || find_process(container.0.id(), "sleep "));
+    orphan.send_signal(Signal::KILL);
+    wait_until("the orphan is reaped", || {
+        list_process_tree(container.0.id()).iter().all(|it| it.pid != orphan.pid).then_some(())
+    });
+    list_process_tree(container.0.id())[1].send_signal(Signal::TERM);
+    assert!(wait_until("the exit", || container.0.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_replica_is_ready_only_with_a_quorum() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    initialize(directory);
+    for role in ["log", "controller"] {
+        let start_node = |number| {
+            let mut command = build_command(directory, &[role, &format!("--name={role}-{number}")]);
+            ChildGuard(command.spawn().unwrap())
+        };
+        let check = || build_command(directory, &["ready", role, &format!("--name={role}-1")]);
+        let _first_node = start_node(1);
+        wait_until("the node answers", || {
+            run_expecting(1, &mut check()).contains("consulting peers").then_some(())
+        });
+        let _other_nodes = [2, 3].map(start_node);
+        wait_until("the node is ready", || check().status().unwrap().success().then_some(()));
+    }
 }

@@ -4,6 +4,9 @@ metadata:
   name: {{ .Release.Name }}
 data:
   shadowtee.toml: |
+    # The value `config` comes first, so that its top-level keys belong to no table.
+    {{- .Values.config | nindent 4 }}
+
     [cluster]
     data_directory = "/var/lib/shadowtee/data"
     credentials_directory = "/run/shadowtee/credentials"
@@ -26,4 +29,3 @@ data:
     {{- end }}
     {{- end }}
     {{- end }}
-    {{ .Values.config | nindent 4 }}

@@ -32,7 +32,6 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ $settings.replicas }}
   podManagementPolicy: Parallel
-  # A restarted replica needs both peers to rejoin.
   minReadySeconds: 30
   selector:
     matchLabels: {app.kubernetes.io/instance: {{ $name }}}
@@ -42,6 +41,9 @@ spec:
         app.kubernetes.io/name: shadowtee
         app.kubernetes.io/component: {{ $role }}
         app.kubernetes.io/instance: {{ $name }}
+      annotations:
+        # A node reads its configuration only at start.
+        checksum/config: {{ include (print $.Template.BasePath "/config.yaml") $ | sha256sum | quote }}
     spec:
       automountServiceAccountToken: false
       {{- if $hasSandbox }}
@@ -70,6 +72,15 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
             {{- with $settings.env }}{{ toYaml . | nindent 12 }}{{- end }}
           resources: {{- toYaml $settings.resources | nindent 12 }}
+          {{- if not $hasSandbox }}
+          # A restarted replica needs both peers to rejoin. Until it has, the budget refuses evictions.
+          readinessProbe:
+            exec:
+              # The kubelet expands $(NAME) here only for a variable that has a literal value.
+              command: [sh, -c, 'exec shadowtee ready {{ $role }} --name "$POD_NAME"']
+            periodSeconds: 5
+            timeoutSeconds: 5
+          {{- end }}
           {{- if eq $role "controller" }}
           ports:
             - {name: metrics, containerPort: 7490}
@@ -83,7 +94,12 @@ spec:
             {{- if $hasSandbox }}
             procMount: Unmasked
             seccompProfile: {type: Localhost, localhostProfile: {{ $.Values.seccompProfile | quote }}}
-            appArmorProfile: {type: Localhost, localhostProfile: {{ $.Values.appArmorProfile | quote }}}
+            {{- with $.Values.appArmorProfile }}
+            appArmorProfile: {type: Localhost, localhostProfile: {{ quote . }}}
+            {{- else }}
+            # The runtime's default profile forbids mounts.
+            appArmorProfile: {type: Unconfined}
+            {{- end }}
             {{- else }}
             seccompProfile: {type: RuntimeDefault}
             {{- end }}

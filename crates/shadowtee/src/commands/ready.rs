@@ -1,0 +1,66 @@
+//! `shadowtee ready`
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use shadowtee_cluster::{Replica, list_controllers, list_log_nodes};
+use shadowtee_logging::print_status;
+use shadowtee_replication::{GroupStatus, ReplicaPhase, admin};
+use shadowtee_rpc::{Role, Transport};
+
+use super::options::ConfigOption;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Exits with 0 if a log node or controller counts toward all its quorums, and otherwise with 1.
+///
+/// Stop the next node only once the previous one is ready. It needs only that role's credentials.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  shadowtee ready log --name log-1")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// The node's role.
+    #[arg(value_enum)]
+    role: ReplicatedRole,
+    /// The node's name in the configuration file.
+    #[arg(long)]
+    name: String,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ReplicatedRole {
+    Log,
+    Controller,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<ExitCode> {
+    let config = config.load()?;
+    let (role, nodes) = match role {
+        ReplicatedRole::Log => (Role::Log, list_log_nodes(&config)),
+        ReplicatedRole::Controller => (Role::Controller, list_controllers(&config)),
+    };
+    let node = nodes.iter().find(|node| node.name == name);
+    let node = node.with_context(|| format!("the configuration has no [{role}.{name}] section"))?;
+    let transport = Transport::new(role, config.cluster.credentials_directory.as_deref())?;
+    let client = transport.get_client(role, &node.address);
+    let obstacle = match client.call(admin::LIST_GROUPS, &(), STATUS_TIMEOUT).await {
+        Ok(statuses) => statuses.iter().find(|status| !is_ready(status)).map(|status| {
+            format!("{}: {}", status.group, Replica { node_name: &name, status }.describe_state())
+        }),
+        Err(error) => Some(error.to_string()),
+    };
+    let Some(obstacle) = obstacle else { return Ok(ExitCode::SUCCESS) };
+    print_status!("{role} {name} is not ready: {obstacle}");
+    Ok(ExitCode::FAILURE)
+}
+
+fn is_ready(status: &GroupStatus) -> bool {
+    match status.phase {
+        ReplicaPhase::Idle => true,
+        ReplicaPhase::Active => status.leadership.leader.is_some() && !status.is_disk_full,
+        ReplicaPhase::Consulting | ReplicaPhase::CatchingUp => false,
+    }
+}

@@ -1,0 +1,1 @@
+"""Runs the files of deploy/ against the programs that read them."""
