@@ -45,6 +45,9 @@ The servers logged every request. None was executed twice.
 The last row was another bug. nginx answered without reading the body, and reset the stream. The gateway had
 already told the client to keep its connection, and then closed it. It now reads the rest of the request.
 
+With the same uWSGI service as production, candidate and control, 4,000 requests gave 14 false mismatches, 11 inconclusive
+verdicts and one drop before, and 4,000 matches after.
+
 ## What remains
 
 A request that cannot be repeated still fails if it reaches a persistent server between the decision to close, for

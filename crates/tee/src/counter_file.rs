@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::ProducerId;
 
 use crate::TeeCounters;
+use crate::log_event::log_event;
 
 const EXTENSION: &str = "v1";
 const DIRECTORY_MODE: u32 = 0o770;
@@ -84,7 +85,8 @@ impl CounterWriter {
         (self.record.counters, self.record.is_final) = (counters, is_final);
         let result = self.write_record();
         if let (Err(error), false) = (&result, self.has_failed) {
-            tracing::warn!(
+            log_event!(
+                warn,
                 path = %self.path.display(), %error,
                 "cannot write the counter file; an exit without an agent would lose the counters"
             );

@@ -14,6 +14,7 @@ mod counters;
 mod dropped;
 mod frame;
 mod handshake;
+mod log_event;
 mod memory;
 mod producer;
 mod shed;

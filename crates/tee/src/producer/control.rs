@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Rules;
 use super::tee::Shared;
+use crate::log_event::log_event;
 use crate::{SWAP_REMEDY, TeeOptions, handshake};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -67,14 +68,14 @@ impl Control {
         shared.open_copies.evict_copies(&shared.ring);
         let is_disabled = self.kill_switch_path.exists();
         if shared.is_disabled_locally.swap(is_disabled, Relaxed) != is_disabled {
-            tracing::warn!(is_disabled, path = ?self.kill_switch_path, "local kill switch changed");
+            log_event!(warn, is_disabled, path = ?self.kill_switch_path, "local kill switch changed");
         }
         shared.write_counter_file(false);
         if self.connection.as_ref().is_none_or(handshake::is_closed) {
             self.connect(shared);
         }
         if let Err(error) = self.update_rules(shared) {
-            tracing::error!(error, "ignored the agent's [capture] configuration");
+            log_event!(error, error, "ignored the agent's [capture] configuration");
         }
     }
 
@@ -85,9 +86,9 @@ impl Control {
             Ok(connection)
         });
         match &result {
-            Ok(_) => tracing::info!(?socket, "connected to the agent"),
+            Ok(_) => log_event!(info, ?socket, "connected to the agent"),
             Err(error) if self.logged_error == Some(error.kind()) => {}
-            Err(error) => tracing::info!(?socket, %error, "waiting for the agent"),
+            Err(error) => log_event!(info, ?socket, %error, "waiting for the agent"),
         }
         self.logged_error = result.as_ref().err().map(io::Error::kind);
         self.connection = result.ok();
