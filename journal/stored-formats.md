@@ -23,3 +23,17 @@ after a small `retention_bytes` has sealed the segments and written index spans,
 
 **Not covered.** The snapshot manifest is in the archive, but no command reads it without the cluster's
 files. The follower's state, the overlay journal and shared memory are recomputed or last for one boot.
+
+## Upgrading one node at a time
+
+The first change of a format marked every log entry as version 2. One upgraded leader would then have aborted both old followers.
+
+| Option | Assessment |
+|---|---|
+| Negotiate in the greeting | Release 0.1 refuses any other greeting, and both ends write theirs first. |
+| Commit a format version once every member supports it | Exact, but one dead replica would block verdicts until it is replaced. |
+| Encode verdict summaries in both formats | Verdicts would continue during the upgrade, but lose their new fields. |
+| **Ask peers with a method, mark each entry with the lowest version that can hold it, and postpone the others** | Chosen. Capturing needs only entries of version 1. |
+
+Only the chosen one was built. Going from 0.1.0 under 480 requests/s, node by node and without workers, saved all 59,168 requests.
+A snapshot of the shard's state is always of version 2, so an old follower that is far behind aborts, and must be upgraded first.

@@ -2,6 +2,7 @@
 """Measures the copies that one fault costs, on a cluster of local processes.
 
 Usage: measure.py PROGRAM SCENARIO FIRST_PORT. It uses 20 ports, and prints one line of JSON.
+The scenario `upgrade` takes a fourth argument: the program that replaces PROGRAM, node by node.
 """
 
 import asyncio
@@ -26,6 +27,7 @@ class Cluster:
         self.directory, self.processes = directory, {}
         self.served_count, self.is_connected = 0, asyncio.Event()
         self.is_connected.set()
+        self.program = PROGRAM
         lines = [
             "capture.session_key.header = 'x-customer'",
             f"controller.controller-1.address = '127.0.0.1:{FIRST_PORT + 3}'",
@@ -48,7 +50,7 @@ class Cluster:
 
     async def run_command(self, *arguments):
         options = {"cwd": self.directory, "capture_output": True, "text": True}
-        return await asyncio.to_thread(subprocess.run, [PROGRAM, *arguments], **options)
+        return await asyncio.to_thread(subprocess.run, [self.program, *arguments], **options)
 
     async def read_ledger(self):
         return json.loads((await self.run_command("ledger", "--json")).stdout)
@@ -57,7 +59,7 @@ class Cluster:
         for name in names:
             is_relayed = SCENARIO == "cut_off" and name == "agent-1"
             config = "relayed.toml" if is_relayed else "shadowtee.toml"
-            command = [PROGRAM, name.split("-")[0], "--name", name, "--config", config]
+            command = [self.program, name.split("-")[0], "--name", name, "--config", config]
             self.processes[name] = subprocess.Popen(
                 command, cwd=self.directory, stderr=subprocess.DEVNULL
             )
@@ -114,6 +116,14 @@ async def inject_fault(cluster):
         cluster.processes["agent-1"].send_signal(signal.SIGSTOP)
         await asyncio.sleep(15)
         cluster.processes["agent-1"].send_signal(signal.SIGCONT)
+    elif SCENARIO == "upgrade":
+        cluster.program = sys.argv[4]
+        for name in [*LOG_NODES, "controller-1", "agent-1", "agent-2"]:
+            cluster.processes[name].terminate()
+            await asyncio.to_thread(cluster.processes[name].wait)
+            cluster.start_nodes(name)
+            await asyncio.sleep(12)
+            assert all(process.poll() is None for process in cluster.processes.values())
     elif SCENARIO == "host_loss":
         cluster.kill_nodes("gateway-1", "agent-1")
         await asyncio.sleep(25)

@@ -16,14 +16,14 @@ mod state;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{CONTROLLER_GROUP, Run, list_controllers};
 use shadowtee_config::{Config, ControllerConfig};
 use shadowtee_log::{LogClient, LogError, ShardStatus};
 use shadowtee_replication::{Group, GroupOptions, Node};
-use shadowtee_rpc::{Router, Status, Transport};
+use shadowtee_rpc::{PeerVersions, Role, Router, Status, Transport};
 use tokio::sync::Notify;
 
 use crate::drop_times::DropTimes;
@@ -51,6 +51,7 @@ struct Controller {
     group: Group<State>,
     log: LogClient,
     transport: Transport,
+    peer_versions: PeerVersions,
     registry: Mutex<Registry>,
     /// Locked after `registry`.
     progress: Mutex<ProgressMonitor>,
@@ -77,7 +78,10 @@ pub async fn run(
     let defaults = GroupOptions::new(CONTROLLER_GROUP, list_controllers(config));
     let options = GroupOptions { should_trust_disk, ..defaults };
     let group = node.start_group(options, State::default()).await?;
+    let peers = config.controllers.iter().filter(|(peer_name, _)| *peer_name != name);
+    let peers = peers.map(|(_, peer)| transport.get_client(Role::Controller, &peer.address));
     let controller = Arc::new(Controller {
+        peer_versions: PeerVersions::new(peers),
         name: name.into(),
         log: LogClient::new(transport, config).with_timeout(LOG_TIMEOUT),
         config: config.clone(),
@@ -95,7 +99,7 @@ pub async fn run(
     let _server = listener.serve(router);
     tracing::info!(name, listen, "controller started");
     tokio::select! {
-        () = controller.reconcile_forever() => {}
+        _ = join(controller.reconcile_forever(), controller.peer_versions.clone().poll_peers()) => {}
         () = shutdown => {}
     }
     node.shutdown().await;
@@ -104,9 +108,15 @@ pub async fn run(
 
 impl Controller {
     async fn propose(&self, command: Command) -> Result<u64, Status> {
-        let reply = self.group.propose(command.encode()).await?.map_err(Status::Rejected)?;
+        let reply = self.commit_command(command).await?;
         self.changed.notify_one();
         Ok(reply)
+    }
+
+    async fn commit_command(&self, command: Command) -> Result<u64, Status> {
+        // A controller of release version 1 would skip the command, and diverge.
+        self.peer_versions.check_peers()?;
+        self.group.propose(command.encode()).await?.map_err(Status::Rejected)
     }
 
     /// Reads the latest state. Fails unless this node is the leader.

@@ -197,10 +197,7 @@ impl Controller {
             let closing_lag = self.config.storage.closing_lag;
             let earliest = self.drop_times.lock().find_earliest(ledger, closing_lag);
             // Unlike `propose`, this does not wake the loop, which would spin while drops continue.
-            self.group
-                .propose(Command::RecordDrops { timestamp, drops, earliest }.encode())
-                .await?
-                .map_err(Status::Rejected)?;
+            self.commit_command(Command::RecordDrops { timestamp, drops, earliest }).await?;
         }
         *self.drop_times.lock() = DropTimes::from_ledger(ledger);
         Ok(())

@@ -99,9 +99,23 @@ pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(
 }
 
 impl Command {
+    /// Returns the earliest entry version that can hold this command.
+    pub fn get_version(&self) -> u8 {
+        match self {
+            Self::Commit(_) | Self::ReportExit(_) => ENTRY_VERSION,
+            Self::Append(_)
+            | Self::Tick(_)
+            | Self::Manage(_)
+            | Self::Purge(_)
+            | Self::AddDictionary(..)
+            | Self::PurgeDictionaries(_)
+            | Self::Retire(_) => 1,
+        }
+    }
+
     /// Encodes an entry. `batch` is empty unless the command is an append.
     pub fn encode(&self, batch: &[u8]) -> Bytes {
-        let mut entry = encode_versioned(ENTRY_VERSION, self, batch.len());
+        let mut entry = encode_versioned(self.get_version(), self, batch.len());
         entry.extend_from_slice(batch);
         entry.into()
     }

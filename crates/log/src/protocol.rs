@@ -1,5 +1,6 @@
 //! The log's RPC methods and their messages.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,12 +14,13 @@ use shadowtee_verdict::RunSummary;
 
 use crate::clock::Handover;
 use crate::{
-    ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerReport,
-    RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
+    ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerActivity,
+    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
 const OBSERVERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
+const STATUS_READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin, Role::Log];
 const MANAGERS: &[Role] = &[Role::Controller, Role::Admin];
 
 /// A method that the leader of the named shard executes.
@@ -59,9 +61,13 @@ pub(crate) const MANAGE: ShardMethod<Management, ()> =
     Method::new("log.manage", MANAGERS).idempotent();
 pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
     Method::new("log.retire", &[Role::Log]).idempotent();
-pub(crate) const GET_STATUS: ShardMethod<(), ShardStatus> =
-    Method::new("log.get_status", &[Role::Worker, Role::Controller, Role::Admin, Role::Log])
-        .idempotent();
+pub(crate) const GET_STATUS: ShardMethod<
+    (),
+    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>),
+> = Method::new("log.get_status.2", STATUS_READERS).idempotent();
+/// What release version 1 has instead of [`GET_STATUS`].
+pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
+    Method::new("log.get_status", STATUS_READERS).idempotent();
 pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
     Method::new("log.get_summary", OBSERVERS).idempotent();
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.

@@ -18,7 +18,8 @@ pub struct ShardStatus {
     pub active_fingerprint: Option<ActiveFingerprint>,
     /// The terms of the cluster's ledger.
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
-    /// The request rates of `producers`.
+    /// The request rates of `producers`. The wire has them after the status, from release version 2.
+    #[serde(skip)]
     pub activity: BTreeMap<ProducerId, ProducerActivity>,
     /// The terms of the producers that are no longer listed.
     pub retired: RetiredProducers,

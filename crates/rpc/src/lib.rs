@@ -36,6 +36,7 @@ mod role;
 mod schedule;
 mod server;
 mod transport;
+mod version;
 
 pub use crate::client::{Client, PendingCall};
 pub use crate::credentials::{Credentials, CredentialsError, write_credentials_directory};
@@ -49,3 +50,4 @@ pub use crate::role::Role;
 pub use crate::schedule::Schedule;
 pub use crate::server::{Caller, Listener, Router, Server};
 pub use crate::transport::Transport;
+pub use crate::version::{PeerVersions, RELEASE_VERSION};

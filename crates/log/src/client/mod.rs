@@ -123,7 +123,12 @@ impl LogClient {
 
     /// Returns the health and ledger terms of `shard`. The read is linearizable.
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, LogError> {
-        self.call(shard, protocol::GET_STATUS, ()).await
+        match self.call(shard, protocol::GET_STATUS, ()).await {
+            Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
+                self.call(shard, protocol::GET_STATUS_1, ()).await
+            }
+            result => result.map(|(status, activity)| ShardStatus { activity, ..status }),
+        }
     }
 
     /// Returns the status of every shard, in order.

@@ -23,7 +23,8 @@ use shadowtee_capture::ShardId;
 use shadowtee_config::{Config, LogNodeConfig};
 use shadowtee_replication::{GroupOptions, Member, Node, StartError};
 use shadowtee_rpc::{
-    BindError, CredentialsError, Message, Role, Router, Server, Status, Transport, WithPayloads,
+    BindError, CredentialsError, Message, PeerVersions, Role, Router, Server, Status, Transport,
+    WithPayloads,
 };
 use tokio::task::JoinSet;
 
@@ -116,13 +117,24 @@ impl LogServer {
         check_shard_count(&directory, config.cluster.shard_count)?;
 
         let clock = Arc::new(NodeClock::load(directory.join("clock")));
+        let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
+        let peers: Vec<_> =
+            peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
+        let peer_versions = PeerVersions::new(peers.clone());
         let mut shards = Vec::new();
         for id in config.cluster.shard_map().shards() {
             let options = GroupOptions { should_trust_disk, ..build_group_options(config, id) };
             let path = directory.join(format!("{}-index", options.name));
             let index = Index::open(&path).map_err(|error| ServerError::Storage { path, error })?;
             let group = node.start_group(options, ShardState::new(id)).await?;
-            shards.push(Arc::new(Shard::new(id, config, group, index, clock.clone())));
+            shards.push(Arc::new(Shard::new(
+                id,
+                config,
+                group,
+                index,
+                clock.clone(),
+                peer_versions.clone(),
+            )));
         }
         let shards: Arc<[Arc<Shard>]> = shards.into();
 
@@ -134,8 +146,7 @@ impl LogServer {
         }
         tasks.spawn(shadowtee_allocator::run_trimming());
         tasks.spawn(shards[0].clone().run_dictionary_training());
-        let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
-        let peers = peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
+        tasks.spawn(peer_versions.poll_peers());
         let client = LogClient::new(&transport, config);
         tasks.spawn(shards[0].clone().run_retirement(client.clone()));
         tasks.spawn(clock.clone().synchronize(shards.clone(), client, peers));
@@ -218,7 +229,12 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::LOOK_UP, Shard::look_up);
     routes.add(protocol::READ_VERDICTS, Shard::read_verdicts);
     routes.add(protocol::FIND_VERDICTS, Shard::find_verdicts);
-    routes.add(protocol::GET_STATUS, Shard::get_status);
+    routes.add(protocol::GET_STATUS_1, Shard::get_status);
+    routes.add(protocol::GET_STATUS, |shard, ()| async move {
+        let mut status = shard.get_status(()).await?;
+        let activity = std::mem::take(&mut status.activity);
+        Ok((status, activity))
+    });
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_PARTITION, Shard::get_partition);
     routes.add(protocol::GET_DICTIONARY, Shard::get_dictionary);

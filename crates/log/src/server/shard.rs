@@ -7,7 +7,7 @@ use bytes::Bytes;
 use shadowtee_capture::{DictionaryId, RunId, ShardId, SlotRange};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
-use shadowtee_rpc::Status;
+use shadowtee_rpc::{PeerVersions, Status};
 use shadowtee_verdict::RunSummary;
 use tokio::sync::{Notify, RwLock, watch};
 
@@ -27,6 +27,7 @@ pub(super) struct Shard {
     pub group: Group<ShardState>,
     pub leadership: watch::Receiver<Leadership>,
     pub clock: Arc<NodeClock>,
+    peer_versions: PeerVersions,
     pub index: Arc<RwLock<Index>>,
     pub index_progress: watch::Sender<IndexProgress>,
     /// Makes the indexer run before its next interval.
@@ -70,6 +71,7 @@ impl Shard {
         group: Group<ShardState>,
         index: Index,
         clock: Arc<NodeClock>,
+        peer_versions: PeerVersions,
     ) -> Self {
         Self {
             id,
@@ -78,6 +80,7 @@ impl Shard {
             leadership: group.watch_leadership(),
             group,
             clock,
+            peer_versions,
             index: Arc::new(RwLock::new(index)),
             index_progress: watch::Sender::default(),
             index_demand: Notify::new(),
@@ -94,9 +97,18 @@ impl Shard {
         Err(ProposeError::NotLeader { leader: leadership.leader.clone() }.into())
     }
 
+    /// Refuses a command that a replica of an earlier release could not apply.
+    fn encode_command(&self, command: &Command) -> Result<Bytes, Status> {
+        if command.get_version() > 1 {
+            self.check_leader()?;
+            self.peer_versions.check_peers()?;
+        }
+        Ok(command.encode(&[]))
+    }
+
     /// Proposes a small command that must succeed on a full disk too, and has no reply.
     pub async fn propose(&self, command: Command) -> Result<(), Status> {
-        match self.group.propose_from_reserve(command.encode(&[])).await? {
+        match self.group.propose_from_reserve(self.encode_command(&command)?).await? {
             Applied::Done => Ok(()),
             other => Err(reject(other)),
         }
@@ -142,7 +154,7 @@ impl Shard {
     }
 
     pub async fn commit(self: Arc<Self>, commit: EncodedCommit) -> Result<CommitOutcome, Status> {
-        match self.group.propose(Command::Commit(Box::new(commit)).encode(&[])).await? {
+        match self.group.propose(self.encode_command(&Command::Commit(Box::new(commit)))?).await? {
             Applied::Commit(outcome) => Ok(outcome),
             other => Err(reject(other)),
         }

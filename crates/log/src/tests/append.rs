@@ -175,3 +175,12 @@ fn active_producers_share_the_bytes_in_flight() {
     replica.advance(PRODUCER_TIMEOUT + 2 * CLOSING_LAG);
     assert_eq!(replica.append(build_header(0, 0), &[]).max_batch_bytes, 1 << 20);
 }
+
+#[test]
+fn capturing_writes_only_entries_that_release_version_1_applies() {
+    let mut replica = create_replica();
+    replica.fill(20);
+    assert!(replica.entries.iter().all(|entry| entry[0] == 1));
+    replica.commit(build_commit(1, START, replica.now, 0));
+    assert_eq!(replica.entries.last().unwrap()[0], 2);
+}

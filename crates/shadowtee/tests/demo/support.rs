@@ -61,8 +61,9 @@ impl Demo {
     }
 
     pub fn read_json(&self, arguments: &[&str]) -> Value {
-        serde_json::from_str(&run_expecting(0, self.build_command(arguments).arg("--json")))
-            .unwrap()
+        let output = self.build_command(arguments).arg("--json").output().unwrap();
+        assert!(output.status.success(), "{arguments:?}: {output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
     }
 }
 
