@@ -45,7 +45,7 @@ def format_address(port: int) -> str:
     return f"127.0.0.1:{port}"
 
 
-def build_config(service: Service) -> dict[str, Any]:
+def build_config(service: Service, gateway_count: int) -> dict[str, Any]:
     def describe_proxy(port: int, upstream_port: int, agent: str) -> dict[str, str]:
         upstream = f"http://{format_address(upstream_port)}"
         return {"listen": format_address(port), "upstream": upstream, "agent": agent}
@@ -53,7 +53,7 @@ def build_config(service: Service) -> dict[str, Any]:
     def describe_nodes(role: str, count: int) -> dict[str, Any]:
         return {f"{role}-{n}": {"address": format_address(find_free_port())} for n in range(count)}
 
-    edges = [f"edge-{index}" for index in range(GATEWAY_COUNT)]
+    edges = [f"edge-{index}" for index in range(gateway_count)]
     recorders = {
         f"recorder-{port}": describe_proxy(port, provider_port, "service")
         for port, provider_port in service.provider_ports.items()
@@ -83,9 +83,11 @@ def apply_review(policy: dict[str, Any], review: dict[str, Any]) -> None:
 class Cluster:
     """The nodes that shadow `service`."""
 
-    def __init__(self, host: Host, program: Path, service: Service) -> None:
+    def __init__(
+        self, host: Host, program: Path, service: Service, gateway_count: int = GATEWAY_COUNT
+    ) -> None:
         self.host, self.program, self.service = host, program, service
-        self.config = build_config(service)
+        self.config = build_config(service, gateway_count)
         self.gateway_urls = [f"http://{node['listen']}" for node in self.config["gateway"].values()]
         self.write_config()
 

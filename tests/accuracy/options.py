@@ -5,6 +5,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
+from cluster import GATEWAY_COUNT
 from delivery.features import DEFAULT_FEATURES, FEATURES
 
 # It is scored separately, and the targets do not apply to it.
@@ -59,6 +60,7 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("--seed", type=int, default=1)
     add_option("--seconds", type=int, help="of traffic for each service; default: 120")
     add_option("--rate", type=int, help="requests per second; default: 200, for `checkout` 500")
+    add_option("--gateway-count", type=int, default=GATEWAY_COUNT)
     add_option("--program-directory", type=Path, default="target/release")
     add_option("--shadowtee", type=Path, help="the binary; default: in --program-directory")
     add_option("--keep", action="store_true", help="keeps the misses, reports, logs and data")

@@ -125,7 +125,10 @@ def score_run(
         # In a short run, a regression that depends on the clock may not occur.
         failures = score.list_missed_targets(requires_every_regression=not arguments.short)
     racy_route = service.racy_route if is_regressed else None
-    failures += check_gate(gate, is_regressed=is_regressed, racy_route=racy_route)
+    # A short run has about 30 requests on that route, too few for the gate's significance test.
+    failures += check_gate(
+        gate, is_regressed=is_regressed, racy_route=racy_route, requires_race=not arguments.short
+    )
 
     summary = score.summarize()
     print(f"\n{name}/{run_name} (run {run_number}): {summary['correct_ratio']:.3%} correct")
@@ -148,7 +151,8 @@ def measure_service(name: str, arguments: Namespace) -> tuple[list[RunResult], l
     directory.chmod(0o755)
     show_progress(f"{name}, in {directory}")
     with Host(directory) as host:
-        cluster = Cluster(host, arguments.shadowtee, start_service(host, name, arguments))
+        service = start_service(host, name, arguments)
+        cluster = Cluster(host, arguments.shadowtee, service, arguments.gateway_count)
         truth, runs = execute_runs(cluster, arguments)
         results = [score_run(cluster, name, *run, truth, arguments) for run in runs.items()]
         leaks = [] if arguments.self_comparison else cluster.find_unmasked_values()

@@ -196,13 +196,15 @@ def format_misses(misses: Iterable[Miss], max_group_count: int) -> list[str]:
     return lines
 
 
-def check_gate(gate: dict[str, Any], *, is_regressed: bool, racy_route: str | None) -> list[str]:
+def check_gate(
+    gate: dict[str, Any], *, is_regressed: bool, racy_route: str | None, requires_race: bool = True
+) -> list[str]:
     """Describe what is wrong with a report's gate. Only `racy_route` has a data race."""
     failures = [f"{item['name']}: {text}" for item in gate["checks"] for text in item["failures"]]
     races = [text for text in failures if "concurren" in text.lower()]
     false_races = [text for text in races if not racy_route or racy_route not in text]
     errors = [f"false concurrency regression: {text}" for text in false_races]
-    if racy_route and races == false_races:
+    if racy_route and requires_race and races == false_races:
         errors.append(f"no failure of the gate names a concurrency regression on {racy_route}")
     if is_regressed and gate["passed"]:
         errors.append("the gate passed the regressed candidate")

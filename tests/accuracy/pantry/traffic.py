@@ -97,10 +97,12 @@ class Visit:
         url = self.rng.choice(self.traffic.gateway_urls) + target
         headers = self.headers | options.pop("headers", {}) | {"x-request-id": request_id}
         await asyncio.sleep(self.rng.uniform(0, 0.03))
+        sent_at = time.monotonic()
         async with self.client.request(method, url, headers=headers, **options) as response:
             text = await response.text()
             if response.status != status:
-                raise RuntimeError(f"{line} answered {response.status}, not {status}: {text}")
+                answer = f"{response.status} after {time.monotonic() - sent_at:.1f} s"
+                raise RuntimeError(f"{line} answered {answer}, not {status}: {text}")
             if "sid" in response.cookies:
                 self.headers["cookie"] = f"theme=dark; sid={response.cookies['sid'].value}"
             return await response.json() if response.content_type == "application/json" else None
