@@ -1,10 +1,11 @@
 //! The results of a run.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Timestamp};
-use shadowtee_log::{ClusterLedger, RunLedger};
+use shadowtee_log::RunLedger;
 use shadowtee_verdict::RunSummary;
 
 use crate::Run;
@@ -20,11 +21,13 @@ pub struct RunReport {
     pub replayed_until: Timestamp,
     /// The requests in the run's time range.
     pub ledger: ReportLedger,
-    /// All requests since the cluster was created.
-    pub cluster_ledger: ClusterLedger,
+    /// The masker's drops of requests and calls in the run's time range, by `METHOD template`.
+    pub masking_drops: BTreeMap<String, DropCounts>,
+    /// The number of production's outbound calls that were dropped in the run's time range.
+    pub dropped_call_count: u64,
     /// The verdicts.
     pub summary: RunSummary,
-    /// The fields that agents have seen under the run's policy, and that no rule selects.
+    /// The fields that agents have seen under the run's policy until it ended, and that no rule selects.
     #[serde(default)]
     pub unclassified_fields: Vec<String>,
     /// While the run is running, the cluster's problems except those of other runs.

@@ -5,6 +5,7 @@ use shadowtee_capture::{Epoch, RunId, SlotRange, Timestamp};
 use shadowtee_config::{
     CompareConfig, CompareRule, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig,
 };
+use shadowtee_verdict::{DifferenceKind, Location, OVERFLOW_KEY};
 
 use crate::ActivePolicy;
 
@@ -74,8 +75,11 @@ pub struct Run {
     pub end: Option<Timestamp>,
     /// Whether the run started without an end. Only such a run sheds sessions past `max_lag`.
     pub is_live: bool,
-    /// The `accept` rules that were added after the run started. They affect only its report.
+    /// The `accept` rules that the UI of release 0.1.0 added. They affect only the run's report.
     pub accepted_rules: Vec<CompareRule>,
+    /// The differences that were accepted for this run, each once. They affect only its report.
+    #[serde(default)]
+    pub acceptances: Vec<Acceptance>,
     /// Whether workers still have work on it.
     pub state: RunState,
     /// Disjoint slot ranges, each inside one shard.
@@ -86,6 +90,47 @@ impl Run {
     /// Whether workers still have work on it.
     pub fn is_running(&self) -> bool {
         self.state == RunState::Running
+    }
+}
+
+/// The decision that one kind of difference at one location is intended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The route, channel and field. They are no patterns, and cover nothing inside the field.
+    pub location: Location,
+    /// How the candidate may differ.
+    pub kind: DifferenceKind,
+    /// Why the difference is intended.
+    pub reason: String,
+    /// Who accepted it.
+    pub approver: String,
+    /// When it was accepted.
+    pub time: Timestamp,
+}
+
+impl Acceptance {
+    const MAX_TEXT_BYTES: usize = 1000;
+
+    /// Whether this is about `kind` at `location`.
+    pub fn covers(&self, location: &Location, kind: DifferenceKind) -> bool {
+        self.location == *location && self.kind == kind
+    }
+
+    /// Checks the requirements that the types cannot express.
+    pub fn validate(&self) -> Result<(), String> {
+        let max_bytes = Self::MAX_TEXT_BYTES;
+        if self.reason.trim().is_empty() {
+            Err("an acceptance needs a reason".into())
+        } else if self.reason.len().max(self.approver.len()) > max_bytes {
+            Err(format!("the reason and the approver may each have {max_bytes} bytes at most"))
+        } else if self.location.field == OVERFLOW_KEY || self.location.route == OVERFLOW_KEY {
+            Err(format!(
+                "{OVERFLOW_KEY} stands for differences that the report does not show, so it cannot be \
+                 accepted: add `accept` rules for the others, and replay the range again"
+            ))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -103,6 +148,10 @@ pub enum RunChange {
     Accept(CompareRule),
     /// Removes a rule from [`Run::accepted_rules`].
     Revoke(CompareRule),
+    /// Adds to [`Run::acceptances`], unless the difference is accepted already.
+    AcceptDifference(Acceptance),
+    /// Removes the acceptance of this difference.
+    RevokeAcceptance(Location, DifferenceKind),
 }
 
 /// The progress of a run.

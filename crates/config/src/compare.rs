@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shadowtee_verdict::{DifferenceKind, Side, UncomparedKind};
 
 use crate::InvalidValue;
 
@@ -27,8 +28,12 @@ pub struct CompareConfig {
 pub struct CompareRule {
     /// What to do with the field.
     pub action: RuleAction,
-    /// A pattern for the field as reports show it. It also covers everything inside the field.
+    /// A pattern for the field as reports show it. Without `kind`, it also covers everything
+    /// inside the field.
     pub field: String,
+    /// The only kind of difference that the action `accept` covers. Default: every kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<DifferenceKind>,
     /// A pattern for `METHOD template`. Default: every route.
     pub route: Option<String>,
     /// The largest absolute difference, for the action `tolerate`.
@@ -68,6 +73,42 @@ pub struct GateConfig {
     pub min_compared_ratio: f64,
     /// Patterns for the routes that need no coverage.
     pub optional_routes: Vec<String>,
+    /// `[[compare.gate.waiver]]`
+    #[serde(rename = "waiver", skip_serializing_if = "Vec::is_empty")]
+    pub waivers: Vec<Waiver>,
+}
+
+/// `[[compare.gate.waiver]]`: an effect that is not compared, and may pass the gate all the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Waiver {
+    /// The kind of effect.
+    pub kind: UncomparedKind,
+    /// A pattern for the effect's name as reports show it.
+    pub name: String,
+    /// The only side that may have the effect. Default: both.
+    pub side: Option<Side>,
+    /// Why the release is safe without a comparison.
+    pub reason: String,
+}
+
+impl Waiver {
+    fn validate(&self, key: &str) -> Result<(), InvalidValue> {
+        InvalidValue::check(
+            !self.reason.trim().is_empty(),
+            format_args!("{key}.reason"),
+            &self.reason,
+            "a waiver needs a reason",
+        )
+    }
+}
+
+/// The waiver's name in reports, such as `waiver of unowned_rows outbox`.
+impl fmt::Display for Waiver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "waiver of {} {}", self.kind, self.name)?;
+        self.side.iter().try_for_each(|side| write!(formatter, " by the {side}"))
+    }
 }
 
 impl Default for CompareConfig {
@@ -87,6 +128,7 @@ impl Default for GateConfig {
             min_conclusive_ratio: 0.9,
             min_compared_ratio: 0.9,
             optional_routes: Vec::new(),
+            waivers: Vec::new(),
         }
     }
 }
@@ -103,6 +145,7 @@ impl fmt::Display for CompareRule {
             RuleAction::Accept => "accept",
         };
         write!(formatter, "{action} {}", self.field)?;
+        self.kind.iter().try_for_each(|kind| write!(formatter, " {kind}"))?;
         self.route.iter().try_for_each(|route| write!(formatter, " on {route}"))
     }
 }
@@ -112,6 +155,9 @@ impl CompareConfig {
     pub fn validate(&self) -> Result<(), InvalidValue> {
         for (index, rule) in self.rules.iter().enumerate() {
             rule.validate(&format!("compare.rule[{index}]"))?;
+        }
+        for (index, waiver) in self.gate.waivers.iter().enumerate() {
+            waiver.validate(&format!("compare.gate.waiver[{index}]"))?;
         }
         let ratios = [
             ("min_conclusive_ratio", self.gate.min_conclusive_ratio),
@@ -132,6 +178,12 @@ impl CompareRule {
             format_args!("{key}.field"),
             &self.field,
             "it must name a field, such as \"body.total\"",
+        )?;
+        InvalidValue::check(
+            self.kind.is_none() || self.action == RuleAction::Accept,
+            format_args!("{key}.kind"),
+            self.kind.map_or("", DifferenceKind::as_str),
+            "only the action `accept` takes a kind",
         )?;
         let tolerance = self.tolerance.unwrap_or(0.0);
         InvalidValue::check(

@@ -221,6 +221,13 @@ impl Call {
                 rule.reason.as_deref().unwrap_or_default()
             ),
             RunChange::Revoke(rule) => format!("removed from run {run} the rule `{rule}`"),
+            RunChange::AcceptDifference(new) => format!(
+                "added to run {run} the acceptance of `{} {}`: {}",
+                new.location, new.kind, new.reason
+            ),
+            RunChange::RevokeAcceptance(location, kind) => {
+                format!("removed from run {run} the acceptance of `{location} {kind}`")
+            }
         };
         action.extend(user.map(|user| format!(" (for {user})")));
         let now = self.controller.get_cluster_time().await?;

@@ -5,6 +5,7 @@ use shadowtee_cluster::{ReportLedger, Run, RunReport};
 use shadowtee_log::{Ledger, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
+use crate::state::Omissions;
 use crate::{Controller, convert_log_error};
 
 impl Controller {
@@ -35,19 +36,26 @@ impl Controller {
         let estimate = ledger.dropped.get(DropReason::GatewayLost);
         ledger.gateway_lost_bound =
             Some(sum_lost_bounds(&run, &ledgers).max(estimate)).filter(|&bound| bound > 0);
+        let Omissions { masking_drops, dropped_call_count, unclassified_fields } =
+            self.get_omissions(&run);
         Ok(RunReport {
             created_at,
             replayed_until: find_earliest_cursor(&run, &shards),
             ledger,
             problems,
-            cluster_ledger: ledgers.cluster,
-            unclassified_fields: self
-                .registry
-                .lock()
-                .list_unclassified_fields(run.policy.fingerprint),
+            masking_drops,
+            dropped_call_count,
+            unclassified_fields,
             run,
             summary,
         })
+    }
+
+    pub(crate) fn get_omissions(&self, run: &Run) -> Omissions {
+        let fields = self.registry.lock().list_unclassified_fields(run.policy.fingerprint);
+        let closing_lag = self.config.storage.closing_lag;
+        self.group
+            .read_state(|state| state.omission_history.get_omissions(run, fields, closing_lag))
     }
 }
 

@@ -23,9 +23,10 @@ fn matches_route(rule: &CompareRule, route: &str) -> bool {
 }
 
 /// Whether `rule` covers `field` on `route`: its pattern matches the field or an ancestor. The
-/// action `unordered` covers only the array that it names.
+/// action `unordered` covers only the array that it names. A rule with a `kind` never covers a
+/// whole field, so only reports apply it.
 pub fn rule_applies(rule: &CompareRule, route: &str, field: &str) -> bool {
-    if !matches_route(rule, route) {
+    if rule.kind.is_some() || !matches_route(rule, route) {
         return false;
     }
     if rule.action == RuleAction::Unordered {

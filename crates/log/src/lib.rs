@@ -21,7 +21,8 @@ mod tests;
 
 pub use crate::batch::{encode_gap, encode_record};
 pub use crate::client::{
-    Chunk, FallbackReference, LogClient, LogError, Lookup, MergedReader, Reader, VerdictPage,
+    Chunk, FallbackReference, LogClient, LogError, Lookup, MergedReader, Reader, VerdictJoin,
+    VerdictPage,
 };
 pub use crate::clock::ClockEstimate;
 pub use crate::gap::{RangeSet, SessionGap, ShardGaps};

@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use shadowtee_config::{CompareRule, RuleAction};
-use shadowtee_diff::rule_applies;
 use shadowtee_verdict::{
     DifferenceGroup, DifferenceKind, Disposition, Example, Location, MAX_EXAMPLE_COUNT,
     Occurrences, RunSummary, Suspect,
 };
+
+use crate::Approval;
+use crate::acceptance::Acceptances;
+use crate::findings::assign_findings;
 
 /// The differences of one kind at one location.
 #[derive(Clone, Debug, Serialize)]
@@ -43,16 +45,19 @@ pub struct FirstCause {
     pub group: Group,
     /// Its effects on other fields, channels and later requests.
     pub follow_on: Vec<Group>,
+    /// A number, from 1, that the causes of one likely regression share.
+    pub finding: usize,
 }
 
-/// Differences that a rule accepts.
+/// Differences that are intended.
 #[derive(Clone, Debug, Serialize)]
 pub struct AcceptedGroup {
     /// The differences.
     #[serde(flatten)]
     pub group: Group,
-    /// The rule's reason.
-    pub reason: String,
+    /// Why, and who said so.
+    #[serde(flatten)]
+    pub approval: Approval,
 }
 
 impl FirstCause {
@@ -66,12 +71,6 @@ pub(crate) struct SortedGroups {
     pub(crate) causes: Vec<FirstCause>,
     pub(crate) accepted: Vec<AcceptedGroup>,
     pub(crate) unattributed: Vec<Group>,
-}
-
-/// Returns the reason of the first rule that accepts `field` on `route`.
-pub(crate) fn find_acceptance(rules: &[CompareRule], route: &str, field: &str) -> Option<String> {
-    let mut rules = rules.iter().filter(|rule| rule.action == RuleAction::Accept);
-    rules.find(|rule| rule_applies(rule, route, field))?.reason.clone()
 }
 
 /// Combines `parts`, which have the same location and kind.
@@ -100,22 +99,22 @@ fn combine(parts: &[&DifferenceGroup]) -> Group {
     }
 }
 
-pub(crate) fn sort_groups(summary: &RunSummary, rules: &[CompareRule]) -> SortedGroups {
+pub(crate) fn sort_groups(summary: &RunSummary, acceptances: &Acceptances) -> SortedGroups {
     let mut accepted = BTreeMap::<_, Vec<_>>::new();
     let (mut regressions, mut unattributed) = (Vec::new(), Vec::new());
     for group in summary.groups.iter() {
         let location = &group.key.location;
-        let reason = match &group.key.disposition {
+        let approval = match &group.key.disposition {
             Disposition::Unattributed(_) => {
                 unattributed.push(combine(&[group]));
                 continue;
             }
-            Disposition::Accepted(reason) => Some(reason.clone()),
-            Disposition::Regression => find_acceptance(rules, &location.route, &location.field),
+            Disposition::Accepted(reason) => Some(Approval::from_rule(reason)),
+            Disposition::Regression => acceptances.find_approval(location, group.key.kind),
         };
-        match reason {
-            Some(reason) => {
-                accepted.entry((location, group.key.kind, reason)).or_default().push(group)
+        match approval {
+            Some(approval) => {
+                accepted.entry((location, group.key.kind, approval)).or_default().push(group)
             }
             None => regressions.push(group),
         }
@@ -123,7 +122,7 @@ pub(crate) fn sort_groups(summary: &RunSummary, rules: &[CompareRule]) -> Sorted
     unattributed.sort_by_key(|group| Reverse(group.count));
     let accepted = accepted
         .into_iter()
-        .map(|((.., reason), parts)| AcceptedGroup { group: combine(&parts), reason });
+        .map(|((.., approval), parts)| AcceptedGroup { group: combine(&parts), approval });
     SortedGroups {
         causes: nest_regressions(&regressions),
         accepted: accepted.collect(),
@@ -149,9 +148,13 @@ fn nest_regressions(regressions: &[&DifferenceGroup]) -> Vec<FirstCause> {
             None => causes.entry((&group.key.location, group.key.kind)).or_default().0.push(group),
         }
     }
-    let to_cause =
-        |(parts, follow_on): (Vec<_>, _)| FirstCause { group: combine(&parts), follow_on };
+    let to_cause = |(parts, follow_on): (Vec<_>, _)| FirstCause {
+        group: combine(&parts),
+        follow_on,
+        finding: 0,
+    };
     let mut causes: Vec<_> = causes.into_values().map(to_cause).collect();
     causes.sort_by_key(|cause| Reverse(cause.group.count));
+    assign_findings(&mut causes);
     causes
 }

@@ -1,20 +1,29 @@
 //! The release gate.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
-use shadowtee_verdict::Side;
+use shadowtee_verdict::{MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
 
-use crate::sections::{describe_group, format_count, format_ratio};
-use crate::{Report, ReportInput, RouteReport};
+use crate::acceptance::format_toml_string;
+use crate::uncompared::format_missing_waivers;
+use crate::{
+    Finding, Refusal, Report, ReportInput, RouteReport, describe_group, format_count, format_ratio,
+};
 
 /// Whether the run supports a release.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Gate {
     /// Whether no check failed.
     pub passed: bool,
+    /// Why it failed, with one line for all differences of a finding. Empty if it passed.
+    pub reasons: Vec<String>,
+    /// The waivers and rules that the uncompared effects and refusals lack, as TOML without reasons.
+    pub missing_waivers: Vec<String>,
+    /// The settings under which it was evaluated.
+    pub settings: GateConfig,
     /// The checks of the whole run, then one for each route.
     pub checks: Vec<Check>,
 }
@@ -22,7 +31,7 @@ pub struct Gate {
 /// One requirement of the gate.
 #[derive(Clone, Debug, Serialize)]
 pub struct Check {
-    /// `comparisons`, `refusals` or a route.
+    /// `comparisons`, `refusals`, `uncompared effects` or a route.
     pub name: String,
     /// Why it failed. Empty if it passed.
     pub failures: Vec<String>,
@@ -30,33 +39,85 @@ pub struct Check {
     pub is_skipped: bool,
 }
 
+impl Check {
+    fn new(name: &str, failures: impl IntoIterator<Item = String>) -> Self {
+        Self { name: name.into(), failures: failures.into_iter().collect(), is_skipped: false }
+    }
+}
+
 impl Gate {
     pub(crate) fn evaluate(report: &Report, input: ReportInput) -> Self {
-        let create_check =
-            |name: &str, failures| Check { name: name.into(), failures, is_skipped: false };
-        let refusals = report
-            .refusals
-            .iter()
-            .filter(|refusal| refusal.side == Side::Candidate && refusal.accepted_reason.is_none());
-        let refusals = refusals.map(|refusal| {
-            format!("{} was refused {} times", refusal.destination, format_count(refusal.count))
-        });
+        let refusals = report.refusals.iter().filter(|refusal| refusal.accepted_reason.is_none());
         let mut checks = vec![
-            create_check("comparisons", Vec::from_iter(check_comparisons(report, input))),
-            create_check("refusals", refusals.collect()),
+            Check::new("comparisons", check_comparisons(report, input)),
+            Check::new("refusals", refusals.clone().map(describe_refusal)),
         ];
-        let mut failures_by_route = HashMap::<&str, Vec<_>>::new();
-        for group in report.differences.iter().flat_map(|cause| cause.groups()) {
-            let failure =
-                format!("{} in {} requests", describe_group(group), format_count(group.count));
-            failures_by_route.entry(&group.location.route).or_default().push(failure);
+        if !report.uncompared_effects.is_empty() {
+            let effects = report.uncompared_effects.iter();
+            let effects = effects.filter(|effect| effect.waiver_reason.is_none());
+            checks.push(Check::new("uncompared effects", effects.map(|effect| effect.describe())));
         }
-        checks.extend(report.routes.iter().map(|route| {
-            let failures = failures_by_route.remove(&*route.route).unwrap_or_default();
-            check_route(route, failures, &input.compare.gate)
-        }));
-        Self { passed: checks.iter().all(|check| check.failures.is_empty()), checks }
+        let (settings, route_start) = (&input.compare.gate, checks.len());
+        // The counts of a route say nothing once some of its verdicts may be under `OVERFLOW_KEY`.
+        let has_counts = !input.summary.routes.contains_key(OVERFLOW_KEY);
+        checks.extend(report.routes.iter().map(|route| check_route(route, has_counts, settings)));
+
+        let other_reasons = checks.iter().flat_map(|check| {
+            check.failures.iter().map(|failure| format!("{}: {failure}", check.name))
+        });
+        let findings = report.list_findings();
+        let reasons: Vec<_> = findings.iter().map(describe_finding).chain(other_reasons).collect();
+        add_differences(&mut checks[route_start..], report);
+
+        let mut missing_waivers = format_missing_waivers(&report.uncompared_effects);
+        let destinations = BTreeSet::from_iter(refusals.map(|refusal| &refusal.destination));
+        missing_waivers.extend(destinations.into_iter().map(|name| format_refusal_rule(name)));
+        Self {
+            passed: reasons.is_empty(),
+            reasons,
+            missing_waivers,
+            settings: settings.clone(),
+            checks,
+        }
     }
+}
+
+fn add_differences(route_checks: &mut [Check], report: &Report) {
+    let mut failures_by_route = HashMap::<&str, Vec<_>>::new();
+    for group in report.differences.iter().flat_map(|cause| cause.groups()) {
+        let failure =
+            format!("{} in {} requests", describe_group(group), format_count(group.count));
+        failures_by_route.entry(&group.location.route).or_default().push(failure);
+    }
+    for check in route_checks {
+        check.failures.splice(..0, failures_by_route.remove(&*check.name).unwrap_or_default());
+    }
+}
+
+fn describe_finding(finding: &Finding) -> String {
+    let group = finding.main_group();
+    let (route, count) = (&group.location.route, format_count(group.count));
+    let description = format!("{route}: {} in {count} requests", describe_group(group));
+    match (finding.groups().count() - 1, finding.count_routes()) {
+        (0, _) => description,
+        (other_count, 1) => format!("{description}, and {other_count} more on this route"),
+        (other_count, route_count) => {
+            format!("{description}, and {other_count} more on {route_count} routes")
+        }
+    }
+}
+
+fn describe_refusal(refusal: &Refusal) -> String {
+    let suffix = if refusal.side == Side::Control { " to the control" } else { "" };
+    format!("{} was refused {} times{suffix}", refusal.destination, format_count(refusal.count))
+}
+
+fn format_refusal_rule(destination: &str) -> String {
+    format!(
+        "[[compare.rule]]\naction = \"accept\"\nfield = {}\nkind = \"refused\"\n\
+         reason = \"\"  # why this destination needs no entry in [egress]\n",
+        format_toml_string(destination)
+    )
 }
 
 fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
@@ -65,6 +126,13 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     }
     if let digests @ [_, _, ..] = &report.run.candidate.image_digests[..] {
         return Some(format!("the candidate ran several images: {}", digests.join(", ")));
+    }
+    if let Some(overflow) = input.summary.routes.get(OVERFLOW_KEY) {
+        return Some(format!(
+            "the run has more routes than its summary counts, so the coverage of {} verdicts is unknown; \
+             declare route templates in the policy to stay below {MAX_ROUTE_COUNT}, and replay the range again",
+            format_count(overflow.verdicts.total())
+        ));
     }
     let ledger = &report.ledger;
     let compared_ratio = ledger.compared as f64 / (ledger.copied - ledger.in_flight).max(1) as f64;
@@ -77,10 +145,18 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     })
 }
 
-/// `failures` describes the route's differences.
-fn check_route(route: &RouteReport, mut failures: Vec<String>, config: &GateConfig) -> Check {
-    let is_optional =
-        config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route));
+/// Checks everything but the route's differences.
+fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Check {
+    let mut failures = Vec::new();
+    if route.has_concurrency_regression {
+        failures.push(format!(
+            "concurrency regression: the candidate alone differed under concurrency in {} requests, the control in {}",
+            format_count(route.unreproduced.candidate),
+            format_count(route.unreproduced.control)
+        ));
+    }
+    let is_optional = !has_counts
+        || config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route));
     let (conclusive_count, total) = (route.verdicts.conclusive(), route.verdicts.total());
     if !is_optional && conclusive_count < config.min_comparisons_per_route {
         failures.push(format!(

@@ -1,14 +1,11 @@
 //! The sign-off report: one HTML file without scripts or outside assets.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use shadowtee_verdict::{Channel, Evidence, Example};
+use shadowtee_verdict::Example;
 
-use crate::request::{format_channels, format_message};
-use crate::sections::{
-    Block, Table, build_gate, build_noise, build_sections, describe_group, format_count,
-    list_values,
-};
-use crate::{Group, Report};
+use crate::blocks::{Block, Table};
+use crate::sections::{build_gate, build_noise, build_sections};
+use crate::{Group, Report, describe_group, format_count, list_values, render_evidence};
 
 /// Returns a complete document with the report's style sheet. `head` follows that style sheet.
 pub fn render_document(title: &str, head: Markup, body: Markup) -> String {
@@ -40,12 +37,19 @@ pub fn render_html(report: &Report) -> String {
     };
     let body = html! {
         h1 { (title) }
-        section.gate.passed[report.gate.passed] {
-            @for block in &build_gate(report) { (render_block(block)) }
-        }
+        (render_gate_html(report))
         @for block in &blocks { (render_block(block)) }
     };
     render_document(&title, head, body)
+}
+
+/// Returns the result of the release gate, with every reason for a failure.
+pub fn render_gate_html(report: &Report) -> Markup {
+    html! {
+        section.gate.passed[report.gate.passed] {
+            @for block in &build_gate(report) { (render_block(block)) }
+        }
+    }
 }
 
 /// Returns the sections of the report that have one of `titles`, for use in another page.
@@ -68,17 +72,17 @@ fn render_block(block: &Block) -> Markup {
         Block::List(items) => html! { ul { @for item in items { li { (item) } } } },
         Block::Code(text) => html! { pre { (text) } },
         Block::Table(table) => render_table(table),
-        Block::Group(number, group, follow_on) => html! {
+        Block::Group(number, group, related) => html! {
             article {
                 h3 { (number) ". " (group.location.route) " " code { (describe_group(group)) } }
-                (render_occurrences(group))
-                @for group in *follow_on {
+                (render_occurrences(group, true))
+                @for (label, group) in related {
                     details {
                         summary {
-                            "Leads to " (group.location.route) " " code { (describe_group(group)) }
+                            (label) " " (group.location.route) " " code { (describe_group(group)) }
                             " (" (format_count(group.count)) ")"
                         }
-                        (render_occurrences(group))
+                        (render_occurrences(group, false))
                     }
                 }
             }
@@ -86,54 +90,39 @@ fn render_block(block: &Block) -> Markup {
     }
 }
 
+/// On a narrow screen, a table with headers shows each row as a list of labelled cells.
 fn render_table(table: &Table) -> Markup {
     let column_count = table.rows.first().map_or(0, Vec::len);
     let is_numeric: Vec<_> = (0..column_count).map(|index| table.is_numeric(index)).collect();
     html! {
-        table {
+        table.records[!table.headers.is_empty()] {
             tr { @for (header, &is_numeric) in table.headers.iter().zip(&is_numeric) { th.figure[is_numeric] { (header) } } }
             @for row in &table.rows {
-                tr { @for (cell, &is_numeric) in row.iter().zip(&is_numeric) { td.figure[is_numeric] { (cell) } } }
+                tr {
+                    @for (index, cell) in row.iter().enumerate() {
+                        td.figure[is_numeric[index]] data-label=[table.headers.get(index)] { (cell) }
+                    }
+                }
             }
         }
     }
 }
 
-fn render_occurrences(group: &Group) -> Markup {
+/// With `is_expanded`, the first example shows its evidence without a click, and so in print.
+fn render_occurrences(group: &Group, is_expanded: bool) -> Markup {
     html! {
         p { (format_count(group.count)) " requests, " (group.first_time) " to " (group.last_time) }
-        @for example in &group.examples { (render_example(example)) }
-    }
-}
-
-fn render_example(example: &Example) -> Markup {
-    html! {
-        details {
-            summary {
-                @for (side, value) in list_values(example) { span.value.(side) { (side) " " code { (value) } } }
+        @for (index, example) in group.examples.iter().enumerate() {
+            details open[is_expanded && index == 0] {
+                summary { (render_values(example)) }
+                p { "Capture " (example.capture_id) " in session " (example.session) " at " (example.timestamp) }
+                (render_evidence(&group.location, example))
             }
-            p { "Capture " (example.capture_id) " in session " (example.session) " at " (example.timestamp) }
-            @if let Some(evidence) = &example.evidence { (render_evidence(evidence)) }
         }
     }
 }
 
-/// Returns one request on every side and channel.
-pub fn render_evidence(evidence: &Evidence) -> Markup {
-    let sides = [
-        ("production", Some(&evidence.production)),
-        ("control", evidence.control.as_ref()),
-        ("candidate", Some(&evidence.candidate)),
-    ];
-    let sides: Vec<_> =
-        sides.into_iter().filter_map(|(name, side)| Some((name, format_channels(side?)))).collect();
-    html! {
-        pre { (format_message(&evidence.request)) }
-        table.sides {
-            tr { th {} @for (name, _) in &sides { th { (name) } } }
-            @for (index, channel) in Channel::ALL.iter().enumerate() {
-                tr { th { (channel) } @for (_, texts) in &sides { td { pre { (texts[index]) } } } }
-            }
-        }
-    }
+/// Returns the value of each side.
+pub fn render_values(example: &Example) -> Markup {
+    html! { @for (side, value) in list_values(example) { span.value.(side) { (side) " " code { (value) } } " " } }
 }

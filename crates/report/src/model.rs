@@ -6,25 +6,31 @@ use serde::Serialize;
 use shadowtee_capture::{Fingerprint, RunId, Timestamp};
 use shadowtee_cluster::{NamedService, ReportLedger, Run, RunReport, RunState};
 use shadowtee_config::{CompareConfig, CompareRule, RuleAction};
-use shadowtee_diff::{matches_pattern, rule_applies};
-use shadowtee_log::ClusterLedger;
+use shadowtee_diff::matches_pattern;
 use shadowtee_masking::{Direction, Policy};
 use shadowtee_verdict::{
-    Disposition, FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side, SideSummary,
-    VerdictCounts,
+    DifferenceKind, Disposition, FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side,
+    SideSummary, Stage, UnreproducedCounts, VerdictCounts,
 };
 
+use crate::acceptance::{Acceptances, rule_accepts};
 use crate::calibration::propose_changes;
-use crate::causes::{SortedGroups, find_acceptance, sort_groups};
+use crate::causes::{SortedGroups, sort_groups};
+use crate::concurrency::is_concurrency_regression;
+use crate::inconclusive::list_inconclusive_causes;
+use crate::refusals::{list_locations, list_refusals};
+use crate::uncompared::list_uncompared_effects;
 use crate::untested::list_untested;
-use crate::{AcceptedGroup, FirstCause, Gate, Group, Proposal};
+use crate::{
+    AcceptedGroup, BaselineComparison, FirstCause, Gate, Group, InconclusiveCause, Proposal,
+    Refusal, UncomparedEffect,
+};
 
 /// What a report is built from.
 #[derive(Clone, Copy)]
 pub(crate) struct ReportInput<'a> {
     pub(crate) run: &'a Run,
     pub(crate) summary: &'a RunSummary,
-    pub(crate) cluster_ledger: &'a ClusterLedger,
     pub(crate) compare: &'a CompareConfig,
 }
 
@@ -39,8 +45,14 @@ pub struct Report {
     pub ledger: ReportLedger,
     /// The verdicts.
     pub verdicts: VerdictCounts,
+    /// The matches that rest on an `ignore` or `use_control` rule.
+    pub rule_dependent_matches: u64,
+    /// The verdicts by the execution that decided them.
+    pub stages: BTreeMap<Stage, u64>,
     /// The inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
+    /// The same, with advice and the fields concerned.
+    pub inconclusive_causes: Vec<InconclusiveCause>,
     /// The candidate's regressions that no rule accepts, most frequent first.
     pub differences: Vec<FirstCause>,
     /// The differences that a rule accepts.
@@ -51,22 +63,27 @@ pub struct Report {
     pub calibration: Vec<Proposal>,
     /// The attempts to reach an undeclared destination.
     pub refusals: Vec<Refusal>,
+    /// What the sides did that no verdict covers.
+    pub uncompared_effects: Vec<UncomparedEffect>,
     /// Each declared or compared route.
     pub routes: Vec<RouteReport>,
     /// What the run says nothing about, one sentence each.
     pub untested: Vec<String>,
     /// The fields that were masked because no rule of the policy selects them.
     pub unclassified_fields: Vec<String>,
-    /// Columns that only one side has.
+    /// Columns that only one side has, and what a migration added.
     pub schema_changes: Vec<String>,
     /// Connections to production's database addresses, all of which led to an overlay.
     pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
     /// The number of requests to which each of the run's rules applied.
     pub rule_usage: BTreeMap<String, u64>,
-    /// The run's rules, and the newer `accept` rules, that never applied.
+    /// The run's rules, the newer `accept` rules and the waivers that never applied.
     pub unused_rules: Vec<String>,
     /// The verdicts by the start of each interval of capture time.
     pub timeline: Vec<(String, VerdictCounts)>,
+    /// What changed since another run, after [`compare_with`](Self::compare_with).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub baseline: Option<BaselineComparison>,
     /// The release gate.
     pub gate: Gate,
 }
@@ -103,23 +120,6 @@ pub struct ServiceDescription {
     pub image_digests: Vec<String>,
 }
 
-/// The refused attempts of one side to reach one destination.
-#[derive(Clone, Debug, Serialize)]
-pub struct Refusal {
-    /// Who made the attempts.
-    pub side: Side,
-    /// What it tried to reach.
-    pub destination: String,
-    /// The number of attempts.
-    pub count: u64,
-    /// The attempts that belong to a request, by its route.
-    pub routes: BTreeMap<String, u64>,
-    /// The reason of the rule that accepts the attempts.
-    pub accepted_reason: Option<String>,
-    /// The diagnoses other than an undeclared destination.
-    pub causes: Vec<String>,
-}
-
 /// The coverage and performance of one route.
 #[derive(Clone, Debug, Serialize)]
 pub struct RouteReport {
@@ -127,6 +127,14 @@ pub struct RouteReport {
     pub route: String,
     /// Its verdicts.
     pub verdicts: VerdictCounts,
+    /// Its matches that rest on an `ignore` or `use_control` rule.
+    pub rule_dependent_matches: u64,
+    /// Its verdicts by the execution that decided them.
+    pub stages: BTreeMap<Stage, u64>,
+    /// Its differences that appeared only under concurrency.
+    pub unreproduced: UnreproducedCounts,
+    /// Whether the candidate has significantly more of those than the control.
+    pub has_concurrency_regression: bool,
     /// Its inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
     /// Production's responses.
@@ -163,10 +171,15 @@ impl Performance {
 }
 
 impl RouteReport {
-    fn new(route: &str, summary: &RouteSummary) -> Self {
+    fn new(route: &str, summary: &RouteSummary, has_control: bool) -> Self {
         Self {
             route: route.into(),
             verdicts: summary.verdicts,
+            rule_dependent_matches: summary.rule_dependent_count,
+            stages: summary.stages.clone(),
+            unreproduced: summary.unreproduced,
+            has_concurrency_regression: has_control
+                && is_concurrency_regression(summary.unreproduced),
             inconclusive_reasons: summary.inconclusive_reasons.clone(),
             production: Performance::new(&summary.production),
             control: Performance::new(&summary.control),
@@ -180,37 +193,46 @@ impl Report {
     /// Builds the report and evaluates its gate. `compare` is the current `[compare]`: its gate and
     /// its `accept` rules apply even if they are newer than the run.
     pub fn new(results: &RunReport, compare: &CompareConfig) -> Self {
-        let RunReport { run, summary, ledger, cluster_ledger, .. } = results;
-        let rules = [compare.rules.as_slice(), &run.accepted_rules].concat();
-        let compare = &CompareConfig { rules, ..compare.clone() };
-        let input = ReportInput { run, summary, cluster_ledger, compare };
-        let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &compare.rules);
+        let RunReport { run, summary, ledger, .. } = results;
+        let acceptances = Acceptances::new(run, compare);
+        let input = ReportInput { run, summary, compare };
+        let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &acceptances);
         // The policy was valid when the run started.
         let policy = Policy::parse_stored(&run.policy.text).unwrap_or_default();
-        let routes = list_routes(&policy, summary);
+        let routes = list_routes(&policy, summary, run.spec.control.is_some());
+        let mut stages = BTreeMap::new();
+        for (&stage, count) in routes.iter().flat_map(|route| &route.stages) {
+            *stages.entry(stage).or_default() += count;
+        }
+        let uncompared_effects = list_uncompared_effects(summary, &compare.gate.waivers);
         let mut report = Self {
             run: describe_run(run, summary),
             problems: results.problems.clone(),
             ledger: ledger.clone(),
             verdicts: summary.verdicts,
+            rule_dependent_matches: routes.iter().map(|route| route.rule_dependent_matches).sum(),
+            stages,
             inconclusive_reasons: summary.count_inconclusive_reasons(),
+            inconclusive_causes: list_inconclusive_causes(summary),
             calibration: propose_changes(run, &policy, summary, &causes, &unattributed),
             differences: causes,
             accepted_differences: accepted,
             unattributed_differences: unattributed,
-            refusals: list_refusals(input),
-            untested: list_untested(input, &routes, &policy, &results.unclassified_fields),
+            refusals: list_refusals(summary, &acceptances),
+            untested: list_untested(input, &routes, &policy, results),
             routes,
             unclassified_fields: results.unclassified_fields.clone(),
             schema_changes: summary.schema_changes.iter().cloned().collect(),
             database_connections: summary.database_connections.clone(),
             rule_usage: summary.rule_usage.clone(),
-            unused_rules: list_unused_rules(input),
+            unused_rules: list_unused_rules(input, &acceptances, &uncompared_effects),
+            uncompared_effects,
             timeline: summary
                 .timeline
                 .iter()
                 .map(|(start, counts)| (start.to_string(), counts))
                 .collect(),
+            baseline: None,
             gate: Gate::default(),
         };
         report.gate = Gate::evaluate(&report, input);
@@ -218,31 +240,29 @@ impl Report {
     }
 }
 
-fn list_unused_rules(ReportInput { run, summary, compare, .. }: ReportInput) -> Vec<String> {
+fn list_unused_rules(
+    ReportInput { run, summary, compare, .. }: ReportInput,
+    acceptances: &Acceptances,
+    effects: &[UncomparedEffect],
+) -> Vec<String> {
     // The report applies an `accept` rule to groups and refusals that the workers did not accept.
     let accepts_anything = |rule: &CompareRule| {
-        let mut regressions =
-            summary.groups.iter().filter(|group| group.key.disposition == Disposition::Regression);
-        let mut refusals = summary.refusals.values().flatten();
-        regressions
-            .any(|group| rule_applies(rule, &group.key.location.route, &group.key.location.field))
-            || refusals.any(|(destination, refusal)| {
-                let mut routes = refusal.routes.keys().map(String::as_str).chain([""]);
-                routes.any(|route| rule_applies(rule, route, destination))
-            })
+        let keys = summary.groups.iter().map(|group| &group.key);
+        let mut regressions = keys.filter(|key| key.disposition == Disposition::Regression);
+        let refusals = summary.refusals.values().flatten();
+        let mut refusals = refusals.flat_map(|(name, refusal)| list_locations(name, refusal));
+        regressions.any(|key| rule_accepts(rule, &key.location, key.kind))
+            || refusals.any(|location| rule_accepts(rule, &location, DifferenceKind::Refused))
     };
-    let is_acceptance = |rule: &CompareRule| rule.action == RuleAction::Accept;
-    let rules = run
-        .spec
-        .compare
-        .rules
-        .iter()
-        .chain(compare.rules.iter().filter(|rule| is_acceptance(rule)));
-    let names: BTreeSet<_> = rules
-        .filter(|rule| !(is_acceptance(rule) && accepts_anything(rule)))
-        .map(ToString::to_string)
-        .collect();
-    names.into_iter().filter(|name| !summary.rule_usage.contains_key(name)).collect()
+    let other_rules =
+        run.spec.compare.rules.iter().filter(|rule| rule.action != RuleAction::Accept);
+    let accept_rules = acceptances.rules.iter().copied().filter(|rule| !accepts_anything(rule));
+    let names: BTreeSet<_> = other_rules.chain(accept_rules).map(ToString::to_string).collect();
+    let waivers = compare.gate.waivers.iter();
+    let waivers =
+        waivers.filter(|waiver| !effects.iter().any(|effect| effect.is_waived_by(waiver)));
+    let names = names.into_iter().filter(|name| !summary.rule_usage.contains_key(name));
+    names.chain(waivers.map(ToString::to_string)).collect()
 }
 
 fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
@@ -264,43 +284,20 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
 }
 
 /// Returns the compared routes, and the routes of the policy that match none of them.
-fn list_routes(policy: &Policy, summary: &RunSummary) -> Vec<RouteReport> {
-    let mut routes: Vec<_> =
-        summary.routes.iter().map(|(route, counts)| RouteReport::new(route, counts)).collect();
+fn list_routes(policy: &Policy, summary: &RunSummary, has_control: bool) -> Vec<RouteReport> {
+    let (mut routes, mut compared_methods) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (route, counts) in &summary.routes {
+        routes.push(RouteReport::new(route, counts, has_control));
+        if let Some((method, template)) = route.split_once(' ') {
+            compared_methods.entry(template).or_default().push(method);
+        }
+    }
     for (method, template) in policy.list_routes(Direction::Inbound) {
-        let is_compared = |route: &String| {
-            route.split_once(' ').is_some_and(|compared| {
-                matches_pattern(method, compared.0) && compared.1 == template
-            })
-        };
-        if !summary.routes.keys().any(is_compared) {
-            routes
-                .push(RouteReport::new(&format!("{method} {template}"), &RouteSummary::default()));
+        let mut methods = compared_methods.get(template).into_iter().flatten();
+        if !methods.any(|compared| matches_pattern(method, compared)) {
+            let route = format!("{method} {template}");
+            routes.push(RouteReport::new(&route, &RouteSummary::default(), has_control));
         }
     }
     routes
-}
-
-fn list_refusals(input: ReportInput) -> Vec<Refusal> {
-    let rules: Vec<_> =
-        input.compare.rules.iter().chain(&input.run.spec.compare.rules).cloned().collect();
-    let mut refusals = Vec::new();
-    for (&side, destinations) in &input.summary.refusals {
-        for (destination, refusal) in destinations {
-            let count @ 1.. = refusal.occurrences.count else { continue };
-            let unknown_route = (refusal.routes.values().sum::<u64>() < count).then_some("");
-            let routes = refusal.routes.keys().map(String::as_str).chain(unknown_route);
-            let reasons: Option<Vec<_>> =
-                routes.map(|route| find_acceptance(&rules, route, destination)).collect();
-            refusals.push(Refusal {
-                side,
-                destination: destination.clone(),
-                count,
-                routes: refusal.routes.clone(),
-                causes: refusal.causes.iter().cloned().collect(),
-                accepted_reason: reasons.and_then(|reasons| reasons.into_iter().next()),
-            });
-        }
-    }
-    refusals
 }

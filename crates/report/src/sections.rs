@@ -1,90 +1,12 @@
-//! The report as a list of blocks, which the text and HTML formats both render.
+//! The sections of a report.
 
-use shadowtee_verdict::{DifferenceKind, Example};
+use shadowtee_verdict::Stage;
 
-use crate::{Group, Performance, Report, ServiceDescription};
+use crate::blocks::{Block, add_section, build_table};
+use crate::{Performance, Report, ServiceDescription, describe_group, format_count, format_ratio};
 
-/// The text format lists this many unattributed groups and proposals.
-pub(crate) const MAX_BRIEF_ROW_COUNT: usize = 10;
-
-pub(crate) enum Block<'a> {
-    Heading(String),
-    Paragraph(String),
-    List(Vec<String>),
-    /// Text whose lines and spaces are kept.
-    Code(String),
-    Table(Table),
-    /// A numbered group with its examples and its follow-on groups.
-    Group(usize, &'a Group, &'a [Group]),
-}
-
-pub(crate) struct Table {
-    /// Empty for a table of names and values.
-    pub(crate) headers: &'static [&'static str],
-    pub(crate) rows: Vec<Vec<String>>,
-}
-
-impl Table {
-    /// Whether every cell of the column is a figure, so that it is aligned to the right.
-    pub(crate) fn is_numeric(&self, column_index: usize) -> bool {
-        let is_figure =
-            |cell: &str| cell.chars().all(|character| "0123456789,.%/- ".contains(character));
-        self.rows.iter().all(|row| is_figure(&row[column_index]))
-    }
-}
-
-/// Returns `count` with a comma between groups of three digits.
-pub fn format_count(count: u64) -> String {
-    let digits = count.to_string();
-    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
-    groups.join(",")
-}
-
-/// Returns a percentage. It is 0% or 100% only if `ratio` is exactly that.
-pub fn format_ratio(ratio: f64) -> String {
-    if ratio == 0.0 || ratio == 1.0 {
-        return format!("{}%", ratio * 100.0);
-    }
-    let decimal_count = (-(ratio.min(1.0 - ratio) * 100.0).log10()).ceil().clamp(2.0, 8.0) as usize;
-    format!("{:.decimal_count$}%", ratio * 100.0)
-}
-
-/// Returns the channel, field and kind, such as `response body.total changed`.
-pub fn describe_group(group: &Group) -> String {
-    let kind = match group.kind {
-        DifferenceKind::TypeChanged => "changed type",
-        kind => kind.as_str(),
-    };
-    format!("{}: {} {kind}", group.location.channel, group.location.field)
-}
-
-/// Returns the name and value of each side that has one. The candidate is always listed.
-pub fn list_values(example: &Example) -> Vec<(&'static str, &str)> {
-    let references = [("production", &example.production), ("control", &example.control)];
-    let references =
-        references.into_iter().filter_map(|(name, value)| Some((name, value.as_deref()?)));
-    references.chain([("candidate", example.candidate.as_deref().unwrap_or("(absent)"))]).collect()
-}
-
-fn build_table<'a>(
-    headers: &'static [&'static str],
-    rows: impl IntoIterator<Item = Vec<String>>,
-) -> Block<'a> {
-    Block::Table(Table { headers, rows: rows.into_iter().collect() })
-}
-
-/// Appends a section, unless its last block is an empty list or table.
-fn add_section<'a>(blocks: &mut Vec<Block<'a>>, title: &str, content: Vec<Block<'a>>) {
-    let is_empty = match content.last() {
-        Some(Block::List(items)) => items.is_empty(),
-        Some(Block::Table(table)) => table.rows.is_empty(),
-        last => last.is_none(),
-    };
-    if !is_empty {
-        blocks.push(Block::Heading(title.into()));
-        blocks.extend(content);
-    }
-}
+/// A report lists this many fields for each inconclusive reason. JSON has all.
+const MAX_INCONCLUSIVE_FIELD_COUNT: usize = 10;
 
 /// Returns the sections. `max_row_count` limits the lists that do not concern the candidate.
 pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block<'_>> {
@@ -93,10 +15,8 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     add_section(&mut blocks, "Problems", vec![Block::List(report.problems.clone())]);
     add_section(&mut blocks, "Ledger", vec![build_ledger(report)]);
     add_section(&mut blocks, "Verdicts", vec![build_verdicts(report)]);
-    let causes = report.differences.iter().enumerate();
-    let mut causes: Vec<_> = causes
-        .map(|(index, cause)| Block::Group(index + 1, &cause.group, &cause.follow_on))
-        .collect();
+    add_section(&mut blocks, "Changes since the baseline", build_baseline(report));
+    let mut causes: Vec<_> = report.list_findings().into_iter().map(Block::from).collect();
     if causes.is_empty() {
         let is_empty = report.verdicts.conclusive() == 0;
         let text =
@@ -104,20 +24,9 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
         causes.push(Block::Paragraph(text.into()));
     }
     add_section(&mut blocks, "Differences, by first cause", causes);
-    let accepted = report.accepted_differences.iter().map(|accepted| {
-        let group = &accepted.group;
-        vec![
-            group.location.route.clone(),
-            describe_group(group),
-            format_count(group.count),
-            accepted.reason.clone(),
-        ]
-    });
-    add_section(
-        &mut blocks,
-        "Accepted differences",
-        vec![build_table(&["route", "difference", "requests", "reason"], accepted)],
-    );
+    add_section(&mut blocks, "Accepted differences", vec![build_accepted(report)]);
+    add_section(&mut blocks, "Uncompared effects", vec![build_uncompared_effects(report)]);
+    add_section(&mut blocks, "Differences under concurrency", build_unreproduced(report));
     add_section(
         &mut blocks,
         "Refused destinations",
@@ -125,12 +34,14 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     );
     add_section(&mut blocks, "Database connections", vec![build_database_connections(report)]);
     add_section(&mut blocks, "Schema changes", vec![Block::List(report.schema_changes.clone())]);
+    add_section(&mut blocks, "Inconclusive verdicts", build_inconclusive_causes(report));
     add_section(
         &mut blocks,
         "Differences that are not blamed on the candidate",
         build_unattributed(report, max_row_count),
     );
     add_section(&mut blocks, "Routes", vec![build_routes(report)]);
+    add_section(&mut blocks, "How verdicts were reached", vec![build_stages(report)]);
     add_section(&mut blocks, "Untested", vec![Block::List(report.untested.clone())]);
     let unclassified = vec![Block::List(report.unclassified_fields.clone())];
     add_section(&mut blocks, "Fields that the policy does not classify", unclassified);
@@ -193,19 +104,116 @@ fn build_verdicts(report: &Report) -> Block<'_> {
             description.into(),
         ]
     };
-    let kinds = [
-        ("match", verdicts.matches),
-        ("mismatch", verdicts.mismatches),
-        ("inconclusive", verdicts.inconclusive),
-    ];
-    let reasons = report
-        .inconclusive_reasons
-        .iter()
-        .map(|(reason, &count)| build_row(format!("  {reason}"), count, reason.description()));
-    build_table(
-        &[],
-        kinds.map(|(name, count)| build_row(name.into(), count, "")).into_iter().chain(reasons),
-    )
+    let rule_dependent = (report.rule_dependent_matches > 0).then(|| {
+        let description = "These rest on an `ignore` or `use_control` rule.";
+        build_row("  by rule".into(), report.rule_dependent_matches, description)
+    });
+    let kinds = [("mismatch", verdicts.mismatches), ("inconclusive", verdicts.inconclusive)];
+    let reasons = (report.inconclusive_reasons.iter())
+        .map(|(reason, &count)| build_row(format!("  {reason}"), count, ""));
+    let rows = [build_row("match".into(), verdicts.matches, "")]
+        .into_iter()
+        .chain(rule_dependent)
+        .chain(kinds.map(|(name, count)| build_row(name.into(), count, "")));
+    build_table(&[], rows.chain(reasons))
+}
+
+fn build_baseline(report: &Report) -> Vec<Block<'_>> {
+    let Some(baseline) = &report.baseline else { return Vec::new() };
+    let rows = baseline.changes.iter().map(|change| {
+        vec![
+            change.status.describe().into(),
+            change.route.clone(),
+            change.description.clone(),
+            format_count(change.baseline_count),
+            format_count(change.count),
+        ]
+    });
+    let result = if baseline.gate_passed { "passes" } else { "fails" };
+    let note = format!("The baseline is run {}, which {result} the release gate.", baseline.run);
+    vec![
+        Block::Paragraph(note),
+        build_table(&["status", "route", "difference", "baseline", "now"], rows),
+    ]
+}
+
+fn build_accepted(report: &Report) -> Block<'_> {
+    let rows = report.accepted_differences.iter().map(|accepted| {
+        let (group, approval) = (&accepted.group, accepted.approval.clone());
+        vec![
+            group.location.route.clone(),
+            describe_group(group),
+            format_count(group.count),
+            approval.reason,
+            approval.approver.unwrap_or_else(|| "a rule".into()),
+            approval.accepted_at.unwrap_or_default(),
+        ]
+    });
+    build_table(&["route", "difference", "requests", "reason", "accepted by", "at"], rows)
+}
+
+fn build_uncompared_effects(report: &Report) -> Block<'_> {
+    let rows = report.uncompared_effects.iter().map(|effect| {
+        vec![
+            effect.kind.to_string(),
+            effect.name.clone(),
+            effect.side.to_string(),
+            format_count(effect.count),
+            effect.waiver_reason.clone().unwrap_or_else(|| "none".into()),
+        ]
+    });
+    build_table(&["kind", "name", "side", "count", "waiver"], rows)
+}
+
+fn build_unreproduced(report: &Report) -> Vec<Block<'_>> {
+    let routes = report.routes.iter().filter(|route| route.unreproduced != Default::default());
+    let rows = Vec::from_iter(routes.map(|route| {
+        let counts = route.unreproduced;
+        let result = match route.has_concurrency_regression {
+            true => "concurrency regression",
+            false if report.run.control.is_none() => "not tested without a control",
+            false => "not significant",
+        };
+        let counts = [counts.candidate, counts.control, counts.both].map(format_count);
+        [route.route.clone()].into_iter().chain(counts).chain([result.into()]).collect()
+    }));
+    if rows.is_empty() {
+        return Vec::new();
+    }
+    let note =
+        "Requests that differed from production under concurrency, and not when executed alone.";
+    let headers = &["route", "candidate only", "control only", "both", "result"];
+    vec![Block::Paragraph(note.into()), build_table(headers, rows)]
+}
+
+fn build_inconclusive_causes(report: &Report) -> Vec<Block<'_>> {
+    let blocks = report.inconclusive_causes.iter().flat_map(|cause| {
+        let (reason, count) = (cause.reason, format_count(cause.count));
+        let fields = cause.fields.iter().take(MAX_INCONCLUSIVE_FIELD_COUNT);
+        let fields =
+            fields.map(|field| format!("{} ({})", field.location, format_count(field.count)));
+        let omitted_count = cause.fields.len().saturating_sub(MAX_INCONCLUSIVE_FIELD_COUNT);
+        let note = (omitted_count > 0).then(|| format!("and {omitted_count} more fields"));
+        [
+            Block::Paragraph(format!("{reason} ({count}): {} {}", cause.description, cause.advice)),
+            Block::List(fields.chain(note).collect()),
+        ]
+    });
+    blocks.collect()
+}
+
+/// Lists the routes on which not every verdict came from the concurrent replay without a rule.
+fn build_stages(report: &Report) -> Block<'_> {
+    let routes = report.routes.iter().filter(|route| {
+        route.rule_dependent_matches > 0
+            || route.stages.keys().any(|&stage| stage != Stage::Concurrent)
+    });
+    let rows = routes.map(|route| {
+        let counts = Stage::ALL.iter().map(|stage| route.stages.get(stage).copied().unwrap_or(0));
+        let counts = counts.chain([route.rule_dependent_matches]).map(format_count);
+        [route.route.clone()].into_iter().chain(counts).collect()
+    });
+    build_table(&["route", "concurrent", "point in time", "session", "matches by rule"], rows)
 }
 
 fn list_refusal_causes(report: &Report) -> Block<'_> {
@@ -245,6 +253,9 @@ fn build_refusals(report: &Report) -> Block<'_> {
 
 fn build_unattributed(report: &Report, max_row_count: usize) -> Vec<Block<'_>> {
     let groups = &report.unattributed_differences;
+    if groups.is_empty() {
+        return Vec::new();
+    }
     let rows = groups.iter().take(max_row_count).map(|group| {
         vec![group.location.route.clone(), describe_group(group), format_count(group.count)]
     });
@@ -287,11 +298,27 @@ fn build_routes(report: &Report) -> Block<'_> {
 
 /// Returns the gate's result and each reason for it.
 pub(crate) fn build_gate(report: &Report) -> Vec<Block<'_>> {
-    let failures = report.gate.checks.iter().flat_map(|check| {
-        check.failures.iter().map(|failure| format!("{}: {failure}", check.name))
-    });
-    let result = if report.gate.passed { "passed" } else { "FAILED" };
-    vec![Block::Heading(format!("Release gate: {result}")), Block::List(failures.collect())]
+    let (gate, mut blocks) = (&report.gate, Vec::new());
+    let result = if gate.passed { "passed" } else { "FAILED" };
+    let mut content = vec![Block::List(gate.reasons.clone())];
+    if !gate.missing_waivers.is_empty() {
+        let advice =
+            "If these effects are safe, add this to shadowtee.toml and fill in each reason:";
+        content.extend([
+            Block::Paragraph(advice.into()),
+            Block::Code(gate.missing_waivers.join("\n")),
+        ]);
+    }
+    let settings = &gate.settings;
+    content.push(Block::Paragraph(format!(
+        "Evaluated with min_comparisons_per_route = {}, min_conclusive_ratio = {}, min_compared_ratio = {}, optional_routes = {:?}.",
+        settings.min_comparisons_per_route,
+        settings.min_conclusive_ratio,
+        settings.min_compared_ratio,
+        settings.optional_routes
+    )));
+    add_section(&mut blocks, &format!("Release gate: {result}"), content);
+    blocks
 }
 
 /// Returns each field that spoils verdicts, with an example and the proposed change.
@@ -306,7 +333,7 @@ pub(crate) fn build_calibration(report: &Report) -> Vec<Block<'_>> {
         .chain(report.differences.iter().map(|cause| &cause.group));
     for (index, proposal) in report.calibration.iter().enumerate() {
         let group = groups.clone().find(|group| group.location == proposal.location);
-        blocks.extend(group.map(|group| Block::Group(index + 1, group, &[])));
+        blocks.extend(group.map(|group| Block::Group(index + 1, group, Vec::new())));
         blocks.push(Block::Paragraph(format!(
             "{} of the route's requests; likely cause: {}. {}",
             format_ratio(proposal.ratio),
@@ -334,17 +361,4 @@ pub(crate) fn build_noise(report: &Report) -> Vec<Block<'_>> {
         vec![build_table(&["route", "field", "requests"], rows)],
     );
     blocks
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_rare_event_is_never_rounded_to_nothing() {
-        assert_eq!(format_ratio(0.000_002), "0.0002%");
-        assert_eq!(format_ratio(0.999_998), "99.9998%");
-        assert_eq!(format_ratio(0.125), "12.50%");
-        assert_eq!(format_count(1_234_567), "1,234,567");
-    }
 }

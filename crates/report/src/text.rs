@@ -1,10 +1,11 @@
 //! The text format.
 
-use crate::sections::{
-    Block, MAX_BRIEF_ROW_COUNT, Table, build_calibration, build_gate, build_noise, build_sections,
-    describe_group, format_count, list_values,
-};
-use crate::{Group, Report};
+use crate::blocks::{Block, Table};
+use crate::sections::{build_calibration, build_gate, build_noise, build_sections};
+use crate::{Group, Report, describe_group, format_count, list_values};
+
+/// The text format lists this many unattributed groups, and related groups of each finding.
+const MAX_BRIEF_ROW_COUNT: usize = 10;
 
 /// Returns the report for a terminal.
 pub fn render_text(report: &Report) -> String {
@@ -57,7 +58,7 @@ impl Lines {
         }
     }
 
-    fn add_group(&mut self, number: usize, group: &Group, follow_on: &[Group]) {
+    fn add_group(&mut self, number: usize, group: &Group, related: &[(&str, &Group)]) {
         if number > 1 {
             self.0.push('\n');
         }
@@ -84,12 +85,15 @@ impl Lines {
                 self.add(7, &format!("{side:10}  {value}"));
             }
         }
-        for group in follow_on {
-            let count = format_count(group.count);
+        for (label, group) in related.iter().take(MAX_BRIEF_ROW_COUNT) {
+            let (label, count) = (label.to_lowercase(), format_count(group.count));
             self.add(
                 5,
-                &format!("leads to {}  {} ({count})", group.location.route, describe_group(group)),
+                &format!("{label} {}  {} ({count})", group.location.route, describe_group(group)),
             );
+        }
+        if let omitted_count @ 1.. = related.len().saturating_sub(MAX_BRIEF_ROW_COUNT) {
+            self.add(5, &format!("and {omitted_count} more, which the other formats list"));
         }
     }
 }
@@ -122,7 +126,7 @@ fn render_blocks(blocks: &[Block]) -> String {
             Block::List(items) => items.iter().for_each(|item| lines.add(2, &format!("- {item}"))),
             Block::Code(text) => text.lines().for_each(|line| lines.add(6, line)),
             Block::Table(table) => lines.add_table(table),
-            Block::Group(number, group, follow_on) => lines.add_group(*number, group, follow_on),
+            Block::Group(number, group, related) => lines.add_group(*number, group, related),
         }
     }
     lines.0

@@ -2,23 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shadowtee_cluster::RunReport;
 use shadowtee_masking::Policy;
 use shadowtee_verdict::{InconclusiveReason, RouteSummary};
 
 use crate::calibration::{list_name_words, list_tokenized_fields, may_be_kept, quote};
 use crate::{MaskedField, ReportInput, RouteReport, format_count};
 
-/// Returns one sentence for each gap. Each of `unclassified_fields` is `METHOD template: selector`.
+/// Returns one sentence for each gap.
 pub(crate) fn list_untested(
     input: ReportInput,
     routes: &[RouteReport],
     policy: &Policy,
-    unclassified_fields: &[String],
+    results: &RunReport,
 ) -> Vec<String> {
     let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
     let mut untested: Vec<_> =
         uncovered.map(|route| format!("{} has no conclusive verdict.", route.route)).collect();
-    for (route, drops) in &input.cluster_ledger.masking_drops {
+    for (route, drops) in &results.masking_drops {
         let describe =
             |(reason, count)| format!("{route}: {count} captures were dropped as {reason}.");
         untested.extend(drops.iter().map(describe));
@@ -31,17 +32,14 @@ pub(crate) fn list_untested(
     } else if spec.database.is_none() {
         untested.push("The run has no database, so rows were not compared.".into());
     }
-    untested.extend(input.summary.uncompared_effects.iter().map(|(side, _, table, count)| {
-        format!("{count} changes by the {side} to table {table} belong to no request and were not compared.")
-    }));
-    let lost_call_count = input.cluster_ledger.calls.dropped.total();
+    let lost_call_count = results.dropped_call_count;
     if lost_call_count > 0 {
         untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));
     }
     for (route, summary) in &input.summary.routes {
         untested.extend(describe_divergence(route, summary));
     }
-    untested.extend(describe_masked_branches(input, policy, unclassified_fields));
+    untested.extend(describe_masked_branches(input, policy, &results.unclassified_fields));
     untested
 }
 
@@ -66,6 +64,7 @@ fn describe_divergence(route: &str, summary: &RouteSummary) -> Vec<String> {
 
 /// Lists the tokenized inputs on which the service may branch, by section of the policy. Both sides
 /// take the default branch, so a request can match although the branch that production took is wrong.
+/// Each of `unclassified_fields` is `METHOD template: selector`.
 fn describe_masked_branches(
     input: ReportInput,
     policy: &Policy,

@@ -1,5 +1,8 @@
 //! The gate, the calibration and each format, from a summary built by hand.
 
+#[path = "report/gate.rs"]
+mod gate;
+
 use serde_json::json;
 use shadowtee_capture::{DropReason, Fingerprint, Timestamp};
 use shadowtee_cluster::RunReport;
@@ -35,7 +38,8 @@ fn build_results(match_count: u64) -> RunReport {
         created_at: Timestamp(0),
         replayed_until: Timestamp(0),
         ledger: Default::default(),
-        cluster_ledger: Default::default(),
+        masking_drops: Default::default(),
+        dropped_call_count: 0,
         summary: RunSummary::default(),
         unclassified_fields: Vec::new(),
         problems: Vec::new(),

@@ -86,9 +86,13 @@ pub async fn require_token(
     let bearer_token = authorization.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let token = bearer_token.or_else(|| cookies.get(COOKIE_NAME).map(Cookie::value));
     match token.and_then(|token| tokens.find_access(token)) {
-        None => (StatusCode::UNAUTHORIZED, show_login().await).into_response(),
+        None => {
+            let target = request.uri().path_and_query().filter(|_| request.method().is_safe());
+            let page = render_login(target.map_or("/", |target| target.as_str()), false);
+            (StatusCode::UNAUTHORIZED, page).into_response()
+        }
         Some(Access::ReadOnly) if !request.method().is_safe() => {
-            PageError(StatusCode::FORBIDDEN, "This needs the admin token.".into()).into_response()
+            PageError::new(StatusCode::FORBIDDEN, "This needs the admin token.").into_response()
         }
         Some(access) => {
             request.extensions_mut().insert(access);
@@ -113,7 +117,7 @@ fn is_foreign(headers: &HeaderMap) -> bool {
 /// Refuses a form that another origin submitted, and forbids scripts, frames and caching.
 pub async fn guard_browser(request: Request, next: Next) -> Response {
     let mut response = if is_foreign(request.headers()) && !request.method().is_safe() {
-        PageError(StatusCode::FORBIDDEN, "The form came from another site.".into()).into_response()
+        PageError::new(StatusCode::FORBIDDEN, "The form came from another site.").into_response()
     } else {
         next.run(request).await
     };
@@ -131,12 +135,21 @@ pub async fn guard_browser(request: Request, next: Next) -> Response {
 #[derive(Deserialize)]
 pub struct LoginForm {
     token: String,
+    /// The page that asked for a token.
+    #[serde(default)]
+    target: String,
 }
 
 pub async fn show_login() -> Page {
+    render_login("/", false)
+}
+
+fn render_login(target: &str, is_rejected: bool) -> Page {
     let content = html! {
+        @if is_rejected { p.problem role="alert" { "The token is not valid." } }
         p { "Paste " code { "ui-read.token" } " or " code { "ui-admin.token" } " from the credentials directory." }
         form method="post" action="/login" {
+            input type="hidden" name="target" value=(target);
             input type="password" name="token" aria-label="Token" size="50" required autofocus;
             button { "Sign in" }
         }
@@ -144,20 +157,32 @@ pub async fn show_login() -> Page {
     Page::new("Sign in", content)
 }
 
+/// Whether a redirect to `target` stays on this origin.
+fn is_local_target(target: &str) -> bool {
+    target.starts_with('/')
+        && !target.starts_with("//")
+        && target.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'\\')
+}
+
 pub async fn log_in(
     State(tokens): State<Arc<Tokens>>,
     cookies: CookieJar,
+    headers: HeaderMap,
     Form(form): Form<LoginForm>,
-) -> Result<(CookieJar, Redirect), PageError> {
-    let token = form.token.trim();
-    tokens
-        .find_access(token)
-        .ok_or_else(|| PageError(StatusCode::UNAUTHORIZED, "The token is not valid.".into()))?;
+) -> Response {
+    let (token, target) =
+        (form.token.trim(), if is_local_target(&form.target) { &form.target } else { "/" });
+    if tokens.find_access(token).is_none() {
+        return (StatusCode::UNAUTHORIZED, render_login(target, true)).into_response();
+    }
+    let origin = headers.get(header::ORIGIN);
+    // `Strict` would withhold the cookie from a link that was shared elsewhere. No GET changes anything.
     let cookie = Cookie::build((COOKIE_NAME, token.to_owned()))
         .path("/")
         .http_only(true)
-        .same_site(SameSite::Strict);
-    Ok((cookies.add(cookie), Redirect::to("/")))
+        .secure(origin.is_some_and(|origin| origin.as_bytes().starts_with(b"https:")))
+        .same_site(SameSite::Lax);
+    (cookies.add(cookie), Redirect::to(target)).into_response()
 }
 
 pub async fn log_out(cookies: CookieJar) -> (CookieJar, Redirect) {
@@ -167,6 +192,15 @@ pub async fn log_out(cookies: CookieJar) -> (CookieJar, Redirect) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_login_redirects_only_within_the_origin() {
+        assert!(is_local_target("/runs/1/difference?route=POST+%2Fa"));
+        for target in ["", "https://other.test/", "//other.test", "/\\other.test", "/\t/other.test"]
+        {
+            assert!(!is_local_target(target), "{target}");
+        }
+    }
 
     #[test]
     fn the_origin_decides_where_a_browser_sends_no_fetch_metadata() {

@@ -1,34 +1,80 @@
 //! Failures of a request, as pages.
 
-use axum::http::StatusCode;
+use std::fmt::Display;
+
+use axum::body::to_bytes;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::html;
 use shadowtee_cluster::ControllerError;
 use shadowtee_log::LogError;
 
 use crate::layout::Page;
+use crate::pages::nodes::render_problems;
 
-pub struct PageError(pub StatusCode, pub String);
+const MAX_REJECTION_BYTES: usize = 4096;
+
+pub struct PageError {
+    status: StatusCode,
+    pub message: String,
+    problems: Vec<String>,
+}
+
+impl PageError {
+    pub fn new(status: StatusCode, message: impl Display) -> Self {
+        Self { status, message: message.to_string(), problems: Vec::new() }
+    }
+
+    pub fn from_internal(error: impl Display) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, error)
+    }
+
+    /// Adds the cluster's `problems` that explain the failure.
+    pub fn with_problems(self, problems: Vec<String>) -> Self {
+        Self { problems, ..self }
+    }
+}
 
 impl From<ControllerError> for PageError {
     fn from(error: ControllerError) -> Self {
         let is_refused = matches!(error, ControllerError::Refused(_));
-        Self(
+        Self::new(
             if is_refused { StatusCode::BAD_REQUEST } else { StatusCode::SERVICE_UNAVAILABLE },
-            error.to_string(),
+            error,
         )
     }
 }
 
 impl From<LogError> for PageError {
     fn from(error: LogError) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
 }
 
 impl IntoResponse for PageError {
     fn into_response(self) -> Response {
-        let Self(status, message) = self;
-        (status, Page::new(status.to_string(), html! { p { (message) } })).into_response()
+        let is_transient = self.status == StatusCode::SERVICE_UNAVAILABLE;
+        let content = html! {
+            p { (self.message) }
+            (render_problems(&self.problems))
+            @if is_transient { p.muted { "This page reloads until the cluster has recovered." } }
+            p { a href="/" { "All runs" } }
+        };
+        let page = Page::new(self.status.to_string(), content).with_refresh(is_transient);
+        (self.status, page).into_response()
     }
+}
+
+/// Turns the framework's plain answer to an unknown path or an invalid parameter into a page.
+pub async fn render_rejection(response: Response) -> Response {
+    let (status, content_type) = (response.status(), response.headers().get(header::CONTENT_TYPE));
+    if !status.is_client_error()
+        || content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/html"))
+    {
+        return response;
+    }
+    let body = to_bytes(response.into_body(), MAX_REJECTION_BYTES).await.unwrap_or_default();
+    let message = String::from_utf8_lossy(&body);
+    PageError::new(status, if body.is_empty() { "There is no such page." } else { &message })
+        .into_response()
 }

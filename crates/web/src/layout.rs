@@ -54,7 +54,7 @@ pub fn render_table(
         @if rows.is_empty() {
             p.muted { (empty_text) }
         } @else {
-            table {
+            table.list {
                 tr { @for header in headers { th { (header) } } }
                 @for row in rows { tr { (row) } }
             }

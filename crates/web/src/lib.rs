@@ -5,6 +5,7 @@
 
 mod actions;
 mod auth;
+mod backend;
 mod charts;
 mod error;
 mod layout;
@@ -13,18 +14,20 @@ mod pages;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 use shadowtee_cluster::ControllerClient;
-use shadowtee_config::{CompareConfig, Config, ControllerConfig};
+use shadowtee_config::{Config, ControllerConfig};
 use shadowtee_log::LogClient;
 use tokio::net::TcpListener;
 
 use crate::auth::Tokens;
 pub use crate::auth::write_tokens;
+use crate::backend::Backend;
 
 const METRICS_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -54,21 +57,17 @@ pub enum WebError {
     },
 }
 
-/// What every handler reads from.
-struct Backend {
-    controller: ControllerClient,
-    log: LogClient,
-    compare: CompareConfig,
-}
-
 /// Serves the interfaces that `node` has an address for. It returns only on a failure.
+///
+/// Each report reads `[compare]` from `config_path` again, as `shadowtee report` does.
 pub async fn serve(
     config: &Config,
+    config_path: &Path,
     node: &ControllerConfig,
     controller: ControllerClient,
     log: LogClient,
 ) -> WebError {
-    let backend = Arc::new(Backend { controller, log, compare: config.compare.clone() });
+    let backend = Arc::new(Backend { controller, log, config_path: config_path.into() });
     let serve_ui = listen(node.ui_listen, || {
         let directory =
             config.cluster.credentials_directory.as_ref().ok_or(WebError::NoCredentials)?;
@@ -107,12 +106,19 @@ fn build_ui_router(tokens: Arc<Tokens>) -> Router<Arc<Backend>> {
         .route("/audit", get(pages::runs::show_audit_log))
         .route("/runs/{run}", get(pages::overview::show_overview))
         .route("/runs/{run}/difference", get(pages::difference::show_difference))
+        .route("/runs/{run}/requests", get(pages::search::show_search))
+        .route("/runs/{run}/request", get(pages::request::show_request))
         .route("/runs/{run}/sign-off.html", get(pages::overview::show_sign_off))
         .route("/runs/{run}/accept", post(actions::accept_difference))
         .route("/runs/{run}/revoke", post(actions::revoke_acceptance))
-        .route("/runs/{run}/stop", post(actions::stop_run))
+        .route("/runs/{run}/stop", get(pages::confirmation::confirm_stop).post(actions::stop_run))
+        .route(
+            "/runs/{run}/cancel",
+            get(pages::confirmation::confirm_cancel).post(actions::cancel_run),
+        )
         .route_layer(middleware::from_fn_with_state(Arc::clone(&tokens), auth::require_token))
         .route("/login", get(auth::show_login).post(auth::log_in).with_state(tokens))
         .route("/logout", post(auth::log_out))
+        .layer(middleware::map_response(error::render_rejection))
         .layer(middleware::from_fn(auth::guard_browser))
 }

@@ -6,8 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, DropReason, Timestamp};
 
-const MAX_SAMPLE_COUNT: usize = 8192;
-
 /// When the drops were counted, the cumulative counts, and a time before the drops that are new in
 /// this sample. Format 1 lacks the last.
 #[derive(Debug, Serialize, Deserialize)]
@@ -15,9 +13,9 @@ struct Sample(Timestamp, DropCounts, #[serde(default)] Option<Timestamp>);
 
 /// The cumulative drop counts after each change, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct DropHistory(Vec<Sample>);
+pub struct DropHistory<const MAX_SAMPLE_COUNT: usize = 8192>(Vec<Sample>);
 
-impl DropHistory {
+impl<const MAX_SAMPLE_COUNT: usize> DropHistory<MAX_SAMPLE_COUNT> {
     pub fn record(&mut self, timestamp: Timestamp, drops: DropCounts, earliest: Option<Timestamp>) {
         if self.0.last().is_none_or(|Sample(last, ..)| *last < timestamp) {
             self.0.push(Sample(timestamp, drops, earliest));

@@ -3,6 +3,7 @@
 mod drop_history;
 mod generations;
 mod machine;
+mod omissions;
 mod runs;
 mod settings;
 #[cfg(test)]
@@ -18,6 +19,8 @@ use shadowtee_cluster::{
 };
 
 use self::drop_history::DropHistory;
+pub use self::omissions::Omissions;
+use self::omissions::{OmissionHistory, OmissionSample};
 pub use self::runs::NewRun;
 use self::settings::PolicyPeriod;
 
@@ -38,6 +41,8 @@ pub struct State {
     run_requests: BTreeMap<u64, RunId>,
     pub deleted_runs: BTreeSet<RunId>,
     pub drop_history: DropHistory,
+    #[serde(default)]
+    pub omission_history: OmissionHistory,
     /// Oldest first.
     pub audit_log: VecDeque<AuditEntry>,
 }
@@ -95,6 +100,14 @@ pub enum Command {
         #[serde(default)]
         earliest: Option<Timestamp>,
     },
+    /// Like `RecordDrops`, for the drops of calls and the masker's drops by route.
+    RecordOmissions {
+        timestamp: Timestamp,
+        sample: OmissionSample,
+        earliest: Option<Timestamp>,
+    },
+    /// Fixes the omissions of a run that has ended.
+    FreezeOmissions(RunId, Omissions),
 }
 
 /// The ID that a command assigned (0 if none), or the reason why it changed nothing.
@@ -133,6 +146,13 @@ impl State {
                 self.assign_partition(previous, epoch, owner)?
             }
             Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
+            Command::RecordOmissions { timestamp, sample, earliest } => {
+                self.omission_history.record(timestamp, sample, earliest)
+            }
+            Command::FreezeOmissions(run, omissions) => {
+                self.find_run(Some(run))?;
+                self.omission_history.ended_runs.entry(run).or_insert(omissions);
+            }
             Command::RecordDrops { timestamp, drops, earliest } => {
                 self.drop_history.record(timestamp, drops, earliest)
             }

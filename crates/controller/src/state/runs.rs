@@ -78,6 +78,7 @@ impl State {
             end,
             is_live: end.is_none(),
             accepted_rules: Vec::new(),
+            acceptances: Vec::new(),
             state: RunState::Running,
             partitions,
         };
@@ -123,8 +124,18 @@ impl State {
                 run.accepted_rules.push(rule);
             }
             RunChange::Revoke(rule) => run.accepted_rules.retain(|accepted| *accepted != rule),
+            RunChange::AcceptDifference(new) => {
+                new.validate()?;
+                if !run.acceptances.iter().any(|known| known.covers(&new.location, new.kind)) {
+                    run.acceptances.push(new);
+                }
+            }
+            RunChange::RevokeAcceptance(location, kind) => {
+                run.acceptances.retain(|acceptance| !acceptance.covers(&location, kind));
+            }
             RunChange::Delete => {
                 self.runs.remove(&id);
+                self.omission_history.ended_runs.remove(&id);
                 self.run_requests.retain(|_, run| *run != id);
                 self.deleted_runs.insert(id);
             }

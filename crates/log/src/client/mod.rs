@@ -3,6 +3,7 @@
 mod append;
 mod clock;
 mod dictionary_uses;
+mod join;
 mod merge;
 mod read;
 mod runs;
@@ -20,6 +21,7 @@ use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
 pub use self::clock::FallbackReference;
 use self::dictionary_uses::DictionaryUses;
+pub use self::join::VerdictJoin;
 pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;

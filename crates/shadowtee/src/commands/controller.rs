@@ -1,5 +1,6 @@
 //! `shadowtee controller`
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -72,13 +73,20 @@ impl Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
     match (arguments.name, arguments.action) {
-        (Some(name), None) => run_node(config, &name, arguments.trust_disk).await,
+        (Some(name), None) => {
+            run_node(config, &arguments.config.config, &name, arguments.trust_disk).await
+        }
         (None, Some(action)) => manage_members(config, action).await,
         _ => bail!("--name starts a node, and cannot be combined with a subcommand"),
     }
 }
 
-async fn run_node(config: Config, name: &str, should_trust_disk: bool) -> anyhow::Result<ExitCode> {
+async fn run_node(
+    config: Config,
+    config_path: &Path,
+    name: &str,
+    should_trust_disk: bool,
+) -> anyhow::Result<ExitCode> {
     let _lock = super::teardown::lock_data_directory(&config)?;
     let node = config.controllers.get(name);
     let node =
@@ -92,7 +100,7 @@ async fn run_node(config: Config, name: &str, should_trust_disk: bool) -> anyhow
         shadowtee_controller::run(&config, name, node, should_trust_disk, &transport, shutdown);
     tokio::select! {
         result = controller => result?,
-        error = shadowtee_web::serve(&config, node, client, log.with_timeout(WEB_LOG_TIMEOUT)) => return Err(error.into()),
+        error = shadowtee_web::serve(&config, config_path, node, client, log.with_timeout(WEB_LOG_TIMEOUT)) => return Err(error.into()),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -1,12 +1,10 @@
 //! `shadowtee report`
 
-use std::collections::BTreeMap;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
-use std::time::Duration;
 
-use shadowtee_capture::{RunId, SlotRange};
-use shadowtee_log::{LogClient, TimeRange, VerdictPageToken};
+use shadowtee_capture::{RunId, ShardId};
+use shadowtee_log::{LogClient, VerdictPageToken};
 use shadowtee_logging::print_diagnostic;
 use shadowtee_report::{Report, VerdictLine};
 use shadowtee_verdict::Verdict;
@@ -14,14 +12,12 @@ use shadowtee_verdict::Verdict;
 use super::json_lines::{LineBuffer, LineWriter, split_batches};
 use super::options::{Admin, ConfigOption};
 
-/// Verdicts further apart than this are joined with their captures by separate reads.
-const MAX_JOIN_GAP: Duration = Duration::from_secs(5);
-
 /// Shows what a run found: ledger, verdicts, differences by first cause, refusals and coverage.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   shadowtee report
   shadowtee report --run 3 --check --format junit > shadowtee.xml
+  shadowtee report --run 4 --baseline 3
   shadowtee report --format html > sign-off.html
   shadowtee report --format jsonl | jq 'select(.verdict == \"mismatch\")'
   shadowtee report --calibration")]
@@ -31,14 +27,17 @@ pub struct Arguments {
     /// The run. Default: the newest.
     #[arg(long, value_name = "NUMBER")]
     run: Option<RunId>,
+    /// Also shows what went away and what is new since this run.
+    #[arg(long, value_name = "NUMBER")]
+    baseline: Option<RunId>,
     /// The format of the output.
     #[arg(long, value_enum, default_value = "text")]
     format: Format,
     /// The same as `--format json`.
     #[arg(long, conflicts_with = "format")]
     json: bool,
-    /// Exit with 1 on an unaccepted mismatch or refusal, on too little coverage, or without any
-    /// comparison. `[compare.gate]` and `accept` rules are read from the configuration as it is now.
+    /// Exit with 1 on an unaccepted mismatch or refusal, an uncompared effect without a waiver, a
+    /// concurrency regression, or too little coverage. `[compare.gate]` and `accept` rules are read from the configuration as it is now.
     #[arg(long)]
     check: bool,
     /// Show the fields that spoil verdicts, and the change that would fix each.
@@ -74,7 +73,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "--route and --verdicts-only need --format jsonl"
     );
     let Admin { config, controller, log } = Admin::connect(&arguments.config)?;
-    let report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
+    let mut report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
+    if let Some(id) = arguments.baseline {
+        report.compare_with(&Report::new(&controller.get_report(Some(id)).await?, &config.compare));
+    }
 
     // A reader that closes the pipe early, such as `head`, does not change the gate's result.
     if let Err(error) = write_report(&arguments, &report, &log).await
@@ -125,8 +127,7 @@ async fn write_verdicts(arguments: &Arguments, log: &LogClient, run: RunId) -> a
         if arguments.verdicts_only {
             write_bare_verdicts(page.verdicts, &mut writer).await?;
         } else {
-            let slots = log.shard_map().get_slots(token.shard());
-            write_joined_verdicts(log, slots, page.verdicts, &mut writer).await?;
+            write_joined_verdicts(log, token.shard(), page.verdicts, &mut writer).await?;
         }
     }
     writer.finish().await
@@ -149,35 +150,22 @@ async fn write_bare_verdicts(
 /// Writes each of `verdicts` with its request from the log.
 async fn write_joined_verdicts(
     log: &LogClient,
-    slots: SlotRange,
+    shard: ShardId,
     verdicts: Vec<Verdict>,
     writer: &mut LineWriter,
 ) -> anyhow::Result<()> {
-    let mut unwritten: BTreeMap<_, _> = verdicts
-        .into_iter()
-        .map(|verdict| ((verdict.timestamp, verdict.capture_id), verdict))
-        .collect();
-    let timestamps: Vec<_> = unwritten.keys().map(|key| key.0).collect();
-    for timestamps in timestamps.chunk_by(|&earlier, &later| later <= earlier + MAX_JOIN_GAP) {
-        let (after, through) =
-            (timestamps[0] - Duration::from_nanos(1), timestamps[timestamps.len() - 1]);
-        let mut reader = log.create_reader(slots, TimeRange { after, through });
-        while !reader.is_finished() {
-            let pairs = reader.read_chunk().await?.records.into_iter().filter_map(|record| {
-                Some((unwritten.remove(&(record.header.timestamp, record.header.id))?, record))
-            });
-            for batch in split_batches(pairs, |pair| &pair.1) {
-                let mut decoder = log.create_decoder()?;
-                let format = move |lines: &mut LineBuffer| {
-                    batch.iter().try_for_each(|(verdict, record)| {
-                        let request = decoder.decode(record)?.exchange.request;
-                        lines.push_line(&VerdictLine::new(verdict, Some(&request)))
-                    })
-                };
-                writer.write_batch(format).await?;
-            }
+    let mut join = log.join_verdicts(shard, verdicts);
+    while let Some(pairs) = join.read_pairs().await? {
+        for batch in split_batches(pairs, |pair| &pair.1) {
+            let mut decoder = log.create_decoder()?;
+            let format = move |lines: &mut LineBuffer| {
+                batch.iter().try_for_each(|(verdict, record)| {
+                    let request = decoder.decode(record)?.exchange.request;
+                    lines.push_line(&VerdictLine::new(verdict, Some(&request)))
+                })
+            };
+            writer.write_batch(format).await?;
         }
     }
-    // Retention has purged the captures of the rest.
-    write_bare_verdicts(unwritten.into_values().collect(), writer).await
+    write_bare_verdicts(join.into_purged(), writer).await
 }

@@ -31,7 +31,8 @@ impl Browser {
             "--disable-component-update",
             "--disable-sync",
             "--no-first-run",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+            "--ignore-certificate-errors",
         ];
         // Chromium refuses to start as root with its own sandbox.
         arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
@@ -54,6 +55,16 @@ impl Browser {
 
     pub async fn click(&self, xpath: &str) {
         self.find(xpath).await.click().await.unwrap();
+    }
+
+    /// Types `text` into the input with `name`.
+    pub async fn enter_text(&self, name: &str, text: &str) {
+        self.find(&format!("//input[@name='{name}']")).await.send_keys(text).await.unwrap();
+    }
+
+    pub async fn set_viewport_width(&self, width: u32) {
+        self.client.set_window_size(width, 900).await.unwrap();
+        assert_eq!(self.client.execute("return innerWidth", vec![]).await.unwrap(), width);
     }
 
     pub async fn read_text(&self, xpath: &str) -> String {

@@ -108,7 +108,8 @@ fn record_order_with_markup(demo: &Demo, config: &Config) -> String {
 async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     let browser = Browser::start().await;
     browser.client.goto(&ui.url).await.unwrap();
-    browser.find("//input[@name='token']").await.send_keys(&ui.admin_token).await.unwrap();
+    browser.set_viewport_width(1280).await;
+    browser.enter_text("token", &ui.admin_token).await;
     browser.click("//button[.='Sign in']").await;
     browser.click(&format!("//a[.='Run {run}']")).await;
     assert_eq!(
@@ -127,7 +128,7 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     assert_eq!(browser.count_elements(".verdict.match").await, 2, "{session}");
     assert_contains(&browser.read_text("//tr[td[@class='selected']]/td[5]").await, "mismatch");
 
-    browser.find("//input[@name='reason']").await.send_keys(MARKUP).await.unwrap();
+    browser.enter_text("reason", MARKUP).await;
     browser.click("//button[.='Accept']").await;
     assert_contains(
         &browser.read_text("//h2[.='Accepted differences']/following-sibling::table").await,

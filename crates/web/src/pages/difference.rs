@@ -8,9 +8,13 @@ use axum::http::StatusCode;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::RunId;
-use shadowtee_report::{Group, Report, describe_group, format_count, list_values, render_evidence};
-use shadowtee_verdict::{Channel, DifferenceKind};
+use shadowtee_report::{
+    Group, describe_group, format_accept_rule, format_count, render_evidence, render_values,
+};
+use shadowtee_verdict::{Channel, DifferenceKind, Location};
 
+use super::request::find_record;
+use super::search::build_search_url;
 use super::session::render_session;
 use crate::Backend;
 use crate::auth::Access;
@@ -61,8 +65,7 @@ pub async fn show_difference(
     Path(id): Path<RunId>,
     Query(selection): Query<Selection>,
 ) -> Result<Page, PageError> {
-    let results = backend.controller.get_report(Some(id)).await?;
-    let report = Report::new(&results, &backend.compare);
+    let (results, report) = backend.load_report(id).await?;
     let regressions = report.differences.iter().flat_map(|cause| cause.groups());
     let accepted = report.accepted_differences.iter().map(|accepted| &accepted.group);
     let groups = regressions
@@ -72,13 +75,14 @@ pub async fn show_difference(
         .filter(|(group, _)| selection.has_location_of(group))
         .min_by_key(|(group, _)| group.first_time != selection.first_time)
         .ok_or_else(|| {
-            PageError(StatusCode::NOT_FOUND, format!("Run {id} has no such difference."))
+            PageError::new(StatusCode::NOT_FOUND, format!("Run {id} has no such difference."))
         })?;
 
     let mut content = html! {
         p.muted {
             a href={ "/runs/" (id) } { "Run " (id) } " · " (group.location.route) " · "
             (format_count(group.count)) " requests, " (group.first_time) " to " (group.last_time)
+            " · " a href=(build_search_url(id, group)) { "List all" }
         }
         @if let Some(suspect) = group.suspect { p { "This is not blamed on the candidate. " (suspect.description()) } }
         @if is_regression && access == Access::Admin { (render_acceptance_form(id, group)) }
@@ -86,18 +90,23 @@ pub async fn show_difference(
         @for (index, example) in group.examples.iter().enumerate() {
             p.selected[index == selection.example] {
                 a.value href=(build_difference_url(id, group, index)) { (example.timestamp) }
-                @for (side, value) in list_values(example) { span.value.(side) { (side) " " code { (value) } } }
+                (render_values(example))
             }
         }
     };
     if let Some(example) = group.examples.get(selection.example) {
-        let session = render_session(&backend.log, &results, example).await;
+        let session = async {
+            match find_record(&backend.log, example.timestamp, example.capture_id).await? {
+                Some(record) => render_session(&backend.log, &results, record.header).await,
+                None => Ok(html! { p.muted { "Retention has purged the session's captures." } }),
+            }
+        };
+        let session = session.await.unwrap_or_else(|error| html! { p.problem { (error) } });
         content = html! {
             (content)
-            @if let Some(evidence) = &example.evidence { h2 { "Request" } (render_evidence(evidence)) }
+            @if example.evidence.is_some() { h2 { "Request" } (render_evidence(&group.location, example)) }
             h2 { "Session" }
-            p { code { "shadowtee replay --run " (id) " --session " (example.session) } }
-            (session.unwrap_or_else(|error| html! { p.problem { (error) } }))
+            (session)
         };
     }
     Ok(Page::new(describe_group(group), content))
@@ -106,10 +115,24 @@ pub async fn show_difference(
 fn render_acceptance_form(run: RunId, group: &Group) -> Markup {
     html! {
         form method="post" action={ "/runs/" (run) "/accept" } {
-            input type="hidden" name="route" value=(group.location.route);
-            input type="hidden" name="field" value=(group.location.field);
-            input name="reason" aria-label="Reason" placeholder="Why this difference is intended" size="60" required;
+            (render_hidden_inputs(&group.location, group.kind))
+            input name="reason" aria-label="Reason" placeholder="Why this difference is intended" size="50" required;
+            input name="approver" aria-label="Your name" placeholder="Your name" autocomplete="name";
             button { "Accept" }
         }
+        details.muted {
+            summary { "This accepts only this field and kind, in this run. For every run, add a rule." }
+            pre { (format_accept_rule(&group.location, group.kind)) }
+        }
+    }
+}
+
+/// Returns the inputs that name a difference in a form.
+pub fn render_hidden_inputs(location: &Location, kind: DifferenceKind) -> Markup {
+    html! {
+        input type="hidden" name="route" value=(location.route);
+        input type="hidden" name="channel" value=(location.channel);
+        input type="hidden" name="field" value=(location.field);
+        input type="hidden" name="kind" value=(kind);
     }
 }

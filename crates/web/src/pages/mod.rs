@@ -1,7 +1,11 @@
 //! One module per page. All captured text passes through maud, which escapes it.
 
+pub mod confirmation;
 pub mod difference;
+mod ledger;
 pub mod nodes;
 pub mod overview;
+pub mod request;
 pub mod runs;
+pub mod search;
 mod session;

@@ -85,5 +85,9 @@ fn render_replicas(listing: &ReplicaListing) -> Markup {
             td.figure { (replica.status.missing_entry_count) }
         }
     });
+    let silent_rows = listing.unreachable.iter().map(|(name, error)| {
+        html! { td {} td { (name) } td.problem colspan="3" title=(error) { "does not answer" } }
+    });
+    let rows = silent_rows.chain(rows);
     render_table(&["group", "node", "state", "applied", "to backfill"], rows, "No node answers.")
 }

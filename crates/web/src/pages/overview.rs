@@ -1,68 +1,95 @@
 //! A run's overview, and its sign-off report.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::Html;
 use maud::{Markup, html};
-use shadowtee_capture::RunId;
-use shadowtee_cluster::{ReportLedger, Run, RunReport};
+use serde::Deserialize;
+use shadowtee_capture::{RunId, Timestamp};
+use shadowtee_cluster::{Run, RunReport};
 use shadowtee_report::{
-    Group, Report, describe_group, format_count, format_ratio, render_sections,
+    Group, Report, describe_difference, describe_group, format_count, format_ratio,
+    render_gate_html, render_sections,
 };
 
-use super::difference::build_difference_url;
+use super::difference::{build_difference_url, render_hidden_inputs};
+use super::ledger::render_ledger;
+use super::nodes::render_problems;
+use super::search::build_verdict_url;
 use crate::Backend;
 use crate::auth::Access;
-use crate::charts::{
-    render_bar, render_latency, render_legend, render_timeline, render_verdict_bar,
-};
+use crate::charts::{render_latency, render_legend, render_timeline, render_verdict_bar};
 use crate::error::PageError;
 use crate::layout::{Page, render_table};
 
 /// Only the busiest routes get a latency plot.
 const MAX_PLOT_COUNT: usize = 24;
+/// A finding lists this many differences without a click.
+const MAX_EXPANDED_GROUP_COUNT: usize = 5;
+
+#[derive(Deserialize)]
+pub struct OverviewOptions {
+    /// The run to compare with. Default: the newest earlier one that replayed the same range.
+    baseline: Option<RunId>,
+}
 
 pub async fn show_sign_off(
     State(backend): State<Arc<Backend>>,
     Path(id): Path<RunId>,
 ) -> Result<Html<String>, PageError> {
-    let results = backend.controller.get_report(Some(id)).await?;
-    Ok(Html(shadowtee_report::render_html(&Report::new(&results, &backend.compare))))
+    Ok(Html(shadowtee_report::render_html(&backend.load_report(id).await?.1)))
+}
+
+fn find_default_baseline(run: &Run, runs: &[Run]) -> Option<RunId> {
+    let get_end = |run: &Run| run.end.unwrap_or(Timestamp::MAX);
+    let covers = |other: &&Run| other.start <= run.start && get_end(run) <= get_end(other);
+    runs.iter().filter(|other| other.id < run.id).rfind(covers).map(|other| other.id)
 }
 
 pub async fn show_overview(
     State(backend): State<Arc<Backend>>,
     Extension(access): Extension<Access>,
     Path(id): Path<RunId>,
+    Query(options): Query<OverviewOptions>,
 ) -> Result<Page, PageError> {
-    let results = backend.controller.get_report(Some(id)).await?;
-    let (run, report) = (&results.run, Report::new(&results, &backend.compare));
+    let (results, mut report) = backend.load_report(id).await?;
+    let (run, runs) = (&results.run, backend.controller.list_runs().await?);
+    let baseline = options.baseline.or_else(|| find_default_baseline(run, &runs));
+    if let Some(baseline) = baseline {
+        report.compare_with(&backend.load_report(baseline).await?.1);
+    }
     let mut routes: Vec<_> = results.summary.routes.iter().collect();
     routes.sort_by_key(|(_, summary)| std::cmp::Reverse(summary.verdicts.total()));
     let unattributed_rows =
         report.unattributed_differences.iter().map(|group| render_group(id, group));
     let content = html! {
         (render_description(run, access))
-        (super::nodes::render_problems(&results.problems))
+        (render_problems(&results.problems))
+        (render_gate_html(&report))
         (render_tiles(&results, &report))
+        (render_sections(&report, &["Changes since the baseline"]))
+        (render_baseline_form(id, &runs, baseline))
         div.columns {
             section { h2 { "Verdicts over time" } (render_timeline(&results.summary.timeline)) }
-            section { h2 { "Ledger" } (render_flow(&results.ledger)) }
+            section { h2 { "Ledger" } (render_ledger(&results.ledger)) }
         }
         h2 { "Differences, by first cause" }
         (render_differences(id, &report))
-        (render_sections(&report, &["Refused destinations", "Accepted differences"]))
+        (render_sections(&report, &["Refused destinations", "Uncompared effects", "Differences under concurrency"]))
+        (render_sections(&report, &["Accepted differences"]))
         @if access == Access::Admin { (render_revocations(run)) }
         h2 { "Coverage" }
         (render_coverage(&report))
+        (render_sections(&report, &["Inconclusive verdicts"]))
         h2 { "Latency" }
         (render_legend(&["production", "control", "candidate"]))
         div.plots { @for (route, summary) in routes.iter().take(MAX_PLOT_COUNT) { (render_latency(route, summary)) } }
         h2 { "Differences that are not blamed on the candidate" }
         (render_table(&GROUP_HEADERS, unattributed_rows, "None."))
-        (render_sections(&report, &["Verdicts", "Schema changes", "Untested", "Unused rules"]))
+        (render_sections(&report, &["Verdicts", "Schema changes", "How verdicts were reached", "Untested", "Unused rules"]))
     };
     Ok(Page::new(format!("Run {id}: {}", run.spec.candidate.name), content)
         .with_refresh(run.is_running()))
@@ -73,9 +100,28 @@ fn render_description(run: &Run, access: Access) -> Markup {
         div.muted {
             (run.state) " · control " (run.spec.control.as_ref().map_or("none", |control| &control.name))
             " · " (run.start) " to " @if let Some(end) = run.end { (end) } @else { "now" }
+            " · " a href={ "/runs/" (run.id) "/requests" } { "Search requests" }
             " · " a href={ "/runs/" (run.id) "/sign-off.html" } { "Sign-off report" } " "
             @if access == Access::Admin && run.end.is_none() {
-                form method="post" action={ "/runs/" (run.id) "/stop" } { button { "Stop the run" } }
+                form action={ "/runs/" (run.id) "/stop" } { button { "Stop…" } }
+            }
+            @if access == Access::Admin && run.is_running() {
+                form action={ "/runs/" (run.id) "/cancel" } { button { "Cancel…" } }
+            }
+        }
+    }
+}
+
+fn render_baseline_form(id: RunId, runs: &[Run], baseline: Option<RunId>) -> Markup {
+    html! {
+        @if runs.len() > 1 {
+            form {
+                select name="baseline" aria-label="Baseline" {
+                    @for run in runs.iter().rev().filter(|run| run.id != id) {
+                        option value=(run.id) selected[baseline == Some(run.id)] { "Run " (run.id) ": " (run.spec.candidate.name) }
+                    }
+                }
+                button { "Compare" }
             }
         }
     }
@@ -90,54 +136,19 @@ fn render_tiles(results: &RunReport, report: &Report) -> Markup {
     ];
     html! {
         div.tiles {
-            div class={ "tile " @if report.gate.passed { "match" } @else { "mismatch" } } {
-                strong { @if report.gate.passed { "Passed" } @else { "Failed" } } "release gate"
-            }
             @for (name, count) in counts {
                 div class={ "tile " (name) } {
                     strong { (format_count(count)) }
-                    (name) ", " (format_ratio(count as f64 / verdicts.total().max(1) as f64))
+                    a href=(build_verdict_url(report.run.id, "", name)) { (name) }
+                    ", " (format_ratio(count as f64 / verdicts.total().max(1) as f64))
+                    @if name == "match" && report.rule_dependent_matches > 0 {
+                        ", " (format_count(report.rule_dependent_matches)) " by rule"
+                    }
                 }
             }
             div.tile { strong { (results.get_lag().as_secs()) " s" } "lag" }
         }
     }
-}
-
-/// Shows each term where it leaves the flow from copied to compared.
-fn render_flow(ledger: &ReportLedger) -> Markup {
-    let (before_saving, after_saving): (Vec<_>, Vec<_>) =
-        ledger.dropped.iter().partition(|(reason, _)| !reason.is_after_saving());
-    let build_drop_terms = |drops: Vec<(shadowtee_capture::DropReason, u64)>| {
-        drops
-            .into_iter()
-            .map(|(reason, count)| (reason.as_str(), reason.description(), "dropped", count))
-    };
-    let terms = [("copied", "Eligible requests.", "kept", ledger.copied)]
-        .into_iter()
-        .chain(build_drop_terms(before_saving))
-        .chain([
-            ("in flight", "On the way to the log.", "waiting", ledger.in_flight),
-            ("saved", "On two of three replicas.", "kept", ledger.saved),
-        ])
-        .chain(build_drop_terms(after_saving))
-        .chain([
-            ("pending", "Not replayed yet.", "waiting", ledger.pending),
-            ("compared", "With a verdict.", "kept", ledger.compared),
-        ]);
-    let mut remaining_count = 0;
-    let rows = terms.map(|(name, description, class, count)| {
-        let is_stage = class == "kept";
-        remaining_count = if is_stage { count } else { remaining_count.saturating_sub(count) };
-        html! {
-            tr.follow-on[!is_stage] title=(description) {
-                td { (name) }
-                td.figure { (format_count(count)) }
-                td { (render_bar(&[(class, count)], if is_stage { 0 } else { remaining_count }, ledger.copied)) }
-            }
-        }
-    });
-    html! { table.flow { @for row in rows { (row) } } }
 }
 
 const GROUP_HEADERS: [&str; 4] = ["difference", "route", "requests", "last seen"];
@@ -154,13 +165,19 @@ fn render_group(run: RunId, group: &Group) -> Markup {
 fn render_differences(run: RunId, report: &Report) -> Markup {
     html! {
         @if report.differences.is_empty() {
-            p.muted { "None found." }
-        } @else {
-            table {
-                tr { @for header in GROUP_HEADERS { th { (header) } } }
-                @for cause in &report.differences {
-                    tr { (render_group(run, &cause.group)) }
-                    @for group in &cause.follow_on { tr.follow-on.muted { (render_group(run, group)) } }
+            p.muted { @if report.verdicts.conclusive() == 0 { "No request has a conclusive verdict." } @else { "None found." } }
+        }
+        @for finding in report.list_findings() {
+            @let group = finding.main_group();
+            @let others = Vec::from_iter(finding.groups().skip(1).map(|group| render_group(run, group)));
+            article {
+                h3 { (finding.number) ". " a href=(build_difference_url(run, group, 0)) { (describe_group(group)) } }
+                p.muted { (group.location.route) " · " (format_count(group.count)) " requests · last seen " (group.last_time) }
+                @if !others.is_empty() {
+                    details open[others.len() <= MAX_EXPANDED_GROUP_COUNT] {
+                        summary { (others.len()) " related differences" }
+                        (render_table(&GROUP_HEADERS, others, ""))
+                    }
                 }
             }
         }
@@ -169,12 +186,20 @@ fn render_differences(run: RunId, report: &Report) -> Markup {
 
 fn render_revocations(run: &Run) -> Markup {
     html! {
+        @for acceptance in &run.acceptances {
+            div {
+                form method="post" action={ "/runs/" (run.id) "/revoke" } {
+                    (render_hidden_inputs(&acceptance.location, acceptance.kind))
+                    button { "Revoke" } (acceptance.location.route) " "
+                    code { (describe_difference(&acceptance.location, acceptance.kind)) }
+                }
+            }
+        }
         @for rule in &run.accepted_rules {
             div {
                 form method="post" action={ "/runs/" (run.id) "/revoke" } {
                     input type="hidden" name="route" value=[&rule.route];
                     input type="hidden" name="field" value=(rule.field);
-                    input type="hidden" name="reason" value=[&rule.reason];
                     button { "Revoke" } code { (rule) }
                 }
             }
@@ -183,11 +208,12 @@ fn render_revocations(run: &Run) -> Markup {
 }
 
 fn render_coverage(report: &Report) -> Markup {
+    let checks: HashMap<_, _> =
+        report.gate.checks.iter().map(|check| (&check.name, check)).collect();
     let rows = report.routes.iter().map(|route| {
-        let verdicts = route.verdicts;
-        let check = report.gate.checks.iter().find(|check| check.name == route.route);
+        let (verdicts, check) = (route.verdicts, checks.get(&route.route));
         html! {
-            td { (route.route) }
+            td { a href=(build_verdict_url(report.run.id, &route.route, "")) { (route.route) } }
             @for count in [verdicts.matches, verdicts.mismatches, verdicts.inconclusive] { td.figure { (format_count(count)) } }
             td { (render_verdict_bar(verdicts)) }
             @match check.filter(|check| !check.failures.is_empty()) {

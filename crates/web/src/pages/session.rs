@@ -1,64 +1,117 @@
-//! The timeline of the session around one request, with production's responses and the verdicts.
+//! The requests of one session, with production's responses and the verdicts.
 
 use std::time::Duration;
 
 use maud::{Markup, html};
-use shadowtee_capture::{Outcome, Slot};
+use shadowtee_capture::{CaptureKind, Outcome, Record, RecordHeader, SessionId};
 use shadowtee_cluster::RunReport;
 use shadowtee_log::{LogClient, LogError, TimeRange};
-use shadowtee_verdict::{Example, Verdict, VerdictKind};
+use shadowtee_verdict::{Verdict, VerdictKind};
 
+use super::request::build_request_url;
 use crate::layout::render_table;
 
-/// The timeline shows this many requests on each side of the example.
-const NEIGHBOR_COUNT: usize = 15;
-const WINDOW: Duration = Duration::from_mins(10);
+/// A page shows this many requests on each side of the selected one, and says if there are more.
+const MAX_NEIGHBOR_COUNT: usize = 250;
+/// Each lookup covers four times the time of the previous one, so a busy session is not read whole.
+const FIRST_WINDOW: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Earlier,
+    Later,
+}
+
+/// Returns the session of the `selected` request, which is an inbound capture.
 pub async fn render_session(
     log: &LogClient,
     results: &RunReport,
-    example: &Example,
+    selected: RecordHeader,
 ) -> Result<Markup, LogError> {
-    let Some(slot) = find_slot(log, example).await? else {
-        return Ok(html! { p.muted { "Retention has purged the session's captures." } });
-    };
+    let CaptureKind::Inbound { session, .. } = selected.kind else { return Ok(html! {}) };
+    let (run, time) = (&results.run, selected.timestamp);
     // A lookup waits until its range is closed, and the cursor never passes the closed timestamp.
-    let through = (example.timestamp + WINDOW).min(results.replayed_until).max(example.timestamp);
-    let range = TimeRange { after: example.timestamp - WINDOW, through };
-    let records = log.get_session_captures(&[(slot, example.session)], range).await?.records;
-    let example_index =
-        records.iter().position(|record| record.header.id == example.capture_id).unwrap_or(0);
-
-    let end_index = records.len().min(example_index + NEIGHBOR_COUNT + 1);
-    let records = &records[example_index.saturating_sub(NEIGHBOR_COUNT)..end_index];
+    let earlier_range = TimeRange { after: run.start, through: time };
+    let later_range = TimeRange { after: time, through: results.replayed_until };
+    let ((mut records, has_earlier), (later_records, has_later)) = tokio::try_join!(
+        read_neighbors(log, selected, session, earlier_range, Direction::Earlier),
+        read_neighbors(log, selected, session, later_range, Direction::Later),
+    )?;
+    records.extend(later_records);
     let headers: Vec<_> = records.iter().map(|record| record.header).collect();
-    let verdicts = log.find_verdicts(results.run.id, &headers).await?;
+    let verdicts = log.find_verdicts(run.id, &headers).await?;
+    let find_verdict =
+        |header: &RecordHeader| verdicts.iter().find(|verdict| verdict.capture_id == header.id);
+    let first_mismatch = headers.iter().enumerate().find(|(_, header)| {
+        find_verdict(header).is_some_and(|verdict| verdict.kind == VerdictKind::Mismatch)
+    });
 
     let mut decoder = log.create_decoder()?;
     let mut rows = Vec::new();
-    for record in records {
-        let verdict = verdicts.iter().find(|verdict| verdict.capture_id == record.header.id);
-        let capture = decoder.decode(record)?;
-        let (request, is_example) =
-            (&capture.exchange.request, record.header.id == example.capture_id);
+    for record in &records {
+        let (header, capture) = (&record.header, decoder.decode(record)?);
+        let (request, is_selected) = (&capture.exchange.request, header.id == selected.id);
         rows.push(html! {
-            td.selected[is_example] { (record.header.timestamp) }
-            td.selected[is_example] { code { (request.method) " " (request.target) } }
-            td {
-                @match &capture.exchange.outcome {
-                    Outcome::Response(response) => (response.status),
-                    Outcome::Failure(failure) => (format!("{failure:?}")),
-                    Outcome::Partial(partial) => (partial.response.status),
-                }
-            }
+            td.selected[is_selected] { a href=(build_request_url(run.id, header.timestamp, header.id)) { (header.timestamp) } }
+            td.selected[is_selected] { code { (request.method) " " (request.target) } }
+            td { (describe_outcome(&capture.exchange.outcome)) }
             td.figure { (format!("{:.1?}", capture.latency)) }
-            td { @if let Some(verdict) = verdict { (render_verdict(verdict)) } @else { span.muted { "none" } } }
+            td { @if let Some(verdict) = find_verdict(header) { (render_verdict(verdict)) } @else { span.muted { "none" } } }
         });
     }
-    Ok(render_table(&["time", "request", "production", "latency", "verdict"], rows, "None."))
+    Ok(html! {
+        p {
+            (records.len()) " requests. "
+            @if let Some((index, header)) = first_mismatch {
+                a href=(build_request_url(run.id, header.timestamp, header.id)) { "The first mismatch is request " (index + 1) } ". "
+            }
+            code { "shadowtee replay --run " (run.id) " --session " (session) }
+        }
+        @if has_earlier { p.problem { "The session has earlier requests. Open the first one below to see them." } }
+        (render_table(&["time", "request", "production", "latency", "verdict"], rows, "None."))
+        @if has_later { p.problem { "The session has later requests. Open the last one above to see them." } }
+    })
 }
 
-fn render_verdict(verdict: &Verdict) -> Markup {
+/// Returns the session's captures in `range` that are nearest to `selected`, and whether there are more.
+async fn read_neighbors(
+    log: &LogClient,
+    selected: RecordHeader,
+    session: SessionId,
+    mut range: TimeRange,
+    direction: Direction,
+) -> Result<(Vec<Record>, bool), LogError> {
+    let (mut records, mut window) = (Vec::new(), FIRST_WINDOW);
+    while !range.is_empty() && records.len() <= MAX_NEIGHBOR_COUNT {
+        let mut part = range;
+        if direction == Direction::Earlier {
+            part.after = range.after.max(range.through - window);
+            range.through = part.after;
+        } else {
+            part.through = range.through.min(range.after + window);
+            range.after = part.through;
+        }
+        records.extend(log.get_session_captures(&[(selected.slot, session)], part).await?.records);
+        window *= 4;
+    }
+    records.sort_by_key(|record| (record.header.timestamp, record.header.id));
+    let excess_count = records.len().saturating_sub(MAX_NEIGHBOR_COUNT);
+    if direction == Direction::Earlier {
+        records.drain(..excess_count);
+    }
+    records.truncate(MAX_NEIGHBOR_COUNT);
+    Ok((records, excess_count > 0))
+}
+
+pub fn describe_outcome(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Response(response) => response.status.to_string(),
+        Outcome::Failure(failure) => format!("{failure:?}"),
+        Outcome::Partial(partial) => partial.response.status.to_string(),
+    }
+}
+
+pub fn render_verdict(verdict: &Verdict) -> Markup {
     html! {
         span.verdict.(verdict.kind.as_str()) { (verdict.kind.as_str()) }
         @if let VerdictKind::Inconclusive(reason) = verdict.kind { " (" (reason) ")" }
@@ -67,19 +120,4 @@ fn render_verdict(verdict: &Verdict) -> Markup {
             @if verdict.differences.len() > 1 { " and " (verdict.differences.len() - 1) " more" }
         }
     }
-}
-
-/// An example names no slot, so this reads the one instant at which it was captured.
-async fn find_slot(log: &LogClient, example: &Example) -> Result<Option<Slot>, LogError> {
-    let range = TimeRange {
-        after: example.timestamp - Duration::from_nanos(1),
-        through: example.timestamp,
-    };
-    let mut reader = log.create_merged_reader(range);
-    while let Some(records) = reader.read_records().await? {
-        if let Some(record) = records.iter().find(|record| record.header.id == example.capture_id) {
-            return Ok(Some(record.header.slot));
-        }
-    }
-    Ok(None)
 }

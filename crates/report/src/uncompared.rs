@@ -1,0 +1,86 @@
+//! The effects that no verdict covers, and their waivers.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use shadowtee_config::Waiver;
+use shadowtee_diff::matches_pattern;
+use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
+
+use crate::acceptance::format_toml_string;
+use crate::format_count;
+
+/// Something that one side did, and that was not compared.
+#[derive(Clone, Debug, Serialize)]
+pub struct UncomparedEffect {
+    /// Who did it.
+    pub side: Side,
+    /// What kind of effect it is.
+    pub kind: UncomparedKind,
+    /// The service, table, call or statement.
+    pub name: String,
+    /// How often it happened.
+    pub count: u64,
+    /// The reason of the waiver that covers it. Without one, the gate fails.
+    pub waiver_reason: Option<String>,
+}
+
+impl UncomparedEffect {
+    pub(crate) fn is_waived_by(&self, waiver: &Waiver) -> bool {
+        waiver.kind == self.kind
+            && waiver.side.is_none_or(|side| side == self.side)
+            && matches_pattern(&waiver.name, &self.name)
+    }
+
+    /// Returns one sentence, without a period.
+    pub(crate) fn describe(&self) -> String {
+        let (Self { side, name, .. }, count) = (self, format_count(self.count));
+        match self.kind {
+            UncomparedKind::ServiceTraffic => {
+                format!(
+                    "the {side} used the service {name} ({count}), whose traffic is not compared"
+                )
+            }
+            UncomparedKind::UnownedRows => {
+                format!("the {side} changed rows of {name} outside any request ({count})")
+            }
+            UncomparedKind::UnownedCall => {
+                format!("the {side} called {name} outside any request ({count})")
+            }
+            UncomparedKind::SchemaChange => format!("the running {side} executed {name} ({count})"),
+            UncomparedKind::MigrationSchema => format!("the {side}'s migration {name}"),
+            UncomparedKind::MigrationData => {
+                format!("the {side}'s migration changed rows of {name} ({count})")
+            }
+        }
+    }
+}
+
+pub(crate) fn list_uncompared_effects(
+    summary: &RunSummary,
+    waivers: &[Waiver],
+) -> Vec<UncomparedEffect> {
+    let effects = summary.uncompared_effects.iter().map(|(side, kind, name, count)| {
+        let effect = UncomparedEffect { side, kind, name: name.into(), count, waiver_reason: None };
+        let waiver = waivers.iter().find(|waiver| effect.is_waived_by(waiver));
+        UncomparedEffect { waiver_reason: waiver.map(|waiver| waiver.reason.clone()), ..effect }
+    });
+    effects.collect()
+}
+
+/// Returns the waivers that `effects` lack, without their reasons.
+pub(crate) fn format_missing_waivers(effects: &[UncomparedEffect]) -> Vec<String> {
+    let mut sides = BTreeMap::<_, Vec<_>>::new();
+    for effect in effects.iter().filter(|effect| effect.waiver_reason.is_none()) {
+        sides.entry((effect.kind, &effect.name)).or_default().push(effect.side);
+    }
+    let format_waiver = |((kind, name), sides): ((_, &String), Vec<_>)| {
+        let side = if let [side] = sides[..] { format!("side = \"{side}\"\n") } else { "".into() };
+        format!(
+            "[[compare.gate.waiver]]\nkind = \"{kind}\"\nname = {}\n{side}\
+             reason = \"\"  # why the release is safe without this comparison\n",
+            format_toml_string(name)
+        )
+    };
+    sides.into_iter().map(format_waiver).collect()
+}

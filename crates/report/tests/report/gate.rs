@@ -1,0 +1,221 @@
+//! What the gate refuses although every verdict may be a match, and what an acceptance covers.
+
+use shadowtee_capture::SessionId;
+use shadowtee_cluster::Acceptance;
+use shadowtee_config::Config;
+
+use super::*;
+
+const CHARGE: &str = "POST pay.test/v1/charges";
+
+fn build_regression(channel: Channel, field: &str, kind: DifferenceKind) -> Difference {
+    Difference { channel, kind, ..build_difference(field, Disposition::Regression) }
+}
+
+fn build_comparison(session_byte: u8, route: &str, differences: Vec<Difference>) -> Comparison {
+    let kind = if differences.is_empty() { VerdictKind::Match } else { VerdictKind::Mismatch };
+    let (session, timestamp) = (SessionId([session_byte; 16]), Timestamp(session_byte.into()));
+    let (capture_id, route) = (Default::default(), route.into());
+    Verdict { capture_id, session, timestamp, route, kind, differences }.into()
+}
+
+/// Parses what a failed gate asks the user to paste, with `reason` filled in.
+fn paste_waivers(report: &Report, reason: &str) -> CompareConfig {
+    let text = render_gate(report).replace("reason = \"\"", &format!("reason = {reason:?}"));
+    let snippet = &text[text.find("[[").unwrap()..text.find("Evaluated with").unwrap()];
+    toml::from_str::<Config>(snippet).unwrap().compare
+}
+
+#[test]
+fn each_uncompared_effect_of_either_side_fails_the_gate_until_its_waiver_is_pasted() {
+    for (&kind, &side) in
+        UncomparedKind::ALL.iter().flat_map(|kind| [kind; 2]).zip(Side::ALL.iter().cycle())
+    {
+        let (mut results, name) = (build_results(10), r#"a "quoted" \ name"#);
+        results.summary.add_uncompared_effect(side, kind, name, 3);
+        assert_eq!(list_failed_checks(&results, ""), ["uncompared effects"], "{side} {kind}");
+        let report = build_report(&results, "");
+        assert!(report.gate.reasons[0].contains(name), "{:?}", report.gate.reasons);
+        assert!(paste_waivers(&report, " ").validate().is_err());
+
+        let waivers = paste_waivers(&report, "Checked in staging");
+        let report = Report::new(&results, &waivers);
+        assert!(report.gate.passed);
+        assert!(render_html(&report).contains("Checked in staging"));
+        assert_eq!(report.unused_rules, ["ignore body.debug"]);
+
+        let other_side = if side == Side::Control { Side::Candidate } else { Side::Control };
+        let other_kind = *UncomparedKind::ALL.iter().find(|&&other| other != kind).unwrap();
+        for (side, kind, name) in
+            [(other_side, kind, name), (side, other_kind, name), (side, kind, "b")]
+        {
+            let mut results = build_results(10);
+            results.summary.add_uncompared_effect(side, kind, name, 1);
+            let report = Report::new(&results, &waivers);
+            assert!(!report.gate.passed, "{side} {kind} {name}");
+            assert!(report.unused_rules[1].starts_with("waiver of"));
+        }
+    }
+}
+
+#[test]
+fn a_refusal_of_either_side_is_shown_in_every_format_and_fails_the_gate() {
+    for &side in Side::ALL {
+        let mut results = build_results(10);
+        results.summary.add_refusal(side, "db.production.test:5432", None, Timestamp(1));
+        let report = build_report(&results, "");
+        let section = render_sections(&report, &["Refused destinations"]).into_string();
+        for text in [render_text(&report), render_html(&report), section] {
+            let (_, rest) = text.split_once("Refused destinations").expect(&text);
+            assert!(rest.contains("db.production.test:5432"), "{text}");
+        }
+        assert_eq!(list_failed_checks(&results, ""), ["refusals"]);
+        assert!(Report::new(&results, &paste_waivers(&report, "Telemetry")).gate.passed);
+    }
+}
+
+#[test]
+fn an_acceptance_covers_one_kind_at_one_location_and_nothing_inside() {
+    let repeated = build_regression(Channel::Calls, CHARGE, DifferenceKind::Repeated);
+    let location = GroupKey::new(CHECKOUT, &repeated).location;
+    let mut results = build_results(10);
+    let amount_field = format!("{CHARGE} body.amount");
+    for (route, difference) in [
+        (CHECKOUT, repeated.clone()),
+        ("GET /orders/{id}", repeated),
+        (CHECKOUT, build_regression(Channel::Calls, CHARGE, DifferenceKind::Missing)),
+        (CHECKOUT, build_regression(Channel::Calls, &amount_field, DifferenceKind::Changed)),
+        (CHECKOUT, build_regression(Channel::Calls, &amount_field, DifferenceKind::Repeated)),
+    ] {
+        add_verdict(&mut results, route, vec![difference], Evidence::default());
+    }
+    let kind = DifferenceKind::Repeated;
+    let rule = format_accept_rule(&location, kind).replace("reason = \"\"", "reason = 'Retry'");
+    let by_rule = Report::new(&results, &toml::from_str::<Config>(&rule).unwrap().compare);
+    let (reason, approver) = ("Retry".into(), "release manager".into());
+    results.run.acceptances.push(Acceptance {
+        location,
+        kind,
+        reason,
+        approver,
+        time: Timestamp(0),
+    });
+    let by_acceptance = build_report(&results, "");
+    for report in [&by_rule, &by_acceptance] {
+        assert_eq!((report.accepted_differences.len(), report.differences.len()), (1, 4));
+        assert_eq!(report.accepted_differences[0].group.kind, kind);
+    }
+    let html = render_html(&by_acceptance);
+    assert!(html.contains("release manager") && html.contains(r#""at">1970-01-01T00:00:00"#));
+}
+
+#[test]
+fn significantly_more_unreproduced_differences_of_the_candidate_fail_the_gate() {
+    let sides: [&[Side]; 3] = [&[Side::Candidate], &[Side::Control], Side::ALL];
+    for (counts, is_regression) in [
+        ([24, 0, 500], true),
+        ([23, 0, 0], false),
+        ([1300, 1000, 0], true),
+        ([1150, 1000, 0], false),
+        ([0, 500, 0], false),
+    ] {
+        let mut results = build_results(10);
+        for (sides, count) in sides.iter().zip(counts) {
+            let unreproduced_sides = sides.to_vec();
+            let comparison =
+                Comparison { unreproduced_sides, ..build_comparison(0, CHECKOUT, vec![]) };
+            (0..count).for_each(|_| results.summary.add(&comparison));
+        }
+        let failed_checks = list_failed_checks(&results, "gate.optional_routes = ['*']");
+        assert_eq!(failed_checks, Vec::from_iter(is_regression.then_some(CHECKOUT)), "{counts:?}");
+        let text = render_text(&build_report(&results, ""));
+        assert_eq!(text.contains("concurrency regression"), is_regression, "{text}");
+        results.run.spec.control = None;
+        assert!(build_report(&results, "").gate.passed);
+    }
+}
+
+#[test]
+fn the_gate_counts_each_of_many_routes_and_says_when_it_cannot() {
+    let mut results = build_results(10);
+    let add_routes = |results: &mut RunReport, indexes: std::ops::Range<usize>| {
+        let routes = indexes.map(|index| format!("GET /r{index}"));
+        routes.for_each(|route| results.summary.add(&build_comparison(0, &route, vec![])));
+    };
+    results.run.policy.text += "[inbound.'GET /r1999']\n";
+    add_routes(&mut results, 0..2000);
+    assert_eq!(list_failed_checks(&results, "gate.min_comparisons_per_route = 1"), [""; 0]);
+    add_routes(&mut results, 2000..MAX_ROUTE_COUNT);
+    let [reason] = &build_report(&results, "").gate.reasons[..] else { panic!() };
+    assert!(reason.contains("more routes than its summary counts"), "{reason}");
+}
+
+#[test]
+fn the_report_explains_inconclusive_verdicts_and_separates_matches_by_rule() {
+    let mut results = build_results(10);
+    let difference = build_difference("body.eta", Disposition::Unattributed(Suspect::Masking));
+    let mut masked = build_comparison(0, CHECKOUT, vec![difference]);
+    masked.verdict.kind = VerdictKind::Inconclusive(InconclusiveReason::Masking);
+    results.summary.add(&Comparison { stage: Stage::PointInTime, ..masked });
+    results
+        .summary
+        .add(&Comparison { relies_on_rule: true, ..build_comparison(0, CHECKOUT, vec![]) });
+    let report = build_report(&results, "");
+    let text = Vec::from_iter(render_text(&report).split_whitespace()).join(" ");
+    let advice = get_advice(InconclusiveReason::Masking);
+    let fields = format!("{advice} - POST /checkout response body.eta (1)");
+    for expected in [&fields, "by rule 1 4.55%", "matches by rule POST /checkout 11 1 0 1"] {
+        assert!(text.contains(expected), "{expected} is not in {text}");
+    }
+}
+
+#[test]
+fn the_symptoms_of_one_regression_are_one_finding_and_one_gate_line() {
+    let mut results = build_results(10);
+    let change = |channel, field| build_regression(channel, field, DifferenceKind::Changed);
+    for session in 1..=5 {
+        let symptoms = vec![
+            change(Channel::Response, "body.order.total"),
+            change(Channel::Rows, "orders.subtotal"),
+            build_regression(Channel::Calls, CHARGE, DifferenceKind::Repeated),
+        ];
+        results.summary.add(&build_comparison(session, CHECKOUT, symptoms));
+    }
+    for (session, field) in [(2, "body.item_count"), (8, "body.data.order.total"), (9, "body.eta")]
+    {
+        let differences = vec![change(Channel::Response, field)];
+        results.summary.add(&build_comparison(session, "GET /orders/{id}", differences));
+    }
+    let report = build_report(&results, "");
+    let expected = [
+        "POST /checkout: response: body.order.total changed in 5 requests, and 3 more on 2 routes",
+        "POST /checkout: calls: POST pay.test/v1/charges repeated in 5 requests",
+        "GET /orders/{id}: response: body.eta changed in 1 requests",
+    ];
+    assert_eq!(report.gate.reasons, expected);
+    assert!(render_text(&report).contains("also GET /orders/{id}  response: body.item_count"));
+    assert_eq!(report.gate.checks.iter().flat_map(|check| &check.failures).count(), 6);
+}
+
+#[test]
+fn a_baseline_tells_what_went_away_from_what_was_not_tested() {
+    let build = |differences: &[(&str, &str)], config| {
+        let mut results = build_results(10);
+        for (route, field) in differences {
+            let difference = build_difference(field, Disposition::Regression);
+            add_verdict(&mut results, route, vec![difference], Evidence::default());
+        }
+        build_report(&results, config)
+    };
+    let old = [(CHECKOUT, "a"), (CHECKOUT, "b"), (CHECKOUT, "c"), ("GET /orders/{id}", "d")];
+    let accept = "rule = [{ action = 'accept', field = 'c', reason = 'r' }]";
+    let mut report = build(&[(CHECKOUT, "b"), (CHECKOUT, "c"), (CHECKOUT, "e")], accept);
+    report.compare_with(&build(&old, ""));
+    let changes = report.baseline.unwrap().changes.into_iter();
+    let changes =
+        changes.map(|change| format!("{:?} {}", change.status, &change.description[10..11]));
+    assert_eq!(
+        Vec::from_iter(changes),
+        ["New e", "Remains b", "Unconfirmed d", "Accepted c", "Gone a"]
+    );
+}

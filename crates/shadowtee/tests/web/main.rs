@@ -1,0 +1,7 @@
+//! The web UI in Chromium, on a cluster that shadows `service.py`.
+
+#[path = "../demo/browser.rs"]
+mod browser;
+mod fixture;
+mod outages;
+mod pages;

@@ -1,0 +1,215 @@
+//! What a user does with the results of a run.
+
+use std::fs;
+
+use shadowtee_testing::{assert_contains, wait_until};
+
+use crate::fixture::Fixture;
+
+const GATE: &str = "//section[contains(@class, 'gate')][starts-with(h2, 'Release gate')]";
+const RESULT_ROWS: &str = "table.list tr:has(td)";
+
+#[tokio::test]
+async fn a_user_investigates_accepts_and_signs_off() {
+    let fixture = Fixture::start().await;
+    fixture.send_requests(1, "/cart", [1]);
+    fixture.send_requests(2, "/cart", [2]);
+    fixture.send_requests(3, "/cart", [3]);
+    fixture.send_requests(4, "/cart", 10..56);
+    fixture.send_requests(5, "/cart", 30..120);
+    fixture.send_requests(6, "/export", [0]);
+    check_login(&fixture).await;
+    check_stop(&fixture).await;
+    check_difference(&fixture).await;
+    check_search(&fixture).await;
+    check_acceptance(&fixture).await;
+    check_sign_off(&fixture).await;
+    check_baseline(&fixture).await;
+    check_gate_settings(&fixture).await;
+}
+
+async fn check_login(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    fixture.open_page("/runs/1/requests?verdict=mismatch").await;
+    fixture.submit_token("wrong").await;
+    assert_eq!(browser.read_text("//*[@role='alert']").await, "The token is not valid.");
+    fixture.sign_in().await;
+    assert_eq!(browser.read_text("//h1").await, "Requests of run 1");
+    browser.find("//option[@selected][.='mismatch']").await;
+    for (target, expected) in [
+        ("/no/such/page", "404 Not Found"),
+        ("/runs/99", "404 Not Found"),
+        ("/runs/1/request?time=18446744073709551615&capture=0", "400 Bad Request"),
+        ("/runs/first", "400 Bad Request"),
+    ] {
+        fixture.open_page(target).await;
+        assert_eq!(browser.read_text("//h1").await, expected, "{target}");
+        browser.find("//a[.='All runs']").await;
+    }
+}
+
+async fn check_stop(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    fixture.open_page("/runs/1").await;
+    browser.click("//button[.='Stop…']").await;
+    browser.find("//h1[.='Stop run 1?']").await;
+    assert!(fixture.read_json("run list")[0]["end"].is_null());
+    browser.click("//button[.='Stop the run']").await;
+    wait_until("run 1 ends", || {
+        (fixture.read_json("run list")[0]["state"] == "finished").then_some(())
+    });
+    fixture.open_page("/runs/1").await;
+    let ledger = browser.read_text("//section[h2='Ledger']").await;
+    assert_contains(&ledger, "The totals reconcile: 140 copied; 139 compared + 1 dropped");
+    assert_contains(&ledger, "body_too_large");
+}
+
+async fn check_difference(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    browser.click("//h3/a[.='response: body.total changed']").await;
+    let session = browser.read_text("//h2[.='Session']/following-sibling::p").await;
+    assert_contains(&session, "46 requests. The first mismatch is request 21.");
+    assert_eq!(browser.count_elements(RESULT_ROWS).await, 46);
+    assert_eq!(browser.count_elements("mark").await, 3);
+    assert_eq!(browser.read_text("//td[@data-label='control']//mark").await, "1250");
+    assert_eq!(browser.read_text("//td[@data-label='candidate']//mark").await, "1000");
+}
+
+async fn check_search(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    let wait_for_count = async |expected: usize| {
+        browser.find(&format!("//p[starts-with(., '{expected} found among')]")).await;
+        assert_eq!(browser.count_elements(RESULT_ROWS).await, expected);
+    };
+    browser.click("//a[.='List all']").await;
+    wait_for_count(100).await;
+    browser.click("//a[@rel='next']").await;
+    wait_for_count(16).await;
+    assert_eq!(browser.count_elements("a[rel=next]").await, 0);
+
+    fixture.open_page("/runs/1/requests").await;
+    browser.enter_text("header", "X-Request-ID: 4-55").await;
+    browser.click("//button[.='Search']").await;
+    wait_for_count(1).await;
+    let time = browser.read_text("//table//a").await;
+    browser.click("//table//a").await;
+    assert_contains(
+        &browser.read_text("//h2[.='Request']/following-sibling::pre").await,
+        "x-step: 55",
+    );
+    assert_contains(&browser.read_text("//main").await, "The first mismatch is request 21");
+    assert_eq!(browser.count_elements(RESULT_ROWS).await, 46);
+
+    for (query, expected) in [
+        (format!("route=GET+/cart&from={time}&verdict=mismatch&channel=response"), 91),
+        (format!("to={time}&verdict=match"), 21),
+        ("channel=rows".into(), 0),
+        ("route=GET+/export".into(), 0),
+    ] {
+        fixture.open_page(&format!("/runs/1/requests?{query}")).await;
+        wait_for_count(expected).await;
+    }
+    fixture.open_page("/runs/1/requests?from=noon").await;
+    assert_contains(&browser.read_text("//*[@role='alert']").await, "From must be a time");
+}
+
+async fn check_acceptance(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    let count_accepted =
+        || fixture.read_json("report")["accepted_differences"].as_array().unwrap().len();
+    let accept = async |reason| {
+        browser.enter_text("reason", reason).await;
+        browser.enter_text("approver", "release manager").await;
+        browser.click("//button[.='Accept']").await;
+        browser.find("//button[.='Revoke']").await;
+    };
+    let open_difference = async || {
+        fixture.open_page("/runs/1").await;
+        browser.click("//a[.='response: body.fees changed type']").await;
+        browser.find("//button[.='Accept']").await;
+    };
+    // The second tab still has the form after the first has submitted it.
+    let second_tab = browser.client.new_window(true).await.unwrap().handle;
+    open_difference().await;
+    let first_tab = browser.client.window().await.unwrap();
+    browser.client.switch_to_window(second_tab).await.unwrap();
+    open_difference().await;
+    accept("No fees").await;
+    browser.client.switch_to_window(first_tab).await.unwrap();
+    accept("Another reason").await;
+    assert_eq!(count_accepted(), 1);
+    assert_contains(&browser.read_text(GATE).await, "body.fees.delivery changed");
+    browser.click("//button[.='Revoke']").await;
+    browser.find("//a[.='response: body.fees changed type']").await;
+    assert_eq!(count_accepted(), 0);
+    open_difference().await;
+    accept("No fees").await;
+}
+
+async fn check_sign_off(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    let sign_off = fixture.run_command(0, "report --format html");
+    assert_contains(&sign_off, "1 captures were dropped as body_too_large");
+    fixture.send_requests(6, "/export", [0, 0]);
+    fixture.send_requests(6, "/cart?coupon=1", [0]);
+    wait_until("the cluster has the later drops and fields", || {
+        let status = fixture.read_json("status");
+        let drops = status["masking_drops"].to_string();
+        let fields = status["unclassified_fields"].to_string();
+        (drops.contains(":3") && fields.contains("coupon")).then_some(())
+    });
+    assert_eq!(fixture.run_command(0, "report --format html"), sign_off);
+
+    browser.set_viewport_width(390).await;
+    for target in ["/", "/nodes", "/runs/1", "/runs/1/requests", "/runs/1/sign-off.html"] {
+        fixture.open_page(target).await;
+        let width = browser.client.execute("return document.documentElement.scrollWidth", vec![]);
+        assert!(width.await.unwrap().as_u64().unwrap() <= 390, "{target} is too wide");
+    }
+    assert_eq!(browser.read_text("//td[@data-label='candidate']//mark").await, "1000");
+    assert_contains(&browser.read_text("//td[@data-label='accepted by']").await, "release manager");
+    assert!(browser.read_text("//td[@data-label='at']").await.ends_with('Z'));
+    browser.set_viewport_width(1280).await;
+}
+
+async fn check_baseline(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    fixture.run_command(0, "run start --range-of 1 --candidate fixed --wait");
+    fixture.open_page("/runs/2").await;
+    let changes =
+        browser.read_text("//h2[.='Changes since the baseline']/following-sibling::table").await;
+    let expected = [
+        "new GET /cart response: body.tip extra 0 1",
+        "remains GET /cart response: body.fees.delivery changed 1 1",
+        "gone GET /cart response: body.total changed 116 0",
+    ];
+    assert_eq!(Vec::from_iter(changes.lines().skip(1)), expected);
+    let report = fixture.read_json("report --baseline 1");
+    assert_eq!(report["baseline"]["changes"][2]["status"], "gone");
+    // The later drops are outside this run's range too.
+    assert_contains(&report["untested"].to_string(), "1 captures were dropped as body_too_large");
+}
+
+async fn check_gate_settings(fixture: &Fixture) {
+    let (browser, path) = (&fixture.browser, fixture.directory.path().join("shadowtee.toml"));
+    let config = fs::read_to_string(&path).unwrap();
+    let accept_refusal = "[[compare.rule]]\naction = 'accept'\nfield = 'telemetry.vendor.test:80'
+                          kind = 'refused'\nreason = 'Not needed'\n";
+    let raise_coverage = format!("{accept_refusal}[compare.gate]\nmin_comparisons_per_route = 500");
+    fixture.run_command(0, "run start --range-of 1 --candidate reporting --wait");
+    for (settings, expected_status, expected) in [
+        ("", 1, "telemetry.vendor.test:80 was refused"),
+        (accept_refusal, 0, "Release gate: passed"),
+        (&raise_coverage, 1, "139 conclusive verdicts; min_comparisons_per_route is 500"),
+    ] {
+        fs::write(&path, format!("{config}{settings}")).unwrap();
+        assert_contains(&fixture.run_command(expected_status, "report --check"), expected);
+        fixture.open_page("/runs/3").await;
+        assert_contains(&browser.read_text(GATE).await, expected);
+        let refusals = browser.read_text("//h2[.='Refused destinations']/following-sibling::table");
+        assert_contains(&refusals.await, "telemetry.vendor.test:80");
+        fixture.open_page("/").await;
+        let result = browser.read_text("//tr[td/a='Run 3']/td[3]/span").await;
+        assert_eq!(result, if expected_status == 0 { "passed" } else { "failed" });
+    }
+}

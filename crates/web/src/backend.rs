@@ -1,0 +1,57 @@
+//! What every handler reads from.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use shadowtee_capture::RunId;
+use shadowtee_cluster::{ControllerClient, ControllerError, RunReport};
+use shadowtee_config::Config;
+use shadowtee_log::LogClient;
+use shadowtee_report::Report;
+
+use crate::error::PageError;
+
+/// While a report is overdue, the shards' health is checked this often.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Backend {
+    pub controller: ControllerClient,
+    pub log: LogClient,
+    pub config_path: PathBuf,
+}
+
+impl Backend {
+    /// Returns the results of a run, and its report under the configuration file as it is now.
+    pub async fn load_report(&self, id: RunId) -> Result<(RunReport, Report), PageError> {
+        let results = tokio::select! {
+            results = self.controller.get_report(Some(id)) => results,
+            error = self.wait_for_log_outage() => return Err(error),
+        };
+        let results = results.map_err(|error| match error {
+            ControllerError::Refused(reason) => PageError::new(StatusCode::NOT_FOUND, reason),
+            error => error.into(),
+        })?;
+        let config_path = self.config_path.clone();
+        let build_report = move || {
+            let config = Config::load(&config_path).map_err(PageError::from_internal)?;
+            let report = Report::new(&results, &config.compare);
+            Ok((results, report))
+        };
+        tokio::task::spawn_blocking(build_report).await.map_err(PageError::from_internal)?
+    }
+
+    /// The controller retries a report while a shard has no leader, and would then take the blame.
+    async fn wait_for_log_outage(&self) -> PageError {
+        loop {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            if let Ok(status) = self.controller.get_status().await
+                && status.shards.iter().any(Option::is_none)
+            {
+                let message = "The log has no quorum, so results cannot be read.";
+                let error = PageError::new(StatusCode::SERVICE_UNAVAILABLE, message);
+                return error.with_problems(status.node_problems);
+            }
+        }
+    }
+}
