@@ -1,6 +1,6 @@
 //! Stand-ins for images: valid files of the same type and dimensions, in one color.
 
-use std::io::{Read, Write};
+use std::io::Read;
 
 use crc_fast::CrcAlgorithm;
 use flate2::Compression;
@@ -14,35 +14,55 @@ const MAX_PIXEL_COUNT: usize = 64 << 20;
 const SIZE_ERROR: CodecError = CodecError::OverLimit("64 megapixels, or 65,535 pixels on a side");
 const TYPE_ERROR: CodecError = CodecError::Invalid("PNG, JPEG, GIF or WebP image");
 
+/// A replacement for an image.
+#[derive(Debug, PartialEq, Eq)]
+pub struct StandIn {
+    /// The file.
+    pub bytes: Vec<u8>,
+    /// Its size before compression, which is what it cost to generate.
+    pub generated_byte_count: usize,
+}
+
+/// Whether `content` starts like an image that has a stand-in.
+pub fn is_image(content: &[u8]) -> bool {
+    imagesize::image_type(content).is_ok()
+}
+
 /// Returns the stand-in for `image`. It has nothing of `image` but the type and the dimensions, and
 /// has `comment`, which can keep the stand-ins of different images distinct.
-pub fn create_stand_in(image: &[u8], comment: &[u8; 16]) -> Result<Vec<u8>, CodecError> {
+pub fn create_stand_in(image: &[u8], comment: &[u8; 16]) -> Result<StandIn, CodecError> {
     let image_type = imagesize::image_type(image).map_err(|_| TYPE_ERROR)?;
     let size = imagesize::blob_size(image).map_err(|_| TYPE_ERROR)?;
     let [Ok(width), Ok(height)] = [size.width, size.height].map(u16::try_from) else {
         return Err(SIZE_ERROR);
     };
-    match (image_type, size.width * size.height) {
-        (_, 0) => Err(TYPE_ERROR),
-        (_, pixel_count) if pixel_count > MAX_PIXEL_COUNT => Err(SIZE_ERROR),
-        (ImageType::Png, _) => Ok(create_png(width, height, comment)),
-        (ImageType::Jpeg, _) => Ok(create_jpeg(width, height, comment)),
-        (ImageType::Gif, _) => Ok(create_gif(width, height, comment)),
-        (ImageType::Webp, _) if width.max(height) <= 1 << 14 => {
-            Ok(create_webp(width, height, comment))
-        }
-        _ => Err(TYPE_ERROR),
-    }
+    let pixel_count = size.width * size.height;
+    let bytes = match image_type {
+        _ if pixel_count == 0 => return Err(TYPE_ERROR),
+        _ if pixel_count > MAX_PIXEL_COUNT => return Err(SIZE_ERROR),
+        ImageType::Png => create_png(width, height, comment),
+        ImageType::Jpeg => create_jpeg(width, height, comment),
+        ImageType::Gif => create_gif(width, height, comment),
+        ImageType::Webp if width.max(height) <= 1 << 14 => create_webp(width, height, comment),
+        _ => return Err(TYPE_ERROR),
+    };
+    let is_compressed = image_type == ImageType::Png;
+    let generated_byte_count =
+        if is_compressed { count_png_bytes(width, height) } else { bytes.len() };
+    Ok(StandIn { bytes, generated_byte_count })
+}
+
+/// Each row starts with its filter type.
+fn count_png_bytes(width: u16, height: u16) -> usize {
+    (usize::from(width.div_ceil(8)) + 1) * usize::from(height)
 }
 
 /// Grayscale with one bit for each pixel.
 fn create_png(width: u16, height: u16, comment: &[u8]) -> Vec<u8> {
-    // Each row starts with its filter type.
-    let byte_count = (u64::from(width.div_ceil(8)) + 1) * u64::from(height);
+    let byte_count = count_png_bytes(width, height) as u64;
     let mut encoder = ZlibEncoder::new(Vec::new(), Compression::fast());
     let pixels = std::io::copy(&mut std::io::repeat(0).take(byte_count), &mut encoder)
-        .and_then(|_| encoder.flush())
-        .and_then(|()| encoder.finish())
+        .and_then(|_| encoder.finish())
         .expect("compression in memory cannot fail");
     let [width, height] = [width, height].map(|side| u32::from(side).to_be_bytes());
     let mut png = b"\x89PNG\r\n\x1a\n".to_vec();

@@ -163,11 +163,14 @@ fn a_stand_in_has_the_type_and_dimensions_of_its_image_and_nothing_else() {
         b"RIFF\0\0\0\0WEBPVP8X\x0a\0\0\0\0\0\0\0\x2c\x01\0\x42\0\0",
     ] {
         let image = [header, b"Morag Quillfeather"].concat();
-        let stand_in = create_stand_in(&image, &[b'0'; 16]).unwrap();
+        let stand_in = create_stand_in(&image, &[b'0'; 16]).unwrap().bytes;
         assert_eq!(imagesize::image_type(&stand_in).ok(), imagesize::image_type(&image).ok());
         let size = imagesize::blob_size(&stand_in).unwrap();
         assert_eq!((size.width, size.height), (301, 67));
-        assert_eq!(create_stand_in(&[header, &[0; 18]].concat(), &[b'0'; 16]).unwrap(), stand_in);
+        assert_eq!(
+            create_stand_in(&[header, &[0; 18]].concat(), &[b'0'; 16]).unwrap().bytes,
+            stand_in
+        );
         for _ in 0..200 {
             _ = create_stand_in(&mutate_bytes(&mut random, &image), &[b'0'; 16]);
         }

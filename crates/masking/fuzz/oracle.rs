@@ -14,6 +14,11 @@ const CONTENT_TYPES: &[&str] = &[
     "multipart/form-data; boundary=B",
     "text/xml",
     "text/plain",
+    "text/event-stream",
+    "application/graphql",
+    "application/msgpack",
+    "application/x-protobuf",
+    "image/png",
     "application/x-www-form-urlencoded; charset=shift_jis",
 ];
 const HEADER_NAMES: &[&str] = &[
@@ -32,6 +37,10 @@ pub const SEEDS: &[&str] = &[
     r#"{"id":[1.5e3,"+44 (0)7700 900123"],"m":{"é":true},"r":-1,"s":"{\"a\":\"\u00e9%41\"}"}"#,
     "{\"m\" :\t{\"a\\\"\":null, \"a\":[ ],\"id\":{}},\r\n\"id\":0, \"id\":-0.5E+2,\"ids\":[10,false,NaN], \"id\": \"12345678\"} ",
     r#"{"\ud83d":"a\udc8a\ud83d\udc8a\\ud83d 🏥","id":"\ud83d"}"#,
+    r#"[{"query":"query A($a: Int = 1) { # c\n b: c(id: \"é\", r: [X, 1.5]) { ...F } }","operationName":"A"}]"#,
+    "query={a(b:%22c%22)}&extensions={\"persistedQuery\":{}}",
+    "event: a\r\nid: 1\ndata: {\"id\":\ndata: \"Ann\"}\n\n: c\nretry: 5\n",
+    "\x08\x07\x12\x07\x0a\x05Morag\x1d\0\0\x20\x41",
     "a%5B0%5D[id]=7+%C3%A9&m[k]=%FC&r=1&flag",
     "--B\r\nContent-Disposition: form-data; name=\"a\"; filename=\"é.txt\"\r\n\r\nAnn\r\n--B--\r\n",
     "<?xml version='1.0' encoding='latin1'?><m x:a='&amp;'><id>1<![CDATA[<]]>&#65;</id><!--c--><e/></m>",

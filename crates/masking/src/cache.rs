@@ -61,6 +61,8 @@ pub struct Caches {
     predicted_index: usize,
     /// Kept texts in which the detectors found nothing.
     pub clean_texts: TextSet,
+    /// The paths of GraphQL arguments whose names are not safe, and of those whose names are.
+    pub argument_paths: [TextSet; 2],
     /// Protocol headers' values that need no masking, by [`Grammar`].
     pub clean_headers: [TextSet; Grammar::COUNT],
 }

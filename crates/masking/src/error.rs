@@ -1,6 +1,7 @@
 //! Why something cannot be masked.
 
 use shadowtee_capture::DropReason;
+use shadowtee_codec::CodecError;
 
 /// Why a capture cannot be masked. It contains no value from the capture.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -28,5 +29,14 @@ impl MaskError {
 
     pub(crate) fn over_limit(detail: String) -> Box<Self> {
         Box::new(Self { reason: DropReason::MaskingLimit, route: String::new(), detail })
+    }
+}
+
+impl From<CodecError> for Box<MaskError> {
+    fn from(error: CodecError) -> Self {
+        match error {
+            CodecError::Invalid(_) => MaskError::undecodable(error.to_string()),
+            CodecError::OverLimit(_) => MaskError::over_limit(error.to_string()),
+        }
     }
 }

@@ -146,7 +146,7 @@ impl Masker {
         let is_inbound = matches!(kind, CaptureKind::Inbound { .. });
         let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
         let route = self.policy.find_route(direction, &capture.exchange.request);
-        let template = get_template(route, &capture.exchange.request);
+        let mut template = get_template(route, &capture.exchange.request);
         self.log.route = format_route_name(&capture.exchange.request, &template);
         if capture.is_oversized {
             let (reason, route) = (DropReason::BodyTooLarge, self.log.route.clone());
@@ -161,9 +161,13 @@ impl Masker {
                 detail,
             });
         }
-        let exchange = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
-            .with_caches(&mut self.caches)
-            .mask_exchange(direction, route, &capture.exchange);
+        let mut walker = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
+            .with_caches(&mut self.caches);
+        let exchange = walker.mask_exchange(direction, route, &capture.exchange);
+        if is_inbound && self.policy.0.has_operation_routes {
+            let name = walker.operation_name.filter(|name| !name.is_empty());
+            template.extend(name.map(|name| format!("#{name}")));
+        }
         let is_route_declared = route.is_some();
         let record = exchange.and_then(|exchange| {
             let header = RecordHeader { timestamp, clock_error_us: 0, id: capture.id, slot, kind };

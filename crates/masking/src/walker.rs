@@ -37,6 +37,8 @@ pub struct Walker<'a> {
     pub is_sampling: bool,
     /// The direction and authority of the exchange, to which a relative URL belongs.
     pub base: (Direction, &'a str),
+    /// The GraphQL operation of the request. Empty if its name is missing or tokenized.
+    pub operation_name: Option<String>,
     depth: usize,
     /// How many more bytes may be decoded from nested encodings.
     pub nested_byte_budget: usize,
@@ -56,6 +58,7 @@ impl<'a> Walker<'a> {
             log,
             caches: None,
             path: String::new(),
+            operation_name: None,
             depth: 0,
             nested_byte_budget: MAX_BODY_BYTES,
         }

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 use shadowtee_capture::{Failure, Headers, Outcome, Timestamp};
+use shadowtee_codec::{BodyCodec, Format};
 use shadowtee_masking::{Key, Masker, Policy};
 
 use crate::corpus::{ROUTE, generate_capture, generate_words};
@@ -15,7 +16,7 @@ use crate::corpus::{ROUTE, generate_capture, generate_words};
 const SIZES: [usize; 5] = [100, 2500, 16 << 10, 1 << 20, 8 << 20];
 const BYTES_PER_PASS: usize = 2 << 20;
 /// A name, the media type, and the text before, of and after the records. A record has `$0` to `$2`.
-const FORMATS: [(&str, &str, [&str; 3]); 8] = [
+const FORMATS: [(&str, &str, [&str; 3]); 12] = [
     ("json", "application/json", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
     ("json_kept", "application/json", ["[", r#"{"sku":$0,"dish":"$1","menu":"$2"},"#, "{}]"]),
     ("json_gzip", "application/json", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
@@ -27,8 +28,30 @@ const FORMATS: [(&str, &str, [&str; 3]); 8] = [
         "multipart/mixed; boundary=B",
         ["", "--B\r\nContent-Disposition: form-data; name=a\r\n\r\n$0 $1 $2\r\n", "--B--"],
     ),
+    (
+        "event_stream",
+        "text/event-stream",
+        ["", "data: {\"id\":$0,\"name\":\"$1\",\"note\":\"$2\"}\n\n", ""],
+    ),
+    ("graphql", "application/graphql", ["{", r#"a(id:$0,name:"$1",note:"$2") "#, "}"]),
+    // These are generated as JSON, and their sizes are those of the JSON.
+    ("message_pack", "application/msgpack", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
+    ("protobuf", "application/protobuf", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
     ("text", "text/plain", ["", "$0 $1, $2.\n", ""]),
 ];
+
+/// Converts the records in `json` to the format `name`, by filling in a body of the same structure.
+fn encode_records(codec: &dyn BodyCodec, name: &str, json: &[u8]) -> Vec<u8> {
+    let json = str::from_utf8(json).unwrap().replace(",{}]", "]");
+    let record_count = json.matches('{').count();
+    if name == "protobuf" {
+        let json = format!("{{{}}}", json[1..json.len() - 1].replace('{', r#""f1":{"#));
+        return codec.encode(&b"\x0a\x06\x08\0\x12\0\x1a\0".repeat(record_count), &json).unwrap();
+    }
+    let records = b"\x83\xa0\0\xa0\xa0\xa0\xa0".repeat(record_count);
+    let template = [&[0xdd], &(record_count as u32).to_be_bytes()[..], &records].concat();
+    codec.encode(&template, &json).unwrap()
+}
 
 /// Returns the megabytes per second of the best of three passes, by format and size.
 pub fn measure_formats(
@@ -64,6 +87,9 @@ pub fn measure_formats(
                         .read_to_end(&mut body)
                         .unwrap();
                     request.headers.push("content-encoding", b"gzip");
+                }
+                if let Some(codec) = Format::from_content_type(content_type).get_codec() {
+                    body = encode_records(codec, name, &body);
                 }
                 request.body = body.into();
                 capture.exchange.outcome = Outcome::Failure(Failure::Reset);

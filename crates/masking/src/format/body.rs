@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
+use shadowtee_codec::Format;
 
-use super::parameters::{find_parameter, get_main_value};
+use super::parameters::find_parameter;
 use super::percent::Dialect;
 use crate::error::Result;
 use crate::policy::Cursor;
@@ -24,53 +25,21 @@ impl From<Vec<u8>> for MaskedBody {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Format {
-    Json,
-    JsonLines,
-    Form,
-    Xml,
-    Multipart,
-    Text,
-}
-
-fn find_format(content_type: &str) -> Option<Format> {
-    if content_type == "application/json" {
-        return Some(Format::Json);
-    }
-    let media_type = get_main_value(content_type).to_ascii_lowercase();
-    let (main_type, subtype) = media_type.split_once('/').unwrap_or((&media_type, ""));
-    let syntax = subtype.rsplit('+').next().unwrap_or(subtype);
-    Some(match (main_type, syntax.trim_start_matches("x-")) {
-        (_, "json") => Format::Json,
-        (_, "ndjson" | "jsonl" | "jsonlines" | "json-lines" | "json-seq") => Format::JsonLines,
-        (_, "xml") => Format::Xml,
-        ("application", "www-form-urlencoded") => Format::Form,
-        ("application", json) if json.starts_with("amz-json") => Format::Json,
-        ("multipart", _) => Format::Multipart,
-        ("text" | "", _) | ("application", "graphql" | "javascript" | "jwt" | "yaml") => {
-            Format::Text
-        }
-        _ => return None,
-    })
-}
-
 /// Returns the complete documents with which the truncated body `content` starts. The rest cannot be
 /// masked, because no detector recognizes the first half of a card number or an email address.
 pub(crate) fn find_complete_prefix<'b>(content: &'b [u8], content_type: &str) -> &'b [u8] {
     let find_end = |separator: &[u8]| {
         memchr::memmem::rfind(content, separator).map_or(0, |index| index + separator.len())
     };
-    let is_event_stream = get_main_value(content_type).eq_ignore_ascii_case("text/event-stream");
     // A number may have more digits to come.
     let is_json_complete = || {
         matches!(content.trim_ascii_end().last(), Some(b'}' | b']'))
             && serde_json::from_slice::<serde::de::IgnoredAny>(content).is_ok()
     };
-    let length = match find_format(content_type) {
-        Some(Format::Json) if is_json_complete() => content.len(),
-        Some(Format::JsonLines) => find_end(b"\n"),
-        _ if is_event_stream => find_end(b"\n\n").max(find_end(b"\n\r\n")),
+    let length = match Format::from_content_type(content_type) {
+        Format::Json if is_json_complete() => content.len(),
+        Format::JsonLines => find_end(b"\n"),
+        Format::EventStream => find_end(b"\n\n").max(find_end(b"\n\r\n")),
         _ => 0,
     };
     &content[..length]
@@ -107,9 +76,13 @@ impl<'a> Walker<'a> {
         content: &[u8],
         content_type: &str,
     ) -> Result<MaskedBody> {
-        let format = find_format(content_type).ok_or_else(|| {
-            MaskError::undecodable("the media type is not JSON, JSON Lines, form, multipart, XML or text; a `redact` rule on the body or part replaces it")
-        })?;
+        let format = Format::from_content_type(content_type);
+        if let Some(codec) = format.get_codec() {
+            return self.mask_with_codec(cursor, codec, content).map(Into::into);
+        }
+        if format == Format::Binary {
+            return self.mask_image(cursor, content).map(Into::into);
+        }
         if format == Format::Multipart {
             return self.mask_multipart(cursor, content, content_type).map(Into::into);
         }
@@ -125,12 +98,16 @@ impl<'a> Walker<'a> {
         }
         // `curl --data` labels JSON and XML as a form.
         match format {
+            Format::Json | Format::Form | Format::Text
+                if self.mask_graphql_json(cursor, &text, &mut output)? => {}
             Format::Json => self.write_json(cursor, &text, &mut output)?,
             Format::JsonLines => self.write_json_lines(cursor, &text, &mut output)?,
             Format::Xml => self.write_xml(cursor, &text, &mut output)?,
             _ if text.bytes().any(|byte| matches!(byte, 0..=8 | 0x0e..=0x1a)) => {
                 return Err(MaskError::undecodable("the body is binary, not text"));
             }
+            Format::EventStream => self.write_event_stream(cursor, &text, &mut output)?,
+            Format::GraphQl => self.write_graphql(cursor, &text, None, &mut output)?,
             Format::Form if !text.trim_ascii_start().starts_with(['{', '[', '<']) => {
                 self.write_form(
                     cursor,

@@ -1,8 +1,11 @@
 //! The decoders. Each rewrites the leaves of its format and copies the rest unchanged.
 
+mod binary;
 pub mod body;
 pub mod coding;
+mod event_stream;
 mod form;
+mod graphql;
 pub mod header;
 mod host;
 mod json;

@@ -10,11 +10,6 @@ use crate::walker::Walker;
 /// The parameters of a media type that describe its format.
 const KEPT_MEDIA_PARAMETERS: &[&str] = &["charset", "boundary", "type", "profile"];
 
-/// Returns the text before the first parameter.
-pub fn get_main_value(text: &str) -> &str {
-    text.split(';').next().unwrap_or(text).trim()
-}
-
 /// Iterates over the parameters of `text`: the name, and the range of the value without quotes.
 /// A parameter without `=` is a value with an empty name.
 pub fn split_parameters(text: &str) -> impl Iterator<Item = (&str, Range<usize>)> {

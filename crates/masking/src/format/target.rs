@@ -55,7 +55,7 @@ impl<'a> Walker<'a> {
         if let Some(query) = query {
             output.push('?');
             let cursor = self.enter_root(root, "query");
-            self.write_form(cursor, query, Dialect::QUERY, output)?;
+            self.write_query_string(cursor, query, output)?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use super::{
     ANY_TABLE, Automaton, Compiled, Direction, KnownNames, Level, Route, RoutePattern, Rule,
     RuleSet,
 };
-use crate::signature::compile_schemes;
+use crate::signature::{Scheme, compile_schemes};
 
 type Result<T> = std::result::Result<T, InvalidValue>;
 
@@ -30,6 +30,8 @@ pub fn compile_file(file: &PolicyFile, version: PresetVersion) -> Result<Compile
     }
     let mut presets = Vec::new();
     let mut names = file.collect_names();
+    let signature_schemes = compile_schemes(&file.signature)?;
+    names.keys.extend(signature_schemes.iter().flat_map(Scheme::list_cookie_names).cloned());
     for name in &file.presets {
         let preset = version.load_preset(name).ok_or("the presets are http, stripe and twilio");
         let preset = check_result(preset, "presets", name)?;
@@ -50,7 +52,8 @@ pub fn compile_file(file: &PolicyFile, version: PresetVersion) -> Result<Compile
     let routes = compiler.compile_routes()?;
     Ok(Compiled {
         text: String::new(),
-        signature_schemes: compile_schemes(&file.signature)?,
+        signature_schemes,
+        has_operation_routes: file.graphql_operation_routes,
         known_hosts: file.known_hosts.clone(),
         shared: compiler.compile_rules("shared".into(), shared_rules, &file.shared)?,
         tables: compiler.compile_tables()?,

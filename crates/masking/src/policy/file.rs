@@ -17,6 +17,8 @@ pub struct PolicyFile {
     /// The hosts of each provider preset, in place of the provider's own.
     pub preset_hosts: BTreeMap<String, Vec<String>>,
     pub known_hosts: Option<Vec<String>>,
+    /// Off because it renames the routes that rules and the gate select. See `journal/codecs.md`.
+    pub graphql_operation_routes: bool,
     pub shared: Section,
     pub inbound: BTreeMap<String, Section>,
     pub outbound: BTreeMap<String, Section>,
@@ -30,6 +32,7 @@ impl Default for PolicyFile {
             presets: vec!["http".into()],
             preset_hosts: BTreeMap::new(),
             known_hosts: None,
+            graphql_operation_routes: false,
             shared: Section::default(),
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
@@ -67,12 +70,6 @@ impl PolicyFile {
             let literals = pattern.template.split(['{', '}']).step_by(2);
             let words = literals.flat_map(|text| text.split(|it: char| !it.is_alphanumeric()));
             names.path_words.extend(words.map(str::to_lowercase));
-        }
-        for scheme in self.signature.values() {
-            let get_setting = |key| scheme.get(key)?.as_str();
-            let Some(cookie) = get_setting("cookie") else { continue };
-            let signature_cookie = get_setting("signature_cookie").unwrap_or(cookie);
-            names.keys.extend([cookie.into(), signature_cookie.replace("{name}", cookie)]);
         }
         let sections = routes().map(|(_, section)| section).chain(self.table.values());
         for section in sections.chain([&self.shared]) {

@@ -143,6 +143,8 @@ pub(crate) struct Compiled {
     /// In order of precedence, with the presets' routes last.
     pub routes: Vec<Route>,
     pub tables: BTreeMap<String, RuleSet>,
+    /// Whether the route of an inbound GraphQL request ends in `#OPERATION`.
+    pub has_operation_routes: bool,
     pub signature_schemes: Vec<Scheme>,
     /// Stands in for the rules of an undeclared route or table.
     pub empty: Arc<Automaton>,

@@ -1,20 +1,10 @@
 //! Route patterns: `METHOD [HOST]/TEMPLATE`.
 
 use shadowtee_capture::Request;
+pub use shadowtee_codec::route::PathSegment;
+use shadowtee_codec::route::{match_segments, matches_authority, split_path};
 
-/// One segment of a path template. The order of the variants is their precedence.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PathSegment {
-    Literal(String),
-    /// `prefix{name}suffix`
-    Parameter {
-        prefix: String,
-        name: String,
-        suffix: String,
-    },
-    /// `{*name}`
-    Rest(String),
-}
+const SEGMENT_FORMAT: &str = "a path segment may have one parameter, written `{name}`";
 
 /// Which requests a route has.
 #[derive(Clone, Debug)]
@@ -97,62 +87,26 @@ impl RoutePattern {
     }
 
     pub fn matches_authority(&self, authority: &str) -> bool {
-        let Some(host) = &self.host else {
-            return true;
-        };
-        let without_port = authority.rsplit_once(':').map_or(authority, |(name, _)| name);
-        [authority, without_port].map(str::as_bytes).iter().any(|name| {
-            match host.strip_prefix('*') {
-                Some(suffix) => name[name.len().saturating_sub(suffix.len())..]
-                    .eq_ignore_ascii_case(suffix.as_bytes()),
-                None => name.eq_ignore_ascii_case(host.as_bytes()),
-            }
-        })
+        self.host.as_ref().is_none_or(|host| matches_authority(host, authority.as_bytes()))
     }
 
     pub fn matches_path(&self, path: &str) -> bool {
-        let mut rest = path;
-        for segment in &self.segments {
-            let Some(text) = rest.strip_prefix('/') else {
-                return false;
-            };
-            match segment {
-                PathSegment::Rest(_) => return true,
-                PathSegment::Literal(literal) => match text.strip_prefix(literal.as_str()) {
-                    Some(after) => rest = after,
-                    None => return false,
-                },
-                PathSegment::Parameter { prefix, suffix, .. } => {
-                    let value;
-                    (value, rest) = text.split_at(text.find('/').unwrap_or(text.len()));
-                    let value = value.strip_prefix(prefix.as_str());
-                    if value
-                        .and_then(|value| value.strip_suffix(suffix.as_str()))
-                        .is_none_or(str::is_empty)
-                    {
-                        return false;
-                    }
-                }
-            }
-        }
-        rest.is_empty()
+        let segments = path.as_bytes().strip_prefix(b"/").map(split_path);
+        segments.and_then(|segments| match_segments(&self.segments, segments)).is_some()
     }
 }
 
 fn parse_segment(text: &str) -> Result<PathSegment, &'static str> {
-    const FORMAT: &str = "a path segment may have one parameter, written `{name}`";
-    let Some((prefix, rest)) = text.split_once('{') else {
-        let is_parameter = text.starts_with(':') || text == "*" || text.contains('}');
-        return if is_parameter { Err(FORMAT) } else { Ok(PathSegment::Literal(text.into())) };
-    };
-    let (name, suffix) = rest.split_once('}').filter(|_| !rest.contains('{')).ok_or(FORMAT)?;
-    match name.strip_prefix('*') {
-        None => Ok(PathSegment::Parameter {
-            prefix: prefix.into(),
-            name: name.into(),
-            suffix: suffix.into(),
-        }),
-        Some(name) if prefix.is_empty() && suffix.is_empty() => Ok(PathSegment::Rest(name.into())),
-        Some(_) => Err("`{*name}` must be a whole segment"),
+    match PathSegment::parse(text) {
+        PathSegment::Parameter { name, .. } if name.starts_with('*') => {
+            Err("`{*name}` must be a whole segment")
+        }
+        PathSegment::Literal(_)
+            if text.starts_with(':') || text == "*" || text.contains(['{', '}']) =>
+        {
+            Err(SEGMENT_FORMAT)
+        }
+        _ if text.matches('{').count() > 1 => Err(SEGMENT_FORMAT),
+        segment => Ok(segment.into_owned()),
     }
 }

@@ -63,6 +63,14 @@ pub struct Scheme {
 }
 
 impl Scheme {
+    pub(crate) fn list_cookie_names(&self) -> impl Iterator<Item = &String> {
+        let name = match &self.carrier {
+            Carrier::Cookie(name) => Some(name),
+            Carrier::Header(_) => None,
+        };
+        name.into_iter().chain(&self.signature_cookie)
+    }
+
     fn matches_request(&self, request: &Request) -> bool {
         self.routes.is_empty() || self.routes.iter().any(|route| route.matches_request(request))
     }

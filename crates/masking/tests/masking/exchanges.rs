@@ -102,8 +102,8 @@ fn a_truncated_body_keeps_only_its_complete_documents() {
     for (content_type, unit, unit_count) in [
         ("application/json", document.to_owned(), 1),
         ("application/x-ndjson", format!("{document}\n"), 2),
-        ("text/event-stream", "«data»: «Ann»\n«data»: «Lee»\n\n".to_owned(), 2),
-        ("text/event-stream", "«data»: «Ann»\r\n\r\n".to_owned(), 2),
+        ("text/event-stream", "data: «Ann»\ndata: «Lee»\n\n".to_owned(), 2),
+        ("text/event-stream", "data: «Ann»\r\n\r\n".to_owned(), 2),
     ] {
         let (unit, masked_unit) = expand_template(&unit);
         let body = unit.repeat(unit_count);

@@ -1,6 +1,7 @@
 //! Tests of the public API.
 
 mod bodies;
+mod codecs;
 mod columns;
 mod detectors;
 mod exchanges;

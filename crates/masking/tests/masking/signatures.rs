@@ -111,6 +111,13 @@ fn a_payload_is_masked_by_field() {
 }
 
 #[test]
+fn a_list_of_known_keys_need_not_have_the_cookies_of_a_format() {
+    let policy = build_policy("shared.known_keys = []", "format = 'cookie-session'");
+    let masked = get_header(&mask_cookie(&policy, COOKIES[7].1), "cookie");
+    assert!(masked.starts_with("session.sig=AAAA") && masked.contains("; session="), "{masked}");
+}
+
+#[test]
 fn set_cookie_is_masked_like_the_cookie_that_returns() {
     let mut exchange = build_exchange("POST /hooks", &[("cookie", FLASK_COOKIE)], b"");
     let headers = Headers::from_iter([("set-cookie", FLASK_COOKIE)]);

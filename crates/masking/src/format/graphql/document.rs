@@ -1,0 +1,135 @@
+//! The names and literals of a GraphQL document.
+
+use shadowtee_codec::CodecError;
+use shadowtee_codec::graphql::{Document, Role, decode_string};
+
+use crate::Action;
+use crate::error::Result;
+use crate::format::Rewriter;
+use crate::policy::Cursor;
+use crate::sensitivity::{SafeKind, find_safe_kind, is_label};
+use crate::walker::Walker;
+
+/// The state of one pass over a document.
+struct Pass<'d, 't> {
+    items: std::slice::Iter<'d, (Role, std::ops::Range<usize>)>,
+    rewriter: Rewriter<'t>,
+    /// The fields and arguments above the current item.
+    keys: Vec<&'t str>,
+    /// Whether a `keep` rule selects the whole document.
+    is_kept: bool,
+}
+
+impl<'a> Walker<'a> {
+    /// Appends the masked form of `document`, which was parsed from `text`. A literal's selector
+    /// continues `cursor` with the names of the fields and arguments above it.
+    pub(super) fn write_document(
+        &mut self,
+        cursor: Cursor<'a>,
+        document: &Document,
+        text: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        if cursor.is_classified() {
+            self.choose_action(cursor, "");
+        }
+        let mut pass = Pass {
+            items: document.items.iter(),
+            rewriter: Rewriter::new(text, output),
+            keys: Vec::new(),
+            is_kept: cursor.get_action() == Action::Keep,
+        };
+        self.visit_items(cursor, cursor, &mut pass)?;
+        pass.rewriter.finish();
+        Ok(())
+    }
+
+    /// Appends the name of an operation, fragment, type or alias of the document at `root`.
+    pub(super) fn write_document_name(
+        &mut self,
+        root: Cursor<'a>,
+        name: &str,
+        output: &mut String,
+    ) -> Result<()> {
+        match root.get_action() {
+            Action::Keep => self.write_text(name, true, output),
+            _ => self.write_name(root, name, output),
+        }
+    }
+
+    /// Visits the items below the field at `cursor`.
+    fn visit_items(&mut self, root: Cursor<'a>, cursor: Cursor<'a>, pass: &mut Pass) -> Result<()> {
+        while let Some((role, range)) = pass.items.next() {
+            let text = &pass.rewriter.source[range.clone()];
+            pass.rewriter.copy_until(range.start);
+            pass.rewriter.skip_until(range.end);
+            let output = &mut *pass.rewriter.output;
+            match role {
+                Role::End => break,
+                Role::Name => self.write_document_name(root, text, output)?,
+                Role::Comment => self.write_text(text, false, output)?,
+                Role::Field => self.descend(|walker| {
+                    let (field, key_kind) = walker.enter_key(cursor, text);
+                    match pass.is_kept {
+                        true => walker.write_text(text, true, pass.rewriter.output)?,
+                        false => walker.write_key(key_kind, text, pass.rewriter.output)?,
+                    }
+                    pass.keys.push(text);
+                    walker.visit_items(root, field, pass)?;
+                    pass.keys.pop();
+                    Ok(())
+                })?,
+                _ => {
+                    let kept_keys =
+                        (pass.is_kept && !cursor.is_classified()).then_some(&*pass.keys);
+                    self.write_literal(cursor, *role, text, kept_keys, output)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `kept_keys` is the path of `literal` if only the document's `keep` rule selects it.
+    fn write_literal(
+        &mut self,
+        cursor: Cursor<'a>,
+        role: Role,
+        literal: &str,
+        kept_keys: Option<&[&str]>,
+        output: &mut String,
+    ) -> Result<()> {
+        let value = match role {
+            Role::String => decode_string(literal).ok_or(CodecError::Invalid("GraphQL string"))?,
+            _ => literal.into(),
+        };
+        let is_safe = |keys| is_label(&value) && self.is_safe_argument(keys, role == Role::String);
+        if kept_keys.is_some_and(is_safe) && !crate::has_sensitive_value(&value) {
+            output.push_str(literal);
+            return Ok(());
+        }
+        if matches!(role, Role::Number | Role::Boolean) {
+            return self.write_json(cursor, literal, output);
+        }
+        let mut masked = String::new();
+        match (self.mask_value(cursor, &value, &mut masked)?, role) {
+            (false, _) => output.push_str(literal),
+            (true, Role::String) => output.push_str(&serde_json::Value::from(masked).to_string()),
+            (true, _) => output.push_str(&masked.replace(|it: char| !it.is_alphanumeric(), "_")),
+        }
+        Ok(())
+    }
+
+    /// Whether the names on the path `keys` promise a key, an amount, a label or a time.
+    fn is_safe_argument(&mut self, keys: &[&str], is_string: bool) -> bool {
+        let classify = || match find_safe_kind(keys, |_| false) {
+            Some(SafeKind::EnumOrText | SafeKind::Other) => !is_string,
+            kind => kind.is_some(),
+        };
+        let Some(caches) = &mut self.caches else { return classify() };
+        let path = keys.join(".") + if is_string { "\"" } else { "" };
+        let known_index = caches.argument_paths.iter().position(|paths| paths.contains(&path));
+        let is_safe = known_index.map_or_else(classify, |index| index == 1);
+        caches.argument_paths[usize::from(is_safe)].insert(&path);
+        is_safe
+    }
+}
