@@ -18,10 +18,8 @@ use rustix::time::{
 use tokio::net::unix::pipe;
 
 pub(crate) use self::tree::ProcessTree;
+use self::tree::Scope;
 
-/// A thread is marked as asleep just before it checks for work a last time. The second snapshot sees
-/// it running again.
-const SNAPSHOT_COUNT: usize = 2;
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The poll interval is this fraction of the time waited so far, which bounds the relative overshoot.
@@ -53,7 +51,7 @@ impl IdleMonitor {
     ) -> bool {
         let (start_time, mut timer) = (Instant::now(), None);
         loop {
-            if !has_backlog() && self.are_trees_idle().await && !has_backlog() {
+            if !has_backlog() && self.are_trees_idle(&has_backlog).await {
                 return true;
             }
             let elapsed = start_time.elapsed();
@@ -69,7 +67,7 @@ impl IdleMonitor {
         }
     }
 
-    async fn are_trees_idle(&self) -> bool {
+    async fn are_trees_idle(&self, has_backlog: impl Fn() -> bool) -> bool {
         let shared_trees: Vec<_> = self.trees.lock().iter().filter_map(Weak::upgrade).collect();
         let mut trees = Vec::new();
         for tree in &shared_trees {
@@ -84,18 +82,26 @@ impl IdleMonitor {
                 return false;
             }
         }
-        for _ in 0..SNAPSHOT_COUNT {
+        // Only here is this conclusive. A later event changes its sender's counters, and an earlier
+        // answer has already woken its receiver.
+        if has_backlog() {
+            return false;
+        }
+        // A running thread is marked as asleep just before it checks for work a last time. The second
+        // snapshot sees it running again.
+        for scope in [Scope::AllThreads, Scope::ActiveThreads] {
             for tree in &mut trees {
-                if !tree.are_threads_asleep(&mut budget).await {
+                if !tree.are_threads_asleep(scope, &mut budget).await {
                     return false;
                 }
             }
             for tree in &mut trees {
-                if !tree.are_counters_unchanged(&mut budget).await {
+                if !tree.are_counters_unchanged(scope, &mut budget).await {
                     return false;
                 }
             }
         }
+        trees.iter_mut().for_each(|tree| tree.mark_idle());
         true
     }
 }

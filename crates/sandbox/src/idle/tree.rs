@@ -39,11 +39,26 @@ pub(crate) struct ProcessTree {
     last_busy_thread: Option<ThreadId>,
 }
 
+/// The threads that a snapshot reads.
+#[derive(Clone, Copy)]
+pub(super) enum Scope {
+    AllThreads,
+    /// Those that have run since the tree was last idle.
+    ActiveThreads,
+}
+
+impl Scope {
+    fn contains(self, thread: &Thread) -> bool {
+        matches!(self, Self::AllThreads) || thread.is_active
+    }
+}
+
 struct Thread {
     stat: ProcFile,
     schedstat: ProcFile,
     /// The text of `schedstat`: run time, wait time and the number of time slices.
     counters: [u8; PREFIX_BYTES],
+    is_active: bool,
 }
 
 struct ProcFile {
@@ -75,7 +90,10 @@ impl ProcessTree {
             for (&id, thread) in &mut self.threads {
                 budget.count_thread().await;
                 match thread.schedstat.read_prefix(&self.proc_directory) {
-                    Ok(counters) => thread.counters = counters,
+                    Ok(counters) => {
+                        thread.is_active |=
+                            std::mem::replace(&mut thread.counters, counters) != counters
+                    }
                     Err(_) => ended_threads.push(id),
                 }
             }
@@ -89,8 +107,8 @@ impl ProcessTree {
         false
     }
 
-    pub(super) async fn are_threads_asleep(&mut self, budget: &mut Budget) -> bool {
-        for (&id, thread) in &self.threads {
+    pub(super) async fn are_threads_asleep(&mut self, scope: Scope, budget: &mut Budget) -> bool {
+        for (&id, thread) in self.threads.iter().filter(|(_, thread)| scope.contains(thread)) {
             budget.count_thread().await;
             if thread.is_asleep(&self.proc_directory) != Ok(true) {
                 self.last_busy_thread = Some(id);
@@ -100,14 +118,18 @@ impl ProcessTree {
         true
     }
 
-    pub(super) async fn are_counters_unchanged(&self, budget: &mut Budget) -> bool {
-        for thread in self.threads.values() {
+    pub(super) async fn are_counters_unchanged(&self, scope: Scope, budget: &mut Budget) -> bool {
+        for thread in self.threads.values().filter(|thread| scope.contains(thread)) {
             budget.count_thread().await;
             if thread.schedstat.read_prefix(&self.proc_directory) != Ok(thread.counters) {
                 return false;
             }
         }
         true
+    }
+
+    pub(super) fn mark_idle(&mut self) {
+        self.threads.values_mut().for_each(|thread| thread.is_active = false);
     }
 
     /// Returns whether there were any.
@@ -143,6 +165,7 @@ impl ProcessTree {
             stat: ProcFile::open(&self.proc_directory, format!("{directory}/stat"))?,
             schedstat: ProcFile::open(&self.proc_directory, format!("{directory}/schedstat"))?,
             counters: [0; PREFIX_BYTES],
+            is_active: true,
         })
     }
 }

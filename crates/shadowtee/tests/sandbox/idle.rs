@@ -1,6 +1,6 @@
 //! Idle detection. `tests/languages` repeats it with the background work of each runtime.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shadowtee_interceptor::{InterceptorEvent, RefusalReason};
 use shadowtee_sandbox::{Process, ProcessSpec, Sandbox, SandboxSpec};
@@ -85,16 +85,16 @@ async fn a_call_keeps_the_sandbox_busy_until_it_is_answered() {
 }
 
 #[tokio::test]
-async fn no_delayed_acknowledgement_holds_data_while_every_thread_sleeps() {
-    // Nagle's algorithm sends the second byte only once the first is acknowledged.
+async fn no_tcp_timer_holds_data_while_every_thread_sleeps() {
+    // Nagle's algorithm sends a small segment only once the last is acknowledged.
     let source = r#"
 import os, socket
 listener = socket.create_server(("", 80), family=socket.AF_INET6, dualstack_ipv6=True)
 os.write(1, b"x")
 while connection := listener.accept()[0]:
     while connection.recv(1):
-        connection.send(b"1")
-        connection.send(b"2")
+        for _ in range(16):
+            connection.sendall(bytes(1000))
 "#;
     let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
     let _process = start_python(&sandbox, source).await;
@@ -103,8 +103,36 @@ while connection := listener.accept()[0]:
         for _ in 0..50 {
             stream.write_u8(0).await.unwrap();
             assert!(sandbox.wait_until_idle(TIMEOUT).await);
-            assert_eq!(rustix::io::ioctl_fionread(&stream), Ok(2), "{address}");
-            stream.read_u16().await.unwrap();
+            assert_eq!(rustix::io::ioctl_fionread(&stream), Ok(16_000), "{address}");
+            stream.read_exact(&mut [0; 16_000]).await.unwrap();
         }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_is_answered_during_a_check_keeps_the_sandbox_busy() {
+    let spec = build_sandbox_spec("origins = ['http://pay.test']");
+    let (sandbox, mut events) = Sandbox::create(spec).await.unwrap();
+    tokio::spawn(async move { while events.receive().await.is_some() {} });
+    // The thread count decides at which stage of a check the task above runs.
+    for thread_count in (40..100).step_by(4) {
+        let source = format!(
+            r#"
+import os, socket, threading
+for _ in range({thread_count}):
+    threading.Thread(target=threading.Event().wait).start()
+connection = socket.create_connection(("pay.test", 80))
+os.write(1, b"x")
+while connection.send(b"GET / HTTP/1.1\r\nHost: pay.test\r\n\r\n"):
+    assert connection.recv(65536)
+"#
+        );
+        let mut process = start_python(&sandbox, &source).await;
+        let deadline = Instant::now() + SHORT_TIMEOUT;
+        while Instant::now() < deadline {
+            assert!(!sandbox.wait_until_idle(Duration::ZERO).await, "{thread_count}");
+            tokio::task::yield_now().await;
+        }
+        process.kill().await.unwrap();
     }
 }
