@@ -38,7 +38,7 @@ impl UncomparedEffect {
         match self.kind {
             UncomparedKind::ServiceTraffic => {
                 format!(
-                    "the {side} used the service {name} ({count}), whose traffic is not compared"
+                    "the {side} sent {count} bytes to the service {name}, which are not compared"
                 )
             }
             UncomparedKind::UnownedRows => {

@@ -11,7 +11,7 @@ use crate::bounded_map::{MAX_KEY_COUNT, get_entry};
 define_reasons! {
     /// A kind of effect that fails the release gate unless it is waived.
     UncomparedKind {
-        /// Connections to a service inside the sandbox, named by its address. What was sent to it is not compared.
+        /// Bytes sent to an `egress.service`, named by that service.
         ServiceTraffic = "service_traffic",
         /// Row changes that belong to no request, named by their table.
         UnownedRows = "unowned_rows",

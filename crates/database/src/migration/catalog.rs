@@ -21,6 +21,8 @@ struct CatalogObject {
     /// Present if the object can refuse or change a write that was valid without it. If it lists
     /// columns, that concerns only them.
     restricted_columns: Option<Vec<String>>,
+    /// Rises as a sequence is used.
+    sequence_position: Option<i64>,
 }
 
 impl Catalog {
@@ -33,6 +35,7 @@ impl Catalog {
                 identity: row.get("identity"),
                 storage: row.get("storage"),
                 restricted_columns: row.get("restricted_columns"),
+                sequence_position: row.get("sequence_position"),
             };
             (row.get("name"), object)
         });
@@ -80,6 +83,8 @@ fn describe_change(name: &str, old: &CatalogObject, new: &CatalogObject) -> Opti
         Some(format!("changed {name} from {} to {}", old.definition, new.definition))
     } else if old.definition != new.definition {
         Some(format!("changed {name}"))
+    } else if new.sequence_position < old.sequence_position {
+        Some(format!("set back {name}"))
     } else {
         (old.storage != new.storage).then(|| format!("rewrote {name}"))
     }

@@ -124,4 +124,6 @@ WITH namespace AS (
                             LEFT JOIN pg_database ON pg_database.oid = setdatabase,
          unnest(setconfig) setting
 )
-SELECT * FROM object
+SELECT object.*, sign(seqincrement)::bigint * pg_sequence_last_value(seqrelid) AS sequence_position
+FROM object LEFT JOIN relation ON relation.name = object.name AND relkind = 'S'
+            LEFT JOIN pg_sequence ON seqrelid = relation.oid

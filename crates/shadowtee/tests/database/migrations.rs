@@ -76,12 +76,14 @@ const MIGRATIONS: [(&[&str], &[&str]); 3] = [
             "CREATE TRIGGER skip BEFORE UPDATE ON coupons FOR EACH ROW
              EXECUTE FUNCTION suppress_redundant_updates_trigger()",
             "INSERT INTO events VALUES (1), (2)",
+            "SELECT setval('prices_id_seq', 1), nextval('invoices_id_seq')",
             "UPDATE prices SET cents = cents + 1 WHERE id <= 30; DELETE FROM prices WHERE id = 50",
         ],
         &[
             "! dropped column invoices.tip",
             "! dropped index prices_by_cents",
             "! changed column invoices.total from integer to integer DEFAULT 5",
+            "! set back sequence prices_id_seq",
             "! added trigger skip on table coupons",
             "! 2 rows of events",
             "! 31 rows of prices",
