@@ -69,3 +69,22 @@ The module adds 15 µs to Envoy's 225 at 4,000/s. In a profile with the agent ki
 module's own code. The guess was that Envoy's filter machinery took the rest. A C module whose hooks
 only return added 2 µs (238 to 240, 9 rounds), so that guess looks wrong, though identical cases differ
 by up to 8 µs. What remains is Envoy's callbacks, the `baggage` header and cache misses, not separated.
+
+## Where the remaining CPU goes
+
+One `perf` profile of each `healthy` case at 4,000/s, on a machine with a load average of 50 and no hardware counters. The totals
+of that machine say nothing: Envoy took 252 µs with the module and 265 without.
+
+| Part | µs for each request |
+|---|---|
+| The module's own code | 5 |
+| Envoy's callback that lists headers | 2.8, of which 2 on its first load of each entry |
+| Additional `memmove` in Envoy's process | 1 |
+| The agent | 30, of which about 5 in zstd and 2.6 in `memmove` |
+
+The 2 µs look like cache misses when the request's head is read again at the response. Reading it only once would save them, but
+would record the head before the route's rewrites, so it stays. No function of the masker has more than 11% of the agent. The
+target of 0.5 therefore depends on the masker and the compressor, and is still missed.
+
+The profile also showed the scan for slow copies at 0.34 µs for each request. It now stops at the highest chunk that was ever used,
+and took 0.14 µs in a second profile.

@@ -50,6 +50,7 @@ verdicts and one drop before, and 4,000 matches after.
 
 ## What remains
 
-A request that cannot be repeated still fails if it reaches a persistent server between the decision to close, for
-example on an idle timeout, and the `close` itself. So does one to a server that stays silent for more than 1 s after
+A request that cannot be repeated still fails if it reaches a persistent server between the decision to close and the
+`close` itself. For an idle timeout, the pool avoids that once it has seen one such close. It does not learn an unannounced
+limit on the requests of a connection. The same holds for a server that stays silent for more than 1 s after
 every response and then closes.

@@ -154,6 +154,43 @@ fn stalled_exchanges_do_not_keep_others_out_of_the_ring() {
 }
 
 #[test]
+fn evictions_that_race_with_writers_corrupt_no_copy_and_lose_no_chunk() {
+    const RING_CHUNK_COUNT: usize = 64;
+    const COPIES_PER_THREAD: usize = 15;
+    let (tee, mut reader) =
+        TestAgent::start().start_tee(&build_config(), 4096 * RING_CHUNK_COUNT as u64);
+    let run = |byte: u8| {
+        let start = |_| tee.start_copy(Inbound, build_head("/", to_fields(&[])));
+        let mut copies: Vec<_> = (0..COPIES_PER_THREAD).map(start).collect();
+        for _ in 0..300 {
+            copies.iter_mut().for_each(|copy| copy.push_request_body(&[byte]));
+            thread::sleep(Duration::from_millis(3));
+        }
+        copies
+    };
+    let copies: Vec<_> = thread::scope(|scope| {
+        let threads = [0, 1, 2, 3].map(|byte| scope.spawn(move || run(byte)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    wait_until("an eviction", || {
+        let probes: Vec<_> =
+            (0..5).map(|_| tee.start_copy(Inbound, build_head("/", to_fields(&[])))).collect();
+        probes.iter().all(|probe| probe.is_active()).then_some(())
+    });
+    for mut copy in copies {
+        copy.end_request();
+        copy.fail(Failure::Reset);
+    }
+    let captures = drain_captures(&mut reader);
+    assert!((1..4 * COPIES_PER_THREAD).contains(&captures.len()), "{}", captures.len());
+    for body in captures.into_iter().map(|capture| capture.exchange.request.body) {
+        assert_eq!(body, vec![body[0]; 300]);
+    }
+    (0..100).for_each(|_| drop(copy_exchange(&tee, Inbound, "/", &[], b"")));
+    assert_eq!(drain_captures(&mut reader).len(), RING_CHUNK_COUNT);
+}
+
+#[test]
 fn a_slow_body_moves_the_stamp_toward_the_end_of_the_exchange() {
     const MAX_AGE: Duration = Duration::from_millis(10);
     let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), SMALL_RING_BYTES);

@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 const MAX_IDLE_COUNT: usize = 1024;
 /// How many consecutive probes must stay open to outweigh an observed close.
 const PROBE_COUNT_AFTER_CLOSE: u8 = 3;
+/// A restart of the server looks like a short idle timeout, so the estimate has a floor and expires.
+const MIN_LEARNED_TIMEOUT: Duration = Duration::from_millis(20);
+const LEARNED_TIMEOUT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// A connection between two exchanges.
 pub trait IdleConnection {
@@ -30,6 +33,8 @@ enum Persistence {
 /// The idle HTTP/1.1 connections to one server.
 pub struct IdlePool<C> {
     idle_timeout: Duration,
+    /// Half the shortest idle time after which the server had closed a connection, and its expiry.
+    learned_timeout: Option<(Duration, Instant)>,
     probe_duration: Duration,
     persistence: Persistence,
     /// Each with the time since which it is idle.
@@ -43,14 +48,21 @@ impl<C: IdleConnection> IdlePool<C> {
     /// two requests on one connection, or has kept one open for `probe_duration`.
     pub fn new(idle_timeout: Duration, probe_duration: Duration) -> Self {
         let persistence = Persistence::Unknown;
-        Self { idle_timeout, probe_duration, persistence, probe: None, idle: Vec::new() }
+        Self {
+            idle_timeout,
+            learned_timeout: None,
+            probe_duration,
+            persistence,
+            probe: None,
+            idle: Vec::new(),
+        }
     }
 
     /// Returns a connection that the server is not about to close, as far as is known.
     pub fn take_connection(&mut self, now: Instant) -> Option<C> {
         self.check_probe(now);
         while let Some((mut connection, idle_since)) = self.idle.pop() {
-            if self.check_connection(&mut connection, now - idle_since) {
+            if self.check_connection(&mut connection, idle_since, now) {
                 return Some(connection);
             }
         }
@@ -87,7 +99,7 @@ impl<C: IdleConnection> IdlePool<C> {
     pub fn evict_connections(&mut self, now: Instant) {
         self.check_probe(now);
         for (mut connection, idle_since) in std::mem::take(&mut self.idle) {
-            if self.check_connection(&mut connection, now - idle_since) {
+            if self.check_connection(&mut connection, idle_since, now) {
                 self.idle.push((connection, idle_since));
             }
         }
@@ -98,8 +110,13 @@ impl<C: IdleConnection> IdlePool<C> {
         self.idle.is_empty() && self.probe.is_none()
     }
 
-    fn check_connection(&mut self, connection: &mut C, idle_time: Duration) -> bool {
+    fn check_connection(&mut self, connection: &mut C, idle_since: Instant, now: Instant) -> bool {
+        let idle_time = now - idle_since;
+        self.learned_timeout.take_if(|(_, expires_at)| *expires_at <= now);
+        let idle_timeout = self.learned_timeout.map_or(self.idle_timeout, |learned| learned.0);
         if !connection.is_silent() {
+            let timeout = (idle_time / 2).max(MIN_LEARNED_TIMEOUT).min(idle_timeout);
+            self.learned_timeout = Some((timeout, now + LEARNED_TIMEOUT_LIFETIME));
             // A later close is the server's idle timeout.
             if !connection.is_reused() && idle_time < self.probe_duration {
                 self.record_close();
@@ -107,7 +124,7 @@ impl<C: IdleConnection> IdlePool<C> {
             return false;
         }
         let is_persistent = self.persistence == Persistence::Persistent || connection.is_reused();
-        is_persistent && idle_time < self.idle_timeout
+        is_persistent && idle_time < idle_timeout
     }
 
     fn check_probe(&mut self, now: Instant) {
@@ -183,13 +200,15 @@ mod tests {
         let is_pooled_after_probe = |index| {
             pool.put_connection(MockConnection::default(), start + index * SECOND);
             assert!(pool.take_probe(|_| true).is_none());
-            pool.take_connection(start + (index + 1) * SECOND).is_some()
+            let now = start + (index + 1) * SECOND;
+            pool.evict_connections(now);
+            pool.persistence == Persistence::Persistent
         };
         assert_eq!([0, 1, 2].map(is_pooled_after_probe), [false, false, true]);
     }
 
     #[test]
-    fn an_idle_timeout_of_the_server_does_not_end_pooling() {
+    fn an_idle_timeout_of_the_server_is_avoided_without_ending_pooling() {
         let (mut pool, start) = create_pool();
         let connection = MockConnection::default();
         pool.put_connection(connection.clone(), start);
@@ -199,5 +218,9 @@ mod tests {
         assert!(pool.is_empty());
         pool.put_connection(MockConnection::default(), start + 2 * SECOND);
         assert!(pool.take_connection(start + 2 * SECOND).is_some());
+        for (idle_since, expected) in [(start + 2 * SECOND, false), (start + 70 * SECOND, true)] {
+            pool.put_connection(MockConnection::default(), idle_since);
+            assert_eq!(pool.take_connection(idle_since + SECOND * 3 / 2).is_some(), expected);
+        }
     }
 }

@@ -33,18 +33,26 @@ impl Entry {
     }
 }
 
-/// Indexed by the first chunk of a chain.
-pub(super) struct OpenCopies(Box<[Entry]>);
+pub(super) struct OpenCopies {
+    /// Indexed by the first chunk of a chain.
+    entries: Box<[Entry]>,
+    /// No later entry has ever been used. The pool is a stack, so this is the ring's peak usage.
+    max_index: AtomicU32,
+}
 
 impl OpenCopies {
     pub fn new(chunk_count: u32) -> Self {
-        Self((0..chunk_count).map(|_| Entry::default()).collect())
+        let entries = (0..chunk_count).map(|_| Entry::default()).collect();
+        Self { entries, max_index: AtomicU32::new(0) }
     }
 
     /// Gives up `chain` until [`OpenCopies::unpark_chain`]. No other copy may ever have `token`.
     #[inline]
     pub fn park_chain(&self, chain: &Chain, token: NonZeroU64, started_at: u64) {
-        let Some(entry) = self.0.get(chain.first as usize) else { return };
+        let Some(entry) = self.entries.get(chain.first as usize) else { return };
+        if chain.first > self.max_index.load(Relaxed) {
+            self.max_index.fetch_max(chain.first, Relaxed);
+        }
         entry.started_at.store(started_at, Relaxed);
         entry.last_chunk.store(chain.last, Relaxed);
         entry.chunk_count.store(chain.chunk_count, Relaxed);
@@ -54,21 +62,22 @@ impl OpenCopies {
     /// Takes `chain` back. Returns false if it was evicted, and its chunks belong to others.
     #[inline]
     pub fn unpark_chain(&self, chain: &Chain, token: NonZeroU64) -> bool {
-        self.0.get(chain.first as usize).is_none_or(|entry| entry.clear_token(token.get()))
+        self.entries.get(chain.first as usize).is_none_or(|entry| entry.clear_token(token.get()))
     }
 
     /// Frees the largest slow copies while parked chains exceed `MAX_PARKED_RATIO` of the ring.
     ///
     /// Evicting the oldest would let no copy finish once all exchanges are slow.
     pub fn evict_copies(&self, ring: &Ring) {
+        let used_entries = &self.entries[..=self.max_index.load(Relaxed) as usize];
         let list_parked = || {
             let tokens =
-                self.0.iter().zip(0..).map(|(it, index)| (it, index, it.token.load(Acquire)));
+                used_entries.iter().zip(0..).map(|(it, index)| (it, index, it.token.load(Acquire)));
             tokens.filter(|&(_, _, token)| token != 0)
         };
         let count_chunks = |entry: &Entry| u64::from(entry.chunk_count.load(Relaxed));
         let parked_count: u64 = list_parked().map(|(entry, ..)| count_chunks(entry)).sum();
-        let max_count = (self.0.len() as f64 * MAX_PARKED_RATIO) as u64;
+        let max_count = (self.entries.len() as f64 * MAX_PARKED_RATIO) as u64;
         let Some(mut excess_count) = parked_count.checked_sub(max_count) else { return };
         let max_started_at =
             read_monotonic_clock().0.saturating_sub(MIN_EVICTION_AGE.as_nanos() as u64);
