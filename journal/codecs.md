@@ -31,3 +31,20 @@ therefore keeps the literals that `policy suggest` would propose to keep, by the
 
 `graphql_operation_routes` is off by default. It gives each operation its own row, rules and gate, but it renames the
 routes that existing `[[compare.rule]]` and `optional_routes` entries select. Turn it on for a new GraphQL service.
+
+## Cost
+
+`cargo bench -p shadowtee-masking -- formats/` masks and compresses records of an ID and seven random words. These are
+MB/s, the best of five runs on a machine with a load average above 100 on 32 cores, so only large ratios mean anything.
+The binary formats are measured by the size of their JSON.
+
+| Format | 100 B | 2.5 KB | 16 KiB | 1 MiB | 8 MiB |
+|---|---|---|---|---|---|
+| JSON | 15 | 36 | 45 | 41 | 38 |
+| Event stream | 15 | 37 | 41 | 38 | 35 |
+| GraphQL | 12 | 26 | 27 | 30 | 22 |
+| GraphQL before its strings shared a batch of tokens (best of six) | 10 | 22 | 24 | 23 | 21 |
+| MessagePack | 13 | 26 | 37 | 24 | 26 |
+| Protocol Buffers | 11 | 22 | 26 | 25 | 27 |
+
+Every value is tokenized there. A binary body whose values are all kept still pays for both conversions, which was not timed.

@@ -1,5 +1,7 @@
 //! The names and literals of a GraphQL document.
 
+use std::borrow::Cow;
+
 use shadowtee_codec::CodecError;
 use shadowtee_codec::graphql::{Document, Role, decode_string};
 
@@ -8,12 +10,15 @@ use crate::error::Result;
 use crate::format::Rewriter;
 use crate::policy::Cursor;
 use crate::sensitivity::{SafeKind, find_safe_kind, is_label};
+use crate::token::TokenBatch;
 use crate::walker::Walker;
 
 /// The state of one pass over a document.
 struct Pass<'d, 't> {
     items: std::slice::Iter<'d, (Role, std::ops::Range<usize>)>,
     rewriter: Rewriter<'t>,
+    /// Has placeholders in the rewriter's output.
+    batch: TokenBatch,
     /// The fields and arguments above the current item.
     keys: Vec<&'t str>,
     /// Whether a `keep` rule selects the whole document.
@@ -36,10 +41,12 @@ impl<'a> Walker<'a> {
         let mut pass = Pass {
             items: document.items.iter(),
             rewriter: Rewriter::new(text, output),
+            batch: TokenBatch::default(),
             keys: Vec::new(),
             is_kept: cursor.get_action() == Action::Keep,
         };
         self.visit_items(cursor, cursor, &mut pass)?;
+        pass.batch.flush(self.tokenizer, pass.rewriter.output);
         pass.rewriter.finish();
         Ok(())
     }
@@ -79,36 +86,46 @@ impl<'a> Walker<'a> {
                     pass.keys.pop();
                     Ok(())
                 })?,
-                _ => {
-                    let kept_keys =
-                        (pass.is_kept && !cursor.is_classified()).then_some(&*pass.keys);
-                    self.write_literal(cursor, *role, text, kept_keys, output)?
-                }
+                _ => self.write_literal(cursor, *role, text, pass)?,
             }
         }
         Ok(())
     }
 
-    /// `kept_keys` is the path of `literal` if only the document's `keep` rule selects it.
     fn write_literal(
         &mut self,
         cursor: Cursor<'a>,
         role: Role,
         literal: &str,
-        kept_keys: Option<&[&str]>,
-        output: &mut String,
+        pass: &mut Pass,
     ) -> Result<()> {
+        let output = &mut *pass.rewriter.output;
         let value = match role {
             Role::String => decode_string(literal).ok_or(CodecError::Invalid("GraphQL string"))?,
             _ => literal.into(),
         };
-        let is_safe = |keys| is_label(&value) && self.is_safe_argument(keys, role == Role::String);
-        if kept_keys.is_some_and(is_safe) && !crate::has_sensitive_value(&value) {
+        if pass.is_kept
+            && !cursor.is_classified()
+            && is_label(&value)
+            && self.is_safe_argument(&pass.keys, role == Role::String)
+            && !crate::has_sensitive_value(&value)
+        {
             output.push_str(literal);
             return Ok(());
         }
         if matches!(role, Role::Number | Role::Boolean) {
             return self.write_json(cursor, literal, output);
+        }
+        // Tokens of text without escapes need none, so the output does not move under the batch.
+        if let (Role::String, Cow::Borrowed(text)) = (role, &value) {
+            output.push('"');
+            match self.try_queue_value(cursor, text, &mut pass.batch, output)? {
+                Some(is_replaced) => {
+                    output.extend([if is_replaced { "" } else { text }, "\""]);
+                    return Ok(());
+                }
+                None => _ = output.pop(),
+            }
         }
         let mut masked = String::new();
         match (self.mask_value(cursor, &value, &mut masked)?, role) {
