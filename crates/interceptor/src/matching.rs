@@ -15,19 +15,45 @@ use crate::similarity::Features;
 /// content is most similar, and among equally similar ones the first.
 pub fn find_recording<'a>(
     call: &Request,
-    recordings: impl IntoIterator<Item = (&'a Capture, bool)>,
+    recordings: impl IntoIterator<Item = (&'a Capture, bool), IntoIter: Clone>,
 ) -> Option<usize> {
     let indexed_recordings = recordings.into_iter().enumerate();
-    let mut candidates = select_route(call, indexed_recordings, |(_, (recording, _))| recording);
-    candidates.retain(|&(_, (_, is_used))| !is_used);
-    if let [(index, _)] = candidates[..] {
-        return Some(index);
+    let keep_unused = |(index, (recording, is_used)): (usize, (&'a Capture, bool))| {
+        (!is_used).then_some((index, &recording.exchange.request))
+    };
+    // No other recording can be more similar than one with the same bytes, and these are found
+    // without parsing any.
+    let equal_calls = indexed_recordings.clone().filter_map(keep_unused).filter(|(_, request)| {
+        (&request.target, &request.body, &request.method)
+            == (&call.target, &call.body, &call.method)
+            && has_same_origin(request, call)
+    });
+    find_most_similar(call, equal_calls).or_else(|| {
+        let candidates = select_route(call, indexed_recordings, |(_, (recording, _))| recording);
+        find_most_similar(call, candidates.into_iter().filter_map(keep_unused))
+    })
+}
+
+/// Returns the index of the first of the most similar `candidates`.
+fn find_most_similar<'a>(
+    call: &Request,
+    candidates: impl Iterator<Item = (usize, &'a Request)>,
+) -> Option<usize> {
+    let mut candidates = candidates.peekable();
+    let first_candidate = candidates.next()?;
+    if candidates.peek().is_none() {
+        return Some(first_candidate.0);
     }
     let features = Features::extract(call);
-    let best_candidate = candidates.into_iter().min_by_key(|(_, (recording, _))| {
-        Reverse(features.compare(&Features::extract(&recording.exchange.request)))
-    });
-    best_candidate.map(|(index, _)| index)
+    let (max_similarity, mut best) = (features.compare(&features), None);
+    for (index, request) in [first_candidate].into_iter().chain(candidates) {
+        let similarity = features.compare(&Features::extract(request));
+        if similarity == max_similarity {
+            return Some(index);
+        }
+        best = best.max(Some((similarity, Reverse(index))));
+    }
+    best.map(|(_, Reverse(index))| index)
 }
 
 /// Keeps the items whose recording has the origin and method of `call` and the most specific
@@ -138,6 +164,18 @@ pub(crate) mod tests {
             assert_eq!(match_bodies(&bodies, &order.map(|index| bodies[index])), order.map(Some));
         }
         assert_eq!(match_bodies(&bodies[1..], &[r#"{"b": 1, "a": 2}"#]), [Some(1)]);
+    }
+
+    #[test]
+    fn a_repeat_of_an_equal_call_visits_only_the_first_recordings() {
+        let call = build_call("/charges", "poll");
+        let recordings = vec![build_recording("/charges", call.clone()); 10_000];
+        let visit_count = std::cell::Cell::new(0);
+        let items = recordings.iter().map(|recording| {
+            visit_count.set(visit_count.get() + 1);
+            (recording, false)
+        });
+        assert_eq!((find_recording(&call, items), visit_count.get()), (Some(0), 2));
     }
 
     #[test]
