@@ -8,6 +8,9 @@ use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
 use crate::support::*;
 
 const DAY: Duration = Duration::from_hours(24);
+/// The names and the numbers on x86-64.
+const TRACER_SYSCALLS: [(&str, u32); 3] =
+    [("ptrace", 101), ("process_vm_readv", 310), ("process_vm_writev", 311)];
 
 async fn create_sandbox(clock_start: SystemTime, egress_toml: &str) -> Sandbox {
     let spec = SandboxSpec { clock_start: Some(clock_start), ..build_sandbox_spec(egress_toml) };
@@ -166,20 +169,31 @@ fn the_exit_status_passes_through_and_an_unreadable_program_is_killed() {
 }
 
 #[test]
-fn nothing_starts_where_ptrace_is_forbidden_and_doctor_says_so() {
-    let workspace = Workspace::create(User::Root);
-    let wrapper = workspace.write_file("deny_ptrace.py", include_str!("programs/deny_ptrace.py"));
-    let run_without_ptrace = |arguments: &[&str]| {
-        workspace.create_command(PYTHON).arg(&wrapper).arg(BINARY).args(arguments).output().unwrap()
-    };
-    get_successful_stdout(&run_without_ptrace(&["sandbox", "exec", "--", "true"]));
-    let output =
-        run_without_ptrace(&["sandbox", "exec", "--clock", PAST_TIME, "--", "echo", "ran"]);
-    assert!(!output.status.success() && output.stdout.is_empty());
-    assert_contains(&get_stderr(&output), "The virtual clock needs ptrace");
-    assert_contains(&get_stderr(&output), "replay.virtual_clock = false");
+fn the_container_seccomp_profile_allows_tracing() {
+    let profile = include_str!("../../../../deploy/security/worker-seccomp.json");
+    for (name, _) in TRACER_SYSCALLS {
+        assert!(!profile.contains(name), "{name}");
+    }
+}
 
-    let run_doctor = || String::from_utf8(run_without_ptrace(&["doctor"]).stdout).unwrap();
+#[test]
+fn nothing_starts_where_tracing_is_forbidden_and_doctor_says_so() {
+    let workspace = Workspace::create(User::Root);
+    let wrapper = workspace.write_file("deny_syscall.py", include_str!("programs/deny_syscall.py"));
+    let run_without = |syscall: u32, arguments: &[&str]| {
+        let mut command = workspace.create_command(PYTHON);
+        command.arg(&wrapper).arg(syscall.to_string()).arg(BINARY).args(arguments).output().unwrap()
+    };
+    for (name, syscall) in TRACER_SYSCALLS {
+        get_successful_stdout(&run_without(syscall, &["sandbox", "exec", "--", "true"]));
+        let output = run_without(syscall, &["sandbox", "exec", "--clock", PAST_TIME, "--", "date"]);
+        assert!(!output.status.success() && output.stdout.is_empty(), "{name}");
+        assert_contains(&get_stderr(&output), "The virtual clock needs ptrace");
+        assert_contains(&get_stderr(&output), "replay.virtual_clock = false");
+    }
+
+    let run_doctor =
+        || String::from_utf8(run_without(TRACER_SYSCALLS[0].1, &["doctor"]).stdout).unwrap();
     assert_contains(&run_doctor(), "The virtual clock needs ptrace");
     let config = "cluster.credentials_directory = 'credentials'\nreplay.virtual_clock = false";
     workspace.write_file("shadowtee.toml", config);

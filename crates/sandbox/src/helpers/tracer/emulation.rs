@@ -3,6 +3,7 @@
 use std::{fs, io};
 
 use libc::user_regs_struct as Registers;
+use nix::errno::Errno;
 use nix::sys::ptrace;
 use nix::time::ClockId;
 use nix::unistd::Pid;
@@ -67,7 +68,11 @@ pub(super) fn apply_action(
             return translate_deadline(tid, registers, 2, 2 * TIMESPEC_WORD_COUNT, lag_ns);
         }
     };
-    skip_syscall(tid, registers, result.unwrap_or_else(|errno| -(errno as i64)))?;
+    let return_value = match result {
+        Err(Errno::EFAULT) => -i64::from(libc::EFAULT),
+        result => result?,
+    };
+    skip_syscall(tid, registers, return_value)?;
     Ok(None)
 }
 
@@ -90,7 +95,10 @@ fn translate_deadline(
 ) -> io::Result<Option<ReplacedArgument>> {
     let address = get_argument(&registers, index);
     // The kernel reports an invalid pointer or value itself.
-    let Ok(mut words) = read_input(tid, address, word_count) else { return Ok(None) };
+    let mut words = match read_input(tid, address, word_count) {
+        Err(Errno::EFAULT) => return Ok(None),
+        result => result?,
+    };
     let Some(deadline) = words.last_chunk_mut() else { return Ok(None) };
     let Some(real_deadline) = shift_timespec(deadline.map(u64::cast_signed), lag_ns) else {
         return Ok(None);

@@ -68,12 +68,16 @@ fn start_tree(
     command.stdin(descriptors.next().map_or_else(Stdio::null, Stdio::from));
     let mut child = command.spawn().describe("start bwrap")?;
     let root_pid = Pid::from_raw(child.id().cast_signed());
-    if let Err(errno) = ptrace::seize(root_pid, TRACE_OPTIONS) {
+    // The empty transfers fail only where these system calls are forbidden.
+    let result = ptrace::seize(root_pid, TRACE_OPTIONS)
+        .and_then(|()| tracee::read_input(root_pid, 0, 0))
+        .and_then(|_| tracee::write_output(root_pid, 0, &[]));
+    if let Err(errno) = result {
         let _ = child.kill();
         let fix = format!(
             "The virtual clock needs ptrace: set the sysctl kernel.yama.ptrace_scope to 0 or 1, \
-             allow ptrace in seccomp and AppArmor profiles, and attach no debugger to shadowtee's \
-             children. Otherwise: {REAL_CLOCK_FIX}"
+             allow ptrace, process_vm_readv and process_vm_writev in seccomp and AppArmor profiles, \
+             and attach no debugger to shadowtee's children. Otherwise: {REAL_CLOCK_FIX}"
         );
         return Err(errno).describe_with_fix("trace a sandboxed process", &fix);
     }

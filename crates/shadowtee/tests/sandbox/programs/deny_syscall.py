@@ -1,4 +1,7 @@
-"""Runs its arguments under a seccomp filter that fails ptrace, as a restricted container does."""
+"""Runs a command without one system call, as a restricted container does.
+
+Usage: deny_syscall.py NUMBER COMMAND...
+"""
 
 import ctypes
 import errno
@@ -8,10 +11,10 @@ import sys
 
 LOAD_WORD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 SECCOMP_RET_ERRNO, SECCOMP_RET_ALLOW = 0x50000, 0x7FFF0000
-SYS_PTRACE, PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 101, 22, 2
+PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
 INSTRUCTIONS = [
     (LOAD_WORD, 0, 0, 0),
-    (JUMP_IF_EQUAL, 0, 1, SYS_PTRACE),
+    (JUMP_IF_EQUAL, 0, 1, int(sys.argv[1])),
     (RETURN, 0, 0, SECCOMP_RET_ERRNO | errno.EPERM),
     (RETURN, 0, 0, SECCOMP_RET_ALLOW),
 ]
@@ -21,4 +24,4 @@ code = ctypes.create_string_buffer(
 )
 program = struct.pack("HP", len(INSTRUCTIONS), ctypes.addressof(code))
 assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program) == 0
-os.execv(sys.argv[1], sys.argv[1:])
+os.execv(sys.argv[2], sys.argv[2:])

@@ -1,0 +1,43 @@
+# Detecting that a sandbox is idle
+
+## The problem
+
+A request that runs alone owns every effect until its background work has ended. A fixed wait is either slow or
+wrong. A false idle is one that is reported before the work's last write.
+
+## Options
+
+| Option | False idles |
+|---|---|
+| The cgroup's `cpu.stat` is unchanged for 200 µs (C prototype) | 477 of 15,000 |
+| One pass over the threads' states | 79 of 1,500, between 2 of 300 in Python and 40 of 300 in Java |
+| **States between two equal readings of every `schedstat`** | Chosen: 0 of 150,000, a third of them with five sandboxes on two busy cores |
+
+The launcher passes the worker the `/proc` of the tree's outer PID namespace, which lists exactly the tree, with or without
+a tracer. The link count of a `task` directory shows new threads without listing it.
+
+A second snapshot catches a thread that is marked as asleep while it still runs. Limiting it to the threads that
+have run since the last idle moment took a check from 170 to 88 µs in Python, and from 780 to 480 µs in Java. A thread that is
+preempted at exactly that point would still be missed. No run has shown one.
+
+## Work that no thread's state showed
+
+| Case | Evidence | Fix |
+|---|---|---|
+| Nagle's algorithm waits for a delayed acknowledgement | 199 of 200 responses of 16 writes were held | `quickack` on every local route. It raised a loopback round trip from 11.5 to 18.8 µs. The kernel's own route to `::1` cannot be replaced, and is deleted. |
+| A backend waits for the FUSE overlay, in state `S`, while a thread of the worker serves it | A loop of `TRUNCATE` was reported idle | The overlay answers one `FUSE_INTERRUPT` with `ENOSYS` at the start. The kernel then waits in state `D`. |
+| A call waits for the worker | By reasoning | Unread events, unanswered calls and unsent answers count as busy. |
+
+Two other fixes for FUSE were not built. `wchan` reads 0 for a sleeping thread that is still on a run queue, which is
+common under load. The server's threads belong to `fuser`, which does not name their IDs.
+
+## A race that only Java showed
+
+With the backlog checked before and after the snapshots, Java had 28 false idles in 5,000 jobs, and the other runtimes had none.
+The first guess was a timed sleep at a safepoint, but `wchan` showed no such thread. The second was BBR's pacing timer, but
+Reno still gave 36 in 15,000, and with `quickack` neither algorithm held any data. The job always ended about 1 ms after the
+check, however long the check took, so it was waiting for the worker.
+
+A check yields after every 128 threads. With between 50 and 60 threads, the second yield came after the interceptor's
+last reading. A call that arrived just after the first look at the backlog was answered during that yield, so the second
+look found nothing either. The backlog is now checked after the counters are first read.
