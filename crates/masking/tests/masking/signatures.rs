@@ -4,6 +4,9 @@
 //! Django 5.2, Rails 6.1, cookie-parser, cookie-session, and the SDKs of Stripe, Twilio, Slack and
 //! Standard Webhooks.
 
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use shadowtee_capture::{Headers, Outcome, Request, Response};
 use shadowtee_masking::signature::Signing;
 use shadowtee_masking::signature::digest::update_digests;
@@ -144,6 +147,30 @@ fn a_cookie_of_another_form_is_erased_even_if_it_is_kept() {
     }
     let policy = build_cookie_policy("", "format = 'flask'");
     assert_eq!(get_header(&mask_cookie(&policy, "session="), "cookie"), "session=");
+}
+
+#[test]
+fn a_mutated_cookie_is_masked_and_signed_without_a_line_break_or_its_name() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (settings, cookie) in COOKIES {
+        let mut masker = create_masker(&build_cookie_policy("", settings));
+        let policy = masker.policy().clone();
+        let scheme = &policy.get_signature_schemes()[0];
+        let key = &scheme.derive_key("test-secret");
+        for _ in 0..2000 {
+            let mut mutant = cookie.to_string();
+            let start = random.random_range(cookie.find("session=").unwrap() + 8..mutant.len());
+            let end = mutant.len().min(start + random.random_range(0..3));
+            let pieces = ["", "A", "z", ".", ":", "-", "%", "%0A", "\"", "\\", "\\012", "é", "="];
+            mutant.replace_range(start..end, pieces.choose(&mut random).unwrap());
+            let exchange = build_exchange("POST /hooks", &[("cookie", &mutant)], b"");
+            let mut request = masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request;
+            let mut signing = Signing { key, shift_seconds: -60, choose_validity: &mut |_| true };
+            scheme.sign_request(&mut request, &mut signing);
+            let signed = get_header(&request, "cookie");
+            assert!(!signed.contains(['\r', '\n']) && !signed.contains("Morag"), "{mutant}");
+        }
+    }
 }
 
 #[test]
