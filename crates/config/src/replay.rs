@@ -20,9 +20,11 @@ pub struct ReplayConfig {
     pub control: Option<String>,
     /// Each shard's slots are split among this many sandboxes.
     pub sandboxes_per_shard: u16,
-    /// The most requests in flight in one partition. With 1, every row and call belongs to the only
-    /// request in flight.
+    /// The most requests in flight in one partition's concurrent replay.
     pub concurrency: usize,
+    /// The most pairs of sandboxes in which one partition executes requests again on production's
+    /// rows. Further ones start only while requests wait. With 0, only sessions are replayed again.
+    pub max_lanes: usize,
     /// How far a request may overtake a request of another session, in recorded time.
     #[serde(with = "humantime_serde")]
     pub reorder_window: Duration,
@@ -88,6 +90,7 @@ impl Default for ReplayConfig {
             control: None,
             sandboxes_per_shard: 1,
             concurrency: 32,
+            max_lanes: 8,
             reorder_window: Duration::from_millis(100),
             idle_timeout: Duration::from_mins(30),
             max_age: Duration::from_hours(12),

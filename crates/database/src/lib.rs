@@ -16,13 +16,14 @@ mod programs;
 pub mod replication;
 mod server;
 mod server_log;
+mod setup;
 mod shadow;
 mod spool;
 mod standby;
 mod store;
 mod writer;
 
-pub use crate::changes::{ChangeBatch, ChangeStream, ClockReading, Transaction};
+pub use crate::changes::{ChangeBatch, ChangeStream, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
 pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
@@ -31,6 +32,7 @@ pub use crate::server::{
     initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
+pub use crate::setup::{SequenceValues, SetupSession};
 pub use crate::shadow::{DatabaseImage, ShadowDatabase};
 pub use crate::store::{
     ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shadowtee_capture::TableSchema;
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_overlay::{
     CopyMethod, Image, Overlay, OwnedDirectory, PathContext, copy_directory, get_directory_size,
@@ -122,16 +121,9 @@ impl DatabaseImage {
         &self.0.settings
     }
 
-    /// Whether production's later changes are in a change log.
-    pub fn has_change_log(&self) -> bool {
-        self.0.change_log.is_some()
-    }
-
-    /// Whether the change log covers `table`. It omits `database.snapshot.empty_tables`, and the
-    /// tables of extensions and migrations.
-    pub fn is_table_logged(&self, table: &TableSchema) -> bool {
-        let mut tables = self.0.change_log.iter().flat_map(|change_log| &change_log.tables);
-        tables.any(|(schema, name)| *schema == table.schema && *name == table.name)
+    /// Describes the log of production's later changes, if there is one.
+    pub fn change_log(&self) -> Option<&Arc<ChangeLogDescription>> {
+        self.0.change_log.as_ref()
     }
 
     /// The release of PostgreSQL that runs the image.
@@ -282,6 +274,11 @@ impl ShadowDatabase {
     /// Opens a session that applies production's changes and undoes the service's.
     pub async fn open_row_writer(&self) -> Result<RowWriter> {
         RowWriter::create(self.connect_as_admin().await?, self.change_log.clone()).await
+    }
+
+    /// Opens a session that prepares the execution of a request.
+    pub async fn open_setup_session(&self) -> Result<SetupSession> {
+        SetupSession::create(self.connect_as_admin().await?).await
     }
 
     /// Returns a command that runs the client program at `path` on the host, as the superuser.

@@ -3,7 +3,7 @@
 use shadowtee_verdict::{Channel, Difference, DifferenceKind, Disposition, Location};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::findings::Finding;
+use crate::differences::Finding;
 use crate::identifier::SessionState;
 use crate::timestamp::Time;
 use crate::value::Decimal;
@@ -41,13 +41,9 @@ impl Signature {
         }
     }
 
-    /// Whether both have the same expected and the same actual value.
-    pub(crate) fn has_pair(self, other: Self) -> bool {
-        self.pair.is_some() && self.pair == other.pair
-    }
-
     fn matches(self, other: Self) -> bool {
-        self.has_pair(other) || (self.error.is_some() && self.error == other.error)
+        (self.pair.is_some() && self.pair == other.pair)
+            || (self.error.is_some() && self.error == other.error)
     }
 }
 

@@ -4,11 +4,11 @@ use shadowtee_capture::{Headers, Outcome, Request, RowChange, RowOperation};
 use shadowtee_verdict::{CallView, Evidence, MessageView, SideView};
 
 use crate::channel::format_table_name;
-use crate::findings::scrub_and_truncate;
-use crate::input::{Effects, Production, TextMasker};
+use crate::differences::scrub_and_truncate;
+use crate::input::{Effect, Observation, Production, TextMasker};
 
 /// The most bytes of a body that evidence shows.
-pub(crate) const MAX_BODY_BYTES: usize = 2048;
+const MAX_BODY_BYTES: usize = 2048;
 const MAX_LINE_BYTES: usize = 400;
 const MAX_ITEM_COUNT: usize = 16;
 
@@ -18,8 +18,8 @@ impl EvidenceBuilder<'_> {
     pub(crate) fn build(
         &self,
         production: &Production,
-        candidate: (&Outcome, &Effects),
-        control: Option<(&Outcome, &Effects)>,
+        candidate: &Observation,
+        control: Option<&Observation>,
     ) -> Evidence {
         let exchange = &production.capture.exchange;
         let request = &exchange.request;
@@ -92,15 +92,16 @@ impl EvidenceBuilder<'_> {
         }
     }
 
-    fn render_side(&self, (outcome, effects): (&Outcome, &Effects)) -> SideView {
-        let calls = effects.calls.iter().map(|call| self.render_call(&call.request));
-        let refusals = effects.refusals.iter().map(|destination| CallView {
-            start_line: self.render_line(&format!("REFUSED {destination}")),
-            body: String::new(),
-        });
-        let rows = effects.rows.iter().flatten().take(MAX_ITEM_COUNT);
+    fn render_side(&self, side: &Observation) -> SideView {
+        let calls = side.list_calls().map(|call| self.render_call(&call.request));
+        let refusals =
+            side.effects.iter().filter_map(Effect::as_refusal).map(|destination| CallView {
+                start_line: self.render_line(&format!("REFUSED {destination}")),
+                body: String::new(),
+            });
+        let rows = side.list_rows().take(MAX_ITEM_COUNT);
         SideView {
-            response: self.render_outcome(outcome),
+            response: self.render_outcome(&side.outcome),
             calls: calls.chain(refusals).take(MAX_ITEM_COUNT).collect(),
             rows: rows.map(|change| self.render_line(&format_change(change))).collect(),
         }

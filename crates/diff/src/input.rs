@@ -1,10 +1,12 @@
 //! What the caller observed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use shadowtee_capture::{Capture, Outcome, Request, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{Capture, Outcome, Request, Response, RowChange};
 use shadowtee_masking::{Direction, Masker, REDACTED_TEXT};
+use shadowtee_verdict::Measurement;
+
+use crate::channel::Calls;
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
 pub trait TextMasker: Send + Sync {
@@ -77,6 +79,23 @@ pub struct Production {
 }
 
 impl Production {
+    pub(crate) fn get_calls(&self) -> Calls<'_> {
+        Calls { recordings: &self.calls, effects: None }
+    }
+
+    pub(crate) fn get_calls_of<'a>(&'a self, effects: &'a [Effect]) -> Calls<'a> {
+        Calls { recordings: &self.calls, effects: Some(effects) }
+    }
+
+    /// Frees the headers and bodies of the request and the response.
+    pub(crate) fn release_messages(&mut self) {
+        let exchange = &mut self.capture.exchange;
+        exchange.request = Request::default();
+        if let Some(response) = exchange.outcome.received_response_mut() {
+            *response = Response { status: response.status, ..Response::default() };
+        }
+    }
+
     /// Whether `text` occurs in the request or in a recorded answer, so that a side that returns it
     /// did not generate it.
     pub(crate) fn has_input(&self, text: &str) -> bool {
@@ -91,34 +110,66 @@ impl Production {
     }
 }
 
-/// How one side answered the request. Bodies have no content coding.
+/// What one side did in one execution of a request. Bodies have no content coding.
 #[derive(Clone, Debug)]
-pub struct Reply<'a> {
+pub struct Observation {
     /// The response or failure.
     pub outcome: Outcome,
     /// The time from the request to the response or failure.
     pub latency: Duration,
-    /// The calls that the side has made so far.
-    pub calls: &'a [ObservedCall],
+    /// Everything else that the side did. The effects of one kind are in order.
+    pub effects: Vec<Effect>,
 }
 
-/// Everything that one side did for a request besides answering it.
-#[derive(Clone, Debug, Default)]
-pub struct Effects {
-    /// The calls to declared origins, in order.
-    pub calls: Vec<ObservedCall>,
-    /// The destination of each refused attempt.
-    pub refusals: Vec<String>,
-    /// The committed row changes, in order, or `None` if rows are not observed.
-    pub rows: Option<Vec<RowChange>>,
-    /// The tables in which a change, on either side, could belong to this request or to another.
-    /// Only the candidate's list is read.
-    pub ambiguous_tables: Vec<Arc<TableSchema>>,
+impl Observation {
+    /// Iterates over the outbound calls.
+    pub fn list_calls(&self) -> impl Iterator<Item = &ObservedCall> + Clone {
+        self.effects.iter().filter_map(Effect::as_call)
+    }
+
+    /// Iterates over the row changes, in commit order.
+    pub fn list_rows(&self) -> impl DoubleEndedIterator<Item = &RowChange> + Clone {
+        self.effects.iter().flat_map(Effect::as_rows)
+    }
+
+    pub(crate) fn measure(&self) -> Measurement {
+        measure_outcome(&self.outcome, self.latency)
+    }
 }
 
-impl Effects {
-    pub(crate) fn has_omitted_rows(&self) -> bool {
-        self.rows.iter().flatten().any(|change| change.operation == RowOperation::Omitted)
+pub(crate) fn measure_outcome(outcome: &Outcome, latency: Duration) -> Measurement {
+    Measurement { latency, is_error: get_status(outcome).is_none_or(|status| status >= 500) }
+}
+
+pub(crate) fn get_status(outcome: &Outcome) -> Option<u16> {
+    outcome.response().map(|response| response.status)
+}
+
+/// Something that a side did besides responding.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// A call to a declared origin.
+    Call(ObservedCall),
+    /// An attempt to reach this destination, which the sandbox refused.
+    Refusal(String),
+    /// The rows of a committed transaction.
+    Transaction(Vec<RowChange>),
+}
+
+impl Effect {
+    /// The call, if this is one.
+    pub fn as_call(&self) -> Option<&ObservedCall> {
+        if let Self::Call(call) = self { Some(call) } else { None }
+    }
+
+    /// The refused destination, if this is a refusal.
+    pub fn as_refusal(&self) -> Option<&str> {
+        if let Self::Refusal(destination) = self { Some(destination) } else { None }
+    }
+
+    /// The row changes. Only a transaction has any.
+    pub fn as_rows(&self) -> &[RowChange] {
+        if let Self::Transaction(rows) = self { rows } else { &[] }
     }
 }
 
@@ -136,45 +187,8 @@ pub struct ObservedCall {
 pub enum CallAnswer {
     /// The recording at this index of [`Production::calls`].
     Recording(usize),
-    /// A context-free recording or a stub. The call is not compared.
-    Shared,
     /// Nothing corresponded, so the side got an error.
     Unanswered,
-}
-
-/// What the caller knows to be imperfect about a replay. Only `unverified_call` changes a match.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Caveats {
-    /// An earlier request of the session was not captured or not replayed.
-    pub session_gap: bool,
-    /// Two requests of the session were closer than their hosts' clock errors.
-    pub uncertain_order: bool,
-    /// The session began before the snapshot.
-    pub stale_state: bool,
-    /// One of production's calls may be missing.
-    pub incomplete_recording: bool,
-    /// For this request or an earlier one of its session, a side waited for a part of a response
-    /// body that production did not receive. Any difference may follow from that.
-    pub missing_answer_body: bool,
-    /// A call without context could belong to another request.
-    pub ambiguous_calls: bool,
-    /// For this request or an earlier one of its session, the candidate and the control were given
-    /// different recordings for calls without context. Any difference may follow from that.
-    pub unequal_answers: bool,
-    /// Production refused a request of the session that had a JSON Web Token, and the replay had to
-    /// assume whether its signature was the reason.
-    pub assumed_signature: bool,
-    /// A side may have made a call for this request that is not among its effects.
-    pub unverified_call: bool,
-    /// A pause of the worker, an interceptor or a database may have changed what a side did.
-    pub sandbox_stall: bool,
-    /// The sides may have run a request of the session and concurrent work in different orders.
-    pub replay_race: bool,
-    /// Both sides may have run the request before a background task of the session. That explains
-    /// a difference of the control, but never one of the candidate alone.
-    pub overtaken_task: bool,
-    /// The sides may have seen different versions of a live table.
-    pub live_table_race: bool,
 }
 
 /// Returns `METHOD template`, the route of a verdict.

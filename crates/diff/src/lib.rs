@@ -1,29 +1,32 @@
 //! Decides whether the candidate did what production did: response, outbound calls and rows.
 //!
-//! This crate does no I/O and reads no clock. For each request of a session, in order, the caller:
+//! This crate does no I/O and reads no clock. Every comparison is between two executions (`pair`),
+//! and yields the deviations that masking, known identifiers and rules do not explain. The `profile`
+//! then removes those in fields where the control has been measured to vary.
 //!
-//! 1. sends what [`Comparator::rewrite_request`] returns;
-//! 2. calls [`Comparator::compare_responses`], which learns generated identifiers, so that the
-//!    session's next request can start;
-//! 3. calls [`Comparator::finish`] when the request's call window has closed.
-//!
-//! Each channel is decoded into trees. A two-way walk lists where a side differs from its
-//! reference, and a three-way judgement decides which of those differences are the candidate's.
+//! - A request that ran among others gets a [`Screening`], which can only show a match.
+//! - A request that runs alone gets a [`Reexecution`], which asks for [`Round`]s until `decision`
+//!   has a verdict.
 
 mod body;
 mod cause;
 mod channel;
 mod comparator;
-mod divergence;
+mod decision;
+mod deviation;
+mod differences;
 mod document;
 mod evidence;
-mod findings;
 mod identifier;
 mod input;
-mod judge;
+mod pair;
 mod pairing;
-mod replay_delay;
+mod profile;
+mod reexecution;
+mod round;
 mod rules;
+mod scope;
+mod screening;
 mod selector;
 mod text;
 mod timestamp;
@@ -31,13 +34,17 @@ mod value;
 mod walk;
 
 pub use body::{DecodeError, Format};
-pub use channel::get_idempotency_key;
-pub use comparator::{Comparator, PendingComparison};
+pub use channel::{RowPatch, format_table_name, get_idempotency_key};
+pub use comparator::{Comparator, RunTraits};
+pub use decision::Repetition;
 pub use document::{Document, compare_documents};
-pub use identifier::{SessionState, echo_generated_values, is_quantity_name, split_name};
+pub use identifier::{KeyMap, SessionState, echo_generated_values, is_quantity_name, split_name};
 pub use input::{
-    CallAnswer, Caveats, Effects, NoMasking, ObservedCall, Production, Reply, Sides, TextMasker,
+    CallAnswer, Effect, NoMasking, Observation, ObservedCall, Production, Sides, TextMasker,
     format_route, is_safe_method,
 };
+pub use reexecution::{Caveat, Measuring, Reexecution, RoundLimits};
+pub use round::{Round, RowAgreement, SessionIdentifiers};
 pub use rules::{matches_pattern, rule_applies};
+pub use screening::{EffectPairing, Screening};
 pub use timestamp::to_unix_seconds;

@@ -15,6 +15,10 @@ pub(crate) fn is_field_kept(
     channel: Channel,
     field: &str,
 ) -> bool {
+    // A column's policy is not known here. Its value is compared both as it is and as a token.
+    if channel == Channel::Rows {
+        return false;
+    }
     if channel == Channel::Response {
         let exchange = &production.capture.exchange;
         let Some(response) = exchange.outcome.response() else { return false };

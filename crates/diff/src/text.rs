@@ -27,11 +27,6 @@ impl<'t> Term<'t> {
     pub(crate) fn from_whole(reference: &'t str, actual: &'t str) -> Self {
         Self { range: 0..reference.len(), actual_start: 0, reference, actual, previous_word: "" }
     }
-
-    pub(crate) fn overlaps(&self, other: &Self) -> bool {
-        self.range == other.range
-            || (self.range.start < other.range.end && other.range.start < self.range.end)
-    }
 }
 
 /// Returns the length of the longest prefix that `left` and `right` share.

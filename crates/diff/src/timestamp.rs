@@ -3,6 +3,7 @@
 use shadowtee_capture::Timestamp;
 
 const SECONDS_PER_DAY: i64 = 86_400;
+const MAX_UNIX_TIME_DISTANCE: i64 = 400 * SECONDS_PER_DAY;
 const MONTHS: [&[u8; 3]; 12] = [
     b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec",
 ];
@@ -11,7 +12,12 @@ const MONTHS: [&[u8; 3]; 12] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Notation {
     Date,
-    DateTime { separator: u8, has_offset: bool },
+    DateTime {
+        separator: u8,
+        has_offset: bool,
+    },
+    /// As in `20270108T061727Z`.
+    CompactDateTime,
     HttpDate,
     TimeOfDay,
 }
@@ -35,6 +41,9 @@ impl Time {
             [b':', ..] => (Notation::TimeOfDay, cursor.take_time_of_day()?),
             [_, b',', b' '] => (Notation::HttpDate, cursor.take_http_date()?),
             [_, _, b'-'] => cursor.take_iso_date()?,
+            _ if bytes.get(8) == Some(&b'T') => {
+                (Notation::CompactDateTime, cursor.take_compact_date_time()?)
+            }
             _ => return None,
         };
         let is_complete = !cursor.0.first().is_some_and(u8::is_ascii_alphanumeric);
@@ -55,27 +64,24 @@ impl Time {
         self.notation == other.notation && distance <= tolerance_seconds
     }
 
-    /// Returns the Unix time, if the notation has a time of day and a time zone.
-    pub(crate) fn get_unix_seconds(self) -> Option<i64> {
-        matches!(self.notation, Notation::DateTime { has_offset: true, .. } | Notation::HttpDate)
-            .then_some(self.seconds)
-    }
-
     /// Returns the time from `self` to `other`, rounded to minutes.
     pub(crate) fn get_minutes_until(self, other: Self) -> i64 {
         (other.seconds - self.seconds + 30).div_euclid(60)
-    }
-
-    /// Whether the time is after the day before `timestamp`, as a session's generated times are.
-    pub(crate) fn is_recent_at(self, timestamp: Timestamp) -> bool {
-        self.notation == Notation::TimeOfDay
-            || self.seconds >= to_unix_seconds(timestamp) - SECONDS_PER_DAY
     }
 }
 
 /// Returns the whole seconds from the Unix epoch to `timestamp`.
 pub fn to_unix_seconds(timestamp: Timestamp) -> i64 {
     timestamp.duration_since(Timestamp(0)).as_secs() as i64
+}
+
+/// Returns the seconds that `text` stands for, if it is a Unix time in seconds, milliseconds,
+/// microseconds or nanoseconds within [`MAX_UNIX_TIME_DISTANCE`] of `now_seconds`.
+pub(crate) fn parse_unix_time(text: &str, now_seconds: i64) -> Option<f64> {
+    let digit_count = text.find('.').unwrap_or(text.len());
+    let exponent = [10, 13, 16, 19].contains(&digit_count).then(|| digit_count as i32 - 10)?;
+    let seconds = text.parse::<f64>().ok()? / 10_f64.powi(exponent);
+    ((seconds - now_seconds as f64).abs() <= MAX_UNIX_TIME_DISTANCE as f64).then_some(seconds)
 }
 
 struct Cursor<'a>(&'a [u8]);
@@ -152,6 +158,16 @@ impl Cursor<'_> {
         Some((notation, midnight + time_of_day - offset.unwrap_or(0)))
     }
 
+    fn take_compact_date_time(&mut self) -> Option<i64> {
+        let (year, month) = (self.take_number(4, 9999)?, self.take_number(2, 12)?);
+        let midnight = get_midnight(year, month, self.take_number(2, 31)?);
+        self.take_byte(b"T")?;
+        let (hour, minute) = (self.take_number(2, 23)?, self.take_number(2, 59)?);
+        let second = self.take_number(2, 60)?;
+        self.take_byte(b"Z")?;
+        Some(midnight + hour * 3600 + minute * 60 + second)
+    }
+
     fn take_http_date(&mut self) -> Option<i64> {
         self.0 = self.0.get("Thu, ".len()..)?;
         let day = self.take_number(2, 31)?;
@@ -185,6 +201,7 @@ mod tests {
             "2024-02-29 13:30:00.123456+01:30",
             "2024-02-29 07:00:00-05",
             "Thu, 29 Feb 2024 12:00:00",
+            "20240229T120000Z",
         ] {
             assert_eq!(Time::parse(text).map(|time| time.seconds), Some(1_709_208_000), "{text}");
         }

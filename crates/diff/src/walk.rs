@@ -6,19 +6,19 @@ use std::mem::discriminant;
 use std::ops::Deref;
 use std::rc::Rc;
 
-use shadowtee_config::RuleAction;
-use shadowtee_verdict::DifferenceKind;
-use xxhash_rust::xxh3::xxh3_64;
+use shadowtee_verdict::{Channel, DifferenceKind};
 
-use crate::findings::Findings;
 use crate::identifier::is_identifier_key;
 use crate::pairing::{pair_elements, pair_in_order};
+use crate::scope::Scope;
 use crate::value::{Member, Value, are_numbers_equal};
 
 /// The field name of a key that is data.
 pub(crate) const KEY_FIELD: &str = "{key}";
 /// Further keys are translated at each occurrence.
 const MAX_TRANSLATION_COUNT: usize = 1024;
+/// A longer unordered array is paired without translating its elements.
+const MAX_TRANSLATED_ELEMENT_COUNT: usize = 64;
 
 /// A node of a tree, or a description that stands in for one. Unlike `Cow`, it is covariant.
 #[derive(Clone, Debug)]
@@ -41,8 +41,6 @@ impl<'v> Deref for Operand<'v> {
 /// A node at which one side differs from its reference.
 #[derive(Clone, Debug)]
 pub(crate) struct Delta<'v> {
-    /// The path in the reference, which is the same for the candidate and the control.
-    pub(crate) position: Vec<u64>,
     /// The path as reports show it.
     pub(crate) field: String,
     pub(crate) kind: DifferenceKind,
@@ -62,46 +60,42 @@ impl Delta<'_> {
 pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
 
 pub(crate) struct Walker<'a, 'v> {
-    findings: &'a Findings<'a>,
+    scope: &'a Scope<'a>,
     translate_key: KeyTranslator<'a>,
+    /// The channel, if the reference is production's masked record.
+    pub(crate) masked_channel: Option<Channel>,
     /// A page repeats a few masked tag names, and masking one takes a microsecond.
     translations: HashMap<&'v str, Rc<[String]>>,
-    position: Vec<u64>,
     field: String,
     deltas: Vec<Delta<'v>>,
 }
 
 impl<'a, 'v> Walker<'a, 'v> {
-    pub(crate) fn new(findings: &'a Findings<'a>, translate_key: KeyTranslator<'a>) -> Self {
-        let (translations, position, field, deltas) = Default::default();
-        Self { findings, translate_key, translations, position, field, deltas }
+    pub(crate) fn new(scope: &'a Scope<'a>, translate_key: KeyTranslator<'a>) -> Self {
+        let (translations, field, deltas) = Default::default();
+        Self { scope, translate_key, masked_channel: None, translations, field, deltas }
     }
 
-    /// Returns the deltas, sorted by position.
-    pub(crate) fn finish(mut self) -> Vec<Delta<'v>> {
-        self.deltas.sort_by(|left, right| left.position.cmp(&right.position));
+    pub(crate) fn finish(self) -> Vec<Delta<'v>> {
         self.deltas
     }
 
-    /// Calls `visit` one level down, at `step` and with `suffixes` appended to the field.
-    pub(crate) fn descend(&mut self, step: u64, suffixes: &[&str], visit: impl FnOnce(&mut Self)) {
+    /// Calls `visit` one level down, with `suffixes` appended to the field.
+    pub(crate) fn descend(&mut self, suffixes: &[&str], visit: impl FnOnce(&mut Self)) {
         let field_length = self.field.len();
-        self.position.push(step);
         self.field.extend(suffixes.iter().copied());
         visit(self);
         self.field.truncate(field_length);
-        self.position.pop();
     }
 
-    /// Records a delta at the current position.
+    /// Records a delta at the current field.
     pub(crate) fn add(
         &mut self,
         kind: DifferenceKind,
         reference: Option<Operand<'v>>,
         actual: Option<Operand<'v>>,
     ) {
-        let (position, field) = (self.position.clone(), self.field.clone());
-        self.deltas.push(Delta { position, field, kind, reference, actual });
+        self.deltas.push(Delta { field: self.field.clone(), kind, reference, actual });
     }
 
     pub(crate) fn compare(&mut self, reference: &'v Value<'v>, actual: &'v Value<'v>) {
@@ -120,11 +114,28 @@ impl<'a, 'v> Walker<'a, 'v> {
 
     fn compare_arrays(&mut self, reference: &'v [Value<'v>], actual: &'v [Value<'v>]) {
         let field_length = self.field.len();
-        let is_unordered = self.findings.use_rule(RuleAction::Unordered, &self.field).is_some();
+        let masked_order = self
+            .masked_channel
+            .filter(|_| self.scope.profile().has_masked_order(self.scope.route, &self.field));
+        masked_order.inspect(|&channel| self.scope.add_unconfirmed_field(channel, &self.field));
+        let is_unordered = masked_order.is_some() || self.scope.is_unordered(&self.field);
         self.field.push_str("[]");
         if is_unordered || reference.len() != actual.len() {
             let pairing = if is_unordered {
-                pair_elements(reference, actual, Value::list_features, Value::estimate_distance)
+                // A literal has another spelling in a masked reference.
+                let is_translation = |left: &Value, right: &Value| {
+                    left.as_text().zip(right.as_text()).is_some_and(|(left, right)| {
+                        left.len() == right.len()
+                            && (self.translate_key)(right).iter().any(|text| text == left)
+                    })
+                };
+                let is_short = reference.len() <= MAX_TRANSLATED_ELEMENT_COUNT;
+                pair_elements(reference, actual, Value::list_features, |left, right| match is_short
+                    && is_translation(left, right)
+                {
+                    true => 0,
+                    false => left.estimate_distance(right),
+                })
             } else {
                 pair_in_order(reference, actual, Value::estimate_distance)
             };
@@ -136,7 +147,7 @@ impl<'a, 'v> Walker<'a, 'v> {
                 self.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(&actual[index])));
             }
             for (left, right) in pairing.pairs {
-                self.compare_element(left, &reference[left], &actual[right]);
+                self.compare(&reference[left], &actual[right]);
             }
         } else {
             let changed: Vec<_> =
@@ -146,31 +157,25 @@ impl<'a, 'v> Walker<'a, 'v> {
                     [reference, actual].map(|elements| Some(Operand::Borrowed(&elements[index])));
                 self.add(DifferenceKind::Reordered, left, right);
             } else {
-                changed.into_iter().for_each(|index| {
-                    self.compare_element(index, &reference[index], &actual[index])
-                });
+                for index in changed {
+                    self.compare(&reference[index], &actual[index]);
+                }
             }
         }
         self.field.truncate(field_length);
     }
 
-    fn compare_element(&mut self, index: usize, reference: &'v Value<'v>, actual: &'v Value<'v>) {
-        if reference != actual {
-            self.descend(index as u64, &[], |walker| walker.compare(reference, actual));
-        }
-    }
-
-    fn descend_to_member(&mut self, step: u64, key: &str, visit: impl FnOnce(&mut Self)) {
+    fn descend_to_member(&mut self, key: &str, visit: impl FnOnce(&mut Self)) {
         let is_root = self.field.is_empty() || self.field.ends_with(' ');
         let name = if is_identifier_key(key) { "{}" } else { key };
-        self.descend(step, &[if is_root { "" } else { "." }, name], visit);
+        self.descend(&[if is_root { "" } else { "." }, name], visit);
     }
 
-    fn compare_member(&mut self, index: usize, reference: &'v Member<'v>, actual: &'v Member<'v>) {
+    fn compare_member(&mut self, reference: &'v Member<'v>, actual: &'v Member<'v>) {
         if reference.1 != actual.1 {
             let visit = |walker: &mut Self| walker.compare(&reference.1, &actual.1);
             // The reference's key may be masked.
-            self.descend_to_member(index as u64, &actual.0, visit);
+            self.descend_to_member(&actual.0, visit);
         }
     }
 
@@ -187,8 +192,8 @@ impl<'a, 'v> Walker<'a, 'v> {
     fn compare_objects(&mut self, reference: &'v [Member<'v>], actual: &'v [Member<'v>]) {
         let pairs = reference.iter().zip(actual);
         let common_length = pairs.clone().take_while(|(left, right)| left.0 == right.0).count();
-        for (index, (left, right)) in pairs.take(common_length).enumerate() {
-            self.compare_member(index, left, right);
+        for (left, right) in pairs.take(common_length) {
+            self.compare_member(left, right);
         }
         if common_length == reference.len().max(actual.len()) {
             return;
@@ -197,7 +202,7 @@ impl<'a, 'v> Walker<'a, 'v> {
         if let ([left], [right]) = (&reference[common_length..], &actual[common_length..])
             && self.get_translations(&right.0).iter().any(|key| *key == left.0)
         {
-            return self.compare_member(common_length, left, right);
+            return self.compare_member(left, right);
         }
 
         // Members with the same key are paired in order.
@@ -214,9 +219,7 @@ impl<'a, 'v> Walker<'a, 'v> {
                 } else {
                     take_index(&member.0)
                 };
-                index
-                    .inspect(|&index| self.compare_member(index, &reference[index], member))
-                    .is_none()
+                index.inspect(|&index| self.compare_member(&reference[index], member)).is_none()
             });
         }
         let mut missing: Vec<_> = unpaired.into_values().flatten().collect();
@@ -242,18 +245,17 @@ impl<'a, 'v> Walker<'a, 'v> {
                 let [left, right] = [member, counterpart]
                     .map(|member| Some(Operand::Owned(Value::String(Cow::Borrowed(&*member.0)))));
                 let visit = |walker: &mut Self| walker.add(DifferenceKind::Changed, left, right);
-                self.descend_to_member(!(index as u64), KEY_FIELD, visit);
-                self.compare_member(index, member, counterpart);
+                self.descend_to_member(KEY_FIELD, visit);
+                self.compare_member(member, counterpart);
             } else {
-                self.descend_to_member(index as u64, &member.0, |walker| {
+                self.descend_to_member(&member.0, |walker| {
                     walker.add(DifferenceKind::Missing, Some(Operand::Borrowed(&member.1)), None);
                 });
             }
         }
         extra.extend(identified);
         for (key, value) in extra {
-            let step = xxh3_64(if is_identifier_key(key) { b"" } else { key.as_bytes() });
-            self.descend_to_member(step, key, |walker| {
+            self.descend_to_member(key, |walker| {
                 walker.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(value)));
             });
         }

@@ -3,25 +3,27 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, SystemTime};
 
 use shadowtee_capture::{
     Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run};
-use shadowtee_database::ClockReading;
-use shadowtee_diff::{Comparator, Production};
+use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
 use shadowtee_masking::{DeclaredHosts, Masker, Policy};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
-use crate::attribution::LateCommits;
-use crate::correlation::UncorrelatedRecordings;
-use crate::credentials::TokenSigner;
+use crate::credentials::{ReplayTime, TokenSigner};
 use crate::intake::RecordedRequest;
-use crate::stall::{StallDetector, TICK_INTERVAL};
+use crate::recordings::UncorrelatedRecordings;
+use crate::routes::Routes;
 use crate::{Host, ReplayError};
+
+pub(crate) fn to_system_time(timestamp: Timestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(timestamp.0)
+}
 
 pub(crate) struct RunContext {
     pub host: Arc<Host>,
@@ -30,22 +32,18 @@ pub(crate) struct RunContext {
     pub name: String,
     pub masker: Masker,
     pub comparator: Comparator,
-    pub signer: Option<TokenSigner>,
+    pub signer: TokenSigner,
     pub context_free_recordings: RefCell<ContextFreeRecordings>,
-    pub uncorrelated_recordings: RefCell<UncorrelatedRecordings>,
+    pub uncorrelated_recordings: Rc<RefCell<UncorrelatedRecordings>>,
     /// Whether production has made a call with context.
     pub has_correlated_calls: Cell<bool>,
-    /// Whether production or a side has made a call without context.
+    /// Whether production has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
-    /// Shared by the generations, and copied to a serial replay.
-    pub late_commits: Rc<RefCell<LateCommits>>,
+    pub routes: RefCell<Routes>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
-    pub summary: RefCell<RunSummary>,
-    pub stalls: RefCell<StallDetector>,
-    /// Precedes every sandbox and every request.
-    initial_clock: ClockReading,
+    pub summary: Rc<RefCell<RunSummary>>,
     decoder: RefCell<PayloadDecoder>,
     declared_hosts: DeclaredHosts,
     failure: RefCell<Option<ReplayError>>,
@@ -68,8 +66,12 @@ impl RunContext {
                 expected: run.policy.fingerprint,
             });
         }
-        let signer = Some(TokenSigner::create(&run.spec.replay.jwt, masker.policy())?);
-        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()));
+        let signer = TokenSigner::create(&run.spec.replay.jwt, masker.policy())?;
+        let traits = RunTraits {
+            has_database: run.spec.database.is_some(),
+            has_virtual_clock: run.spec.replay.virtual_clock,
+        };
+        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits);
         Ok(Rc::new(Self {
             name: name.into(),
             decoder: RefCell::new(host.log.create_decoder()?),
@@ -83,17 +85,12 @@ impl RunContext {
             },
             signer,
             context_free_recordings: RefCell::default(),
-            uncorrelated_recordings: RefCell::default(),
+            uncorrelated_recordings: Rc::default(),
             has_correlated_calls: Cell::new(false),
-            late_commits: Rc::default(),
+            routes: RefCell::default(),
             has_uncorrelated_calls: Cell::new(false),
             replay_position: Cell::new(run.start),
-            summary: RefCell::default(),
-            stalls: RefCell::new(StallDetector::new(
-                Instant::now(),
-                run.spec.replay.request_timeout,
-            )),
-            initial_clock: ClockReading::take(),
+            summary: Rc::default(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
             run,
@@ -147,21 +144,25 @@ impl RunContext {
         hash.slot() == header.slot && self.derive_session_id(hash) == request.session
     }
 
-    /// Keeps `stalls` current in the background.
-    pub fn watch_for_stalls(self: &Rc<Self>) {
-        let context = self.clone();
-        self.spawn(async move {
-            loop {
-                context.stalls.borrow_mut().record_tick(Instant::now());
-                tokio::time::sleep(TICK_INTERVAL).await;
-            }
-        });
+    /// Makes the uncorrelated recordings available that the request at `timestamp` can have made.
+    pub fn decode_uncorrelated_recordings(&self, timestamp: Timestamp) {
+        let mut recordings = self.uncorrelated_recordings.borrow_mut();
+        while let Some(record) =
+            recordings.dequeue_record(timestamp + self.run.spec.replay.call_window)
+        {
+            // A record that cannot be decoded answers nothing.
+            self.decode_record(&record)
+                .into_iter()
+                .for_each(|recording| recordings.add_recording(recording));
+        }
     }
 
-    /// Fails if the wall clock has been stepped since this context was created.
-    pub fn check_wall_clock(&self) -> Result<(), ReplayError> {
-        let step = self.initial_clock.find_step(&ClockReading::take());
-        step.map_or(Ok(()), |step| Err(ReplayError::ClockStepped(step)))
+    pub fn get_replay_time(&self, capture: &Capture) -> ReplayTime {
+        // Production checked a token when the request arrived, and it may have expired by the response.
+        let captured_at = capture.header.timestamp - capture.latency;
+        let service_time =
+            if self.run.spec.replay.virtual_clock { captured_at } else { SystemTime::now().into() };
+        ReplayTime { captured_at, service_time }
     }
 
     /// Makes text that a sandboxed process chose safe to store.

@@ -1,22 +1,30 @@
 //! Replays one session on this machine, for debugging. Nothing is committed.
 
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use shadowtee_capture::{SLOT_COUNT, SessionHash, SessionId, Slot};
+use shadowtee_capture::{CaptureId, DropReason, SLOT_COUNT, SessionHash, SessionId, Slot};
 use shadowtee_cluster::{Generation, Run};
 use shadowtee_config::{Config, WorkerConfig};
+use shadowtee_diff::{Measuring, Reexecution, SessionState};
 use shadowtee_log::TimeRange;
 use shadowtee_rpc::Transport;
+use shadowtee_verdict::{Comparison, Stage, VerdictKind};
 use tokio::task::LocalSet;
 
 use crate::context::RunContext;
-use crate::generations::filter_generations;
-use crate::history::{MAX_LATENCY, fetch_histories};
+use crate::exclusive::{Lane, SessionJob, SessionTarget, Subject, replay_sessions};
+use crate::generations::{filter_generations, select_generation};
+use crate::history::MAX_LATENCY;
 use crate::intake::RecordedRequest;
 use crate::run_log::RunLog;
-use crate::serial::{RequestResult, replay_serially};
+use crate::session::Session;
 use crate::{Host, ReplayError};
+
+/// The result of one request.
+pub type RequestResult = Result<Comparison, (CaptureId, DropReason)>;
 
 /// Names a session.
 pub enum SessionSelector {
@@ -54,7 +62,7 @@ pub async fn replay_session(
         log.client.get_cluster_time().await? - config.storage.closing_lag - log.call_window;
     let range = TimeRange { after: run.start, through: run.end.unwrap_or(closed) };
     let catalog = filter_generations(&run, &generations)?;
-    let context = RunContext::create(host, run, "session", true)?;
+    let context = RunContext::create(host, run, "debug", true)?;
     let session = match session {
         SessionSelector::Id(id) => id,
         SessionSelector::Key(key) => {
@@ -63,16 +71,15 @@ pub async fn replay_session(
     };
     let tasks = LocalSet::new();
     let replay = async {
-        let requests = fetch_requests(&context, &log, session, range).await?;
-        let is_compared = |request: &RecordedRequest| request.timestamp() > range.after;
-        replay_serially(&context, &log, &catalog, &requests, is_compared).await
+        let requests = fetch_requests(&log, session, range).await?;
+        load_shared_recordings(&context, &log, &requests).await?;
+        compare_requests(&context, &log, &catalog, requests).await
     };
     tasks.run_until(context.supervise(replay)).await
 }
 
-/// Returns the session's requests in `range`, preceded by those that only rebuild its state.
+/// Returns the session's requests in `range`.
 async fn fetch_requests(
-    context: &RunContext,
     log: &RunLog,
     session: SessionId,
     range: TimeRange,
@@ -85,8 +92,81 @@ async fn fetch_requests(
         records.into_iter().filter_map(RecordedRequest::from_record).collect();
     let Some(first) = requests.first().cloned() else { return Ok(requests) };
     log.fetch_calls(&mut requests, first.timestamp() - MAX_LATENCY).await?;
-    let limits = (&context.run.spec.replay).into();
-    let mut histories = fetch_histories(log, limits, &[&first], range.after).await?;
-    requests.splice(..0, histories.remove(&session).unwrap_or_default().requests);
     Ok(requests)
+}
+
+async fn load_shared_recordings(
+    context: &RunContext,
+    log: &RunLog,
+    requests: &[RecordedRequest],
+) -> Result<(), ReplayError> {
+    let Some(first) = requests.first() else { return Ok(()) };
+    let slot = first.record.header.slot;
+    context.has_correlated_calls.set(requests.iter().any(|request| !request.calls.is_empty()));
+    let mut read_through = first.timestamp() - log.call_window;
+    context.remove_shared_recordings(read_through);
+    let mut records = log.fetch_context_free_calls(slot, read_through).await?;
+    for request in requests {
+        let after = read_through.max(request.timestamp() - log.call_window);
+        read_through = request.timestamp() + log.call_window;
+        records.extend(
+            log.fetch_shared_calls(slot, TimeRange { after, through: read_through }).await?,
+        );
+    }
+    records.iter().for_each(|record| context.add_shared_recording(record));
+    Ok(())
+}
+
+/// Executes `requests` in a session replay and in a lane. The lane's result counts if it is conclusive,
+/// unless the replay reproduces production and shows a mismatch.
+async fn compare_requests(
+    context: &Rc<RunContext>,
+    log: &RunLog,
+    catalog: &[Generation],
+    requests: Vec<RecordedRequest>,
+) -> Result<Vec<RequestResult>, ReplayError> {
+    let Some(start) = requests.first().map(RecordedRequest::timestamp) else {
+        return Ok(Vec::new());
+    };
+    let generation = select_generation(catalog.iter(), start);
+    let to_target = |request: &RecordedRequest| SessionTarget {
+        request: request.clone(),
+        discontinuity: None,
+        first_wait: Duration::ZERO,
+        measuring: Measuring::IfDue,
+    };
+    let snapshot_timestamp = generation.map(|generation| generation.timestamp).unwrap_or_default();
+    let job = SessionJob { snapshot_timestamp, targets: requests.iter().map(to_target).collect() };
+    let mut lane = match generation {
+        Some(generation) => {
+            Some(Lane::start(context, generation, start).await?).filter(Lane::has_change_log)
+        }
+        None => None,
+    };
+    let results = replay_sessions(context, log, generation, &[job], &|_| false).await?;
+    let (comparator, session, mut causes) =
+        (&context.comparator, Session::default(), SessionState::default());
+    let mut comparisons = Vec::new();
+    for (request, result) in requests.iter().zip(results.into_iter().flatten()) {
+        let mut result = result.ok().map(|result| (result, Stage::Session));
+        if let Some((lane, subject)) =
+            lane.as_mut().zip(Subject::load(context, log, request).await?)
+            && let patches = session.patches.borrow().clone()
+            && let Some(found) = lane.execute(&subject, &patches).await?
+        {
+            session.add_patches(found.patches.unwrap_or_default());
+            let is_decisive = |(result, _): &(Reexecution, Stage)| {
+                result.is_reproduced() && result.get_verdict(comparator) == VerdictKind::Mismatch
+            };
+            let is_conclusive =
+                !matches!(found.reexecution.get_verdict(comparator), VerdictKind::Inconclusive(_));
+            if result.as_ref().is_none_or(|result| is_conclusive && !is_decisive(result)) {
+                result = Some((found.reexecution, Stage::PointInTime));
+            }
+        }
+        let comparison = result
+            .map(|(result, stage)| Comparison { stage, ..result.finish(comparator, &mut causes) });
+        comparisons.push(comparison.ok_or((request.record.header.id, DropReason::Unreplayable)));
+    }
+    Ok(comparisons)
 }

@@ -1,7 +1,6 @@
 //! The crate's error type.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use shadowtee_capture::{Epoch, Fingerprint, FormatError, GenerationId, RunId, Timestamp};
 use shadowtee_config::ConfigError;
@@ -118,10 +117,6 @@ pub enum ReplayError {
         /// The database's message.
         cause: String,
     },
-    /// The wall clock was stepped by this much, so commit times, expiries and timestamps from before
-    /// and after the step cannot be compared.
-    #[error("the wall clock was stepped by {0:?}; let this host's time service slew it instead")]
-    ClockStepped(Duration),
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -133,10 +128,21 @@ impl ReplayError {
         matches!(self, Self::Environment { .. } | Self::Restart { .. } | Self::Panicked)
     }
 
+    /// Whether the error concerns only one pair of sandboxes.
+    pub(crate) fn is_sandbox_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::Environment { .. }
+                | Self::Restart { .. }
+                | Self::Startup { .. }
+                | Self::Storage { .. }
+                | Self::GenerationLost { .. }
+        )
+    }
+
     /// Whether to start the partition again at once, on new overlays.
     pub(crate) fn is_recoverable(&self) -> bool {
-        self.is_environment_failure()
-            || matches!(self, Self::CursorMoved(_) | Self::Storage { .. } | Self::ClockStepped(_))
+        self.is_environment_failure() || matches!(self, Self::CursorMoved(_) | Self::Storage { .. })
     }
 }
 

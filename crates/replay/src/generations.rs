@@ -9,11 +9,12 @@ use shadowtee_cluster::{Generation, Run};
 use tokio::sync::SetOnce;
 
 use crate::ReplayError;
+use crate::concurrent::Environment;
 use crate::context::RunContext;
-use crate::environment::Environment;
 use crate::session::{GenerationLease, Session};
 
 struct Entry {
+    generation: Option<Generation>,
     timestamp: Timestamp,
     lease: GenerationLease,
     environment: Rc<SetOnce<Rc<Environment>>>,
@@ -81,6 +82,11 @@ impl Generations {
         environment.wait().await.clone()
     }
 
+    /// Returns the generation of `session`, or `None` for a service without a database.
+    pub fn get_generation(&self, session: &Session) -> Option<Generation> {
+        self.entries.borrow()[&*session.generation].generation.clone()
+    }
+
     /// Returns the environments that have started, oldest first.
     pub fn get_ready_environments(&self) -> Vec<Rc<Environment>> {
         self.entries
@@ -122,6 +128,7 @@ impl Generations {
 
     fn start_environment(&self, generation: Option<Generation>) -> Entry {
         let entry = Entry {
+            generation: generation.clone(),
             timestamp: generation.as_ref().map_or(Timestamp(0), |generation| generation.timestamp),
             lease: Rc::new(generation.as_ref().map(|generation| generation.id)),
             environment: Rc::default(),

@@ -14,7 +14,7 @@ use shadowtee_rpc::Transport;
 use shadowtee_sandbox::SandboxSpec;
 
 use crate::ReplayError;
-use crate::environment::ImageCache;
+use crate::instance::ImageCache;
 
 const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";

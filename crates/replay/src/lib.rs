@@ -7,40 +7,43 @@
 //! 2. The `session_table` puts it into a session. After a failover, `history` finds the session's
 //!    earlier requests, which are executed again.
 //! 3. The `scheduler` starts it when its session's previous request has been answered.
-//! 4. The `environment` of the session's generation sends it to both sides and answers their calls.
-//!    `correlation` finds the request and the recording of a call without context.
-//! 5. When its call window has closed, `attribution` supplies its rows and it gets a verdict.
+//! 4. The `concurrent` replay of the session's generation sends it to both sides, among others. If
+//!    they did what production did, it is a match.
+//! 5. Otherwise the `exclusive` stage executes it alone, until its rounds decide the verdict.
 //! 6. The verdict is committed with the cursor, under the partition's epoch.
 //!
-//! `intake`, `session_table`, `scheduler`, `correlation` and `attribution` do no I/O and read no clock.
+//! `intake`, `session_table`, `scheduler`, the pool of unowned effects and the search for a state do
+//! no I/O and read no clock.
 
 mod allocator;
-mod attribution;
+mod background;
+mod concurrent;
 mod content_coding;
 mod context;
-mod correlation;
 mod credentials;
 mod debug;
-mod environment;
 mod error;
+mod exclusive;
 mod gaps;
 mod generations;
 mod history;
 mod host;
 mod http_client;
+mod instance;
 mod intake;
 mod partition;
+mod recordings;
+mod request;
+mod routes;
 mod run_log;
 mod scheduler;
-mod serial;
 mod session;
 mod session_table;
-mod stall;
+mod values;
 mod worker;
 
 pub use crate::credentials::KeyGenerationError;
-pub use crate::debug::{SessionReplay, SessionSelector, replay_session};
+pub use crate::debug::{RequestResult, SessionReplay, SessionSelector, replay_session};
 pub use crate::error::ReplayError;
 use crate::host::Host;
-pub use crate::serial::RequestResult;
 pub use crate::worker::run_worker;

@@ -92,10 +92,15 @@ impl RunSummary {
         let route = limit_key(&self.routes, &verdict.route, MAX_ROUTE_COUNT);
         self.get_route_entry(route).add(comparison);
         self.groups.add(route, comparison);
-        for rule in &comparison.used_rules {
+        self.add_rule_usage(&comparison.used_rules);
+        self.add_schema_changes(&comparison.schema_changes);
+    }
+
+    /// Counts one use of each rule in `rule_names`.
+    pub fn add_rule_usage(&mut self, rule_names: &[std::sync::Arc<str>]) {
+        for rule in rule_names {
             *get_entry(&mut self.rule_usage, rule, MAX_KEY_COUNT) += 1;
         }
-        self.add_schema_changes(&comparison.schema_changes);
     }
 
     /// Counts one refusal. `route` is that of the request to which it belongs, if that is known.

@@ -1,19 +1,16 @@
 //! The rows that a service commits to its shadow database.
 
-mod clock;
 mod tables;
 
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
 
 use bytes::Bytes;
 use shadowtee_capture::{RowChange, RowOperation};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
-pub use self::clock::ClockReading;
 use self::tables::Tables;
 pub(crate) use self::tables::read_table_schema;
 use crate::Server;
@@ -33,9 +30,6 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 pub struct Transaction {
     /// PostgreSQL's transaction ID.
     pub id: u32,
-    /// When it committed: after the service sent `COMMIT`, and before it got the answer. It is
-    /// wrong if the wall clock was stepped since the stream opened: see [`ClockReading::find_step`].
-    pub committed_at: Instant,
     /// Its changes, in order. [`RowOperation::Omitted`] stands for a large object, and for each
     /// table's changes past 16 MiB.
     pub changes: Vec<RowChange>,
@@ -48,9 +42,9 @@ pub struct Transaction {
 pub struct ChangeBatch {
     /// In commit order.
     pub transactions: Vec<Transaction>,
-    /// The server was alive after this instant, and every commit that it had acknowledged by then
-    /// is in this batch or an earlier one. Absent if the batch ended at its size limit.
-    pub caught_up_at: Option<Instant>,
+    /// Whether every commit that the server had acknowledged before the call is in this batch or an
+    /// earlier one. False if the batch ended at its size limit.
+    pub is_caught_up: bool,
 }
 
 /// Logical decoding of one shadow database. The server keeps the WAL that has not been read, so
@@ -60,7 +54,6 @@ pub struct ChangeStream {
     client: Client,
     log: ServerLog,
     tables: Tables,
-    clock: ClockReading,
     /// The plugin's output is in the database's encoding, whatever the client's is.
     needs_conversion: bool,
     /// Received but not applied, because a read was cancelled.
@@ -107,12 +100,6 @@ impl ChangeStream {
         let (connector, slot_name) =
             (server.connector(), format!("shadowtee_{}", allocate_number()));
         let client = connector.connect(database).await?;
-        let query_time = || async {
-            let row = client.query_typed_one("SELECT pg_catalog.clock_timestamp()", &[]).await;
-            row?.try_get(0)
-        };
-        let clock = ClockReading::take_from_server(query_time).await;
-        let clock = clock.describe_sql("read the shadow database's clock")?;
         let query = "SELECT getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
         let row = client.query_one(query, &[]).await;
         let needs_conversion = row.describe_sql("read the shadow database's encoding")?.get(0);
@@ -126,7 +113,6 @@ impl ChangeStream {
             client,
             log: server.log().clone(),
             tables: Tables::default(),
-            clock,
             needs_conversion,
             pending_message: None,
             open_transaction: OpenTransaction::default(),
@@ -140,7 +126,6 @@ impl ChangeStream {
     /// It fails once the server has ended, or once a full disk or another failure of the host has
     /// made a statement fail, since a write may then be missing. Cancel safe.
     pub async fn read_committed(&mut self) -> Result<ChangeBatch> {
-        let started_at = Instant::now();
         let number = allocate_number();
         let barrier = number.to_string();
         // A transactional message is decoded in commit order, and its commit flushes the WAL even
@@ -164,7 +149,7 @@ impl ChangeStream {
         self.connection.queue_status(self.committed_position, Some(self.committed_position), false);
         self.batch_bytes = 0;
         let transactions = std::mem::take(&mut self.transactions);
-        Ok(ChangeBatch { transactions, caught_up_at: is_caught_up.then_some(started_at) })
+        Ok(ChangeBatch { transactions, is_caught_up })
     }
 
     async fn peek_message(&mut self) -> Result<(Lsn, Bytes)> {
@@ -226,19 +211,13 @@ impl ChangeStream {
                 transaction.changes.extend(changes);
                 transaction.byte_count += byte_count;
             }
-            Message::Commit { id, time } => {
+            Message::Commit { id, .. } => {
                 let OpenTransaction { changes, schema_changes, byte_count, .. } =
                     std::mem::take(transaction);
                 self.committed_position = position;
                 self.batch_bytes += byte_count;
                 if !changes.is_empty() || !schema_changes.is_empty() {
-                    let committed_at = self.clock.convert_time(time);
-                    self.transactions.push(Transaction {
-                        id,
-                        committed_at,
-                        changes,
-                        schema_changes,
-                    });
+                    self.transactions.push(Transaction { id, changes, schema_changes });
                 }
             }
         }

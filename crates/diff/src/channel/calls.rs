@@ -4,35 +4,68 @@
 //! Retries are folded into the call that they repeat. The order of calls is not compared.
 
 use std::borrow::Cow;
+use std::collections::{BTreeSet, HashMap};
 
 use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request};
-use shadowtee_verdict::{Channel, DifferenceKind, Side};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_headers};
-use super::walk_side;
 use crate::body::{Format, decode, decode_message_body, elide_json_bodies, parse_form};
-use crate::findings::Findings;
-use crate::identifier::{FieldName, SessionState};
-use crate::input::{CallAnswer, ObservedCall, Production, is_safe_method};
-use crate::judge::{Control, Judge, get_name};
+use crate::identifier::FieldName;
+use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
+use crate::pair::Pair;
 use crate::pairing::pair_elements;
-use crate::rules::Rules;
+use crate::scope::{Scope, Settings};
 use crate::text::{Term, align_terms};
 use crate::value::Value;
-use crate::walk::{Delta, Operand, Walker};
+use crate::walk::{Operand, Walker};
 
 const IDEMPOTENCY_HEADERS: &[&str] =
     &["idempotency-key", "x-idempotency-key", "paypal-request-id", "i-twilio-idempotency-token"];
 
-/// The calls and the refused destinations of one side.
-pub(crate) type SideCalls<'a> = (&'a [ObservedCall], &'a [String]);
+/// The calls and the refused destinations of one execution.
+#[derive(Clone, Copy)]
+pub(crate) struct Calls<'a> {
+    /// Production's calls.
+    pub(crate) recordings: &'a [Capture],
+    /// A side's effects, or `None` for production itself.
+    pub(crate) effects: Option<&'a [Effect]>,
+}
+
+impl<'a> Calls<'a> {
+    /// Iterates over each attempt, with the index of the recording that answered it.
+    fn list_attempts(self) -> impl Iterator<Item = (&'a Request, Option<usize>)> + Clone {
+        let recordings = if self.effects.is_none() { self.recordings } else { &[] };
+        let recorded = recordings.iter().enumerate();
+        let observed = self.effects.into_iter().flatten().filter_map(Effect::as_call);
+        recorded.map(|(index, call)| (&call.exchange.request, Some(index))).chain(observed.map(
+            |ObservedCall { request, answer }| match *answer {
+                CallAnswer::Recording(index) => (request, Some(index)),
+                CallAnswer::Unanswered => (request, None),
+            },
+        ))
+    }
+
+    fn list_refusals(self) -> BTreeSet<&'a str> {
+        self.effects.into_iter().flatten().filter_map(Effect::as_refusal).collect()
+    }
+
+    fn fold(self) -> Vec<Call<'a>> {
+        fold_retries(self.list_attempts().map(|(request, index)| {
+            match index.and_then(|index| self.recordings.get(index)) {
+                Some(Capture { route, exchange, .. }) => {
+                    (format_label(&exchange.request, route), request, Some(exchange))
+                }
+                None => (find_label(request, self.recordings), request, None),
+            }
+        }))
+    }
+}
 
 /// A call together with its retries.
 struct Call<'a> {
     /// `METHOD host/template`.
-    label: Cow<'a, str>,
-    request: &'a Request,
+    label: String,
     tree: Value<'a>,
     /// Whether every attempt failed in a way that invites a retry.
     has_failed: bool,
@@ -84,9 +117,10 @@ fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> 
 /// that failed. The exception is an attempt that production did not make and that may execute an
 /// uncertain call a second time.
 fn fold_retries<'a>(
-    attempts: impl Iterator<Item = (Cow<'a, str>, &'a Request, Option<&'a Exchange>)>,
+    attempts: impl Iterator<Item = (String, &'a Request, Option<&'a Exchange>)>,
 ) -> Vec<Call<'a>> {
     let mut calls = Vec::<Call>::new();
+    let mut last_indexes = HashMap::new();
     for (label, request, recording) in attempts {
         let key = get_idempotency_key(request);
         let has_failed = recording.is_none_or(is_retryable);
@@ -94,12 +128,10 @@ fn fold_retries<'a>(
         let may_repeat = recording.is_some()
             || is_safe_method(&request.method)
             || matches!(&*request.method, "PUT" | "DELETE");
-        let original = calls.iter_mut().rev().find(|call| {
-            (key.is_some() || (call.has_failed && (may_repeat || !call.is_uncertain)))
-                && (&call.request.target, &call.request.body) == (&request.target, &request.body)
-                && (&call.request.method, &call.request.authority)
-                    == (&request.method, &request.authority)
-                && get_idempotency_key(call.request) == key
+        let identity = (&request.method, &request.authority, &request.target, &request.body, key);
+        let original = last_indexes.get(&identity).map(|&index: &usize| &mut calls[index]);
+        let original = original.filter(|call| {
+            key.is_some() || (call.has_failed && (may_repeat || !call.is_uncertain))
         });
         match original {
             Some(call) => {
@@ -108,7 +140,8 @@ fn fold_retries<'a>(
             }
             None => {
                 let tree = build_tree(request);
-                calls.push(Call { label, request, tree, has_failed, is_uncertain });
+                last_indexes.insert(identity, calls.len());
+                calls.push(Call { label, tree, has_failed, is_uncertain });
             }
         }
     }
@@ -121,7 +154,7 @@ pub(crate) fn format_label(request: &Request, template: &str) -> String {
 
 /// Returns the label of the recording with the same route as `request`, or else a label without the
 /// path segments that may be identifiers.
-fn find_label<'a>(request: &Request, recordings: &[Capture], labels: &'a [String]) -> Cow<'a, str> {
+fn find_label(request: &Request, recordings: &[Capture]) -> String {
     let segments = || request.path().split('/');
     let has_same_route = |recording: &Capture| {
         let (recorded, template) = (&recording.exchange.request, recording.route.split('/'));
@@ -133,88 +166,53 @@ fn find_label<'a>(request: &Request, recordings: &[Capture], labels: &'a [String
     };
     recordings
         .iter()
-        .position(has_same_route)
-        .map(|index| Cow::from(&labels[index]))
+        .find(|recording| has_same_route(recording))
+        .map(|recording| format_label(&recording.exchange.request, &recording.route))
         .unwrap_or_else(|| {
             let is_data = |segment: &str| {
                 segment.len() > 3 && segment.contains(|character: char| character.is_ascii_digit())
             };
             let template: Vec<_> =
                 segments().map(|segment| if is_data(segment) { "{}" } else { segment }).collect();
-            format_label(request, &template.join("/")).into()
+            format_label(request, &template.join("/"))
         })
 }
 
-/// Whether a side made exactly the recorded calls, in order and modulo its known identifiers.
-fn are_calls_equal(
-    session: &SessionState,
-    side: Side,
-    recordings: &[Capture],
-    (calls, refusals): SideCalls,
-) -> bool {
-    let is_equal = |expected, actual| session.is_equal_modulo_identifiers(side, expected, actual);
-    refusals.is_empty()
-        && calls.len() == recordings.len()
-        && calls.iter().enumerate().all(|(index, ObservedCall { request, answer })| {
-            let expected = &recordings[index].exchange.request;
-            // Only `fold_retries` can tell whether a repeated call is a retry.
-            let is_repeat = |earlier: &Capture| earlier.exchange.request.target == expected.target;
-            *answer == CallAnswer::Recording(index)
-                && is_equal(expected.target.as_bytes(), request.target.as_bytes())
-                && is_equal(&expected.body, &request.body)
-                && are_headers_equal(session, side, &expected.headers, &request.headers)
-                && !recordings[..index].iter().any(is_repeat)
-        })
-}
-
-/// Compares the calls of each side with production's. Returns whether the control has a difference
-/// from production that the candidate lacks.
-pub(crate) fn compare_calls(
-    findings: &Findings,
-    session: &mut SessionState,
-    production: &Production,
-    candidate: SideCalls,
-    control: Option<SideCalls>,
-) -> bool {
-    let recordings = &production.calls;
-    if are_calls_equal(session, Side::Candidate, recordings, candidate)
-        && control
-            .is_none_or(|control| are_calls_equal(session, Side::Control, recordings, control))
-    {
-        return false;
-    }
-    let labels: Vec<_> =
-        recordings.iter().map(|call| format_label(&call.exchange.request, &call.route)).collect();
-    let expected = fold_retries(
-        recordings
-            .iter()
-            .zip(&labels)
-            .map(|(call, label)| (label.into(), &call.exchange.request, Some(&call.exchange))),
-    );
-    let [candidate_calls, control_calls] = [Some(candidate), control].map(|side| {
-        let (calls, refusals) = side?;
-        let attempts = calls.iter().filter_map(|ObservedCall { request, answer }| match *answer {
-            CallAnswer::Shared => None,
-            CallAnswer::Recording(index) if index < recordings.len() => {
-                Some((Cow::from(&labels[index]), request, Some(&recordings[index].exchange)))
+impl Pair<'_> {
+    /// Compares the calls and the refused destinations of two executions.
+    pub(crate) fn compare_calls(&mut self, reference: Calls, actual: Calls) {
+        if self.are_calls_equal(reference, actual) {
+            return;
+        }
+        let [expected_calls, actual_calls] = [reference, actual].map(Calls::fold);
+        let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
+        self.walk(Channel::Calls, |walker| {
+            walk_calls(walker, &expected_calls, &actual_calls);
+            for &destination in actual_refusals.difference(&expected_refusals) {
+                let add = |walker: &mut Walker| {
+                    walker.add(DifferenceKind::Refused, None, describe("refused"));
+                };
+                walker.descend(&[destination], add);
             }
-            _ => Some((find_label(request, recordings, &labels), request, None)),
         });
-        Some((fold_retries(attempts), refusals))
-    });
-    let [candidate_deltas, control_deltas] =
-        [(Side::Candidate, &candidate_calls), (Side::Control, &control_calls)].map(
-            |(side, calls)| {
-                let (calls, refusals) = calls.as_ref()?;
-                Some(walk_side(findings, session, side, |walker| {
-                    walk_calls(walker, &expected, calls);
-                    walk_refusals(walker, refusals);
-                }))
-            },
-        );
-    let control = control_deltas.as_deref().map_or(Control::Absent, Control::Deltas);
-    let judge = Judge { findings, production: Some(production), channel: Channel::Calls, control };
-    judge.judge(session, candidate_deltas.as_deref().unwrap_or_default())
+    }
+
+    /// Whether both made the same attempts, in order and modulo their known identifiers.
+    fn are_calls_equal(&self, reference: Calls, actual: Calls) -> bool {
+        let (expected, attempts) = (reference.list_attempts(), actual.list_attempts());
+        actual.list_refusals().is_empty()
+            && expected.clone().count() == attempts.clone().count()
+            && expected.zip(attempts).all(|((left, left_index), (right, right_index))| {
+                left_index.is_some()
+                    && left_index == right_index
+                    && self.is_equal_modulo_identifiers(
+                        left.target.as_bytes(),
+                        right.target.as_bytes(),
+                    )
+                    && self.is_equal_modulo_identifiers(&left.body, &right.body)
+                    && are_headers_equal(self, &left.headers, &right.headers)
+            })
+    }
 }
 
 fn describe<'v>(text: impl Into<Cow<'v, str>>) -> Option<Operand<'v>> {
@@ -238,7 +236,7 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
             |call| call.tree.list_features(),
             |left, right| left.tree.estimate_distance(&right.tree),
         );
-        walker.descend(xxh3_64(label.as_bytes()), &[label], |walker| {
+        walker.descend(&[label], |walker| {
             let count_successes =
                 |calls: &[&Call]| calls.iter().filter(|call| !call.has_failed).count();
             if left.len() != right.len() {
@@ -255,20 +253,8 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
             }
             for &(left_index, right_index) in &pairing.pairs {
                 let trees = (&left[left_index].tree, &right[right_index].tree);
-                walker
-                    .descend(left_index as u64, &[" "], |walker| walker.compare(trees.0, trees.1));
+                walker.descend(&[" "], |walker| walker.compare(trees.0, trees.1));
             }
-        });
-    }
-}
-
-fn walk_refusals<'v>(walker: &mut Walker<'_, 'v>, refusals: &[String]) {
-    let mut destinations: Vec<_> = refusals.iter().collect();
-    destinations.sort_unstable();
-    destinations.dedup();
-    for destination in destinations {
-        walker.descend(xxh3_64_with_seed(destination.as_bytes(), 1), &[destination], |walker| {
-            walker.add(DifferenceKind::Refused, None, describe("refused"));
         });
     }
 }
@@ -279,22 +265,21 @@ pub(crate) fn list_changed_terms(
     shadow: &Request,
     mut visit: impl FnMut(FieldName, &Term),
 ) {
-    let rules = Rules::new(&[]);
-    let findings = Findings::without_masking(&rules, "", 0);
+    let settings = Settings::without_masking(&Default::default());
+    let scope = Scope::new(&settings, "", Default::default());
     let bodies = elide_json_bodies([recorded, shadow].map(|call| (&call.headers, &*call.body)));
     let build_elided_trees = || {
         let [left, right] = [0, 1].map(|index| decode(Format::Json, &bodies.as_ref()?[index]).ok());
         Some((build_tree_with_body(recorded, left?), build_tree_with_body(shadow, right?)))
     };
     let trees = build_elided_trees().unwrap_or_else(|| (build_tree(recorded), build_tree(shadow)));
-    let deltas: Vec<Delta> =
-        walk_side(&findings, &SessionState::default(), Side::Candidate, |walker| {
-            walker.compare(&trees.0, &trees.1);
-        });
-    for delta in &deltas {
+    let mut walker = Walker::new(&scope, &|_| Vec::new());
+    walker.compare(&trees.0, &trees.1);
+    for delta in &walker.finish() {
         let Some((reference, actual)) = delta.as_texts() else { continue };
         for term in align_terms(reference, actual, &mut |_| false).unwrap_or_default() {
-            visit(get_name(delta, &term, term.range.len() == reference.len()), &term);
+            let is_whole = term.range.len() == reference.len();
+            visit(FieldName::from_term(&delta.field, term.previous_word, is_whole), &term);
         }
     }
 }

@@ -3,9 +3,8 @@
 use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
-use shadowtee_verdict::Side;
 
-use crate::identifier::SessionState;
+use crate::pair::Pair;
 use crate::value::{Member, Value};
 
 /// Whether a header describes the transport, the client library or one execution, and so is not
@@ -65,13 +64,8 @@ fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])
     headers.iter().filter(|(name, _)| !is_incidental(name))
 }
 
-/// Whether the compared fields are in the same order, and equal modulo the identifiers of `side`.
-pub(super) fn are_headers_equal(
-    session: &SessionState,
-    side: Side,
-    reference: &Headers,
-    actual: &Headers,
-) -> bool {
+/// Whether the compared fields are in the same order, and equal modulo the identifiers of `pair`.
+pub(super) fn are_headers_equal(pair: &Pair, reference: &Headers, actual: &Headers) -> bool {
     let mut actual_fields = list_compared_fields(actual);
     let is_equal = |(name, value)| {
         actual_fields.next().is_some_and(|field: (&str, &[u8])| {
@@ -79,7 +73,7 @@ pub(super) fn are_headers_equal(
             field == (name, value)
                 || (field.0 == name
                     && name != "set-cookie"
-                    && session.is_equal_modulo_identifiers(side, value, field.1))
+                    && pair.is_equal_modulo_identifiers(value, field.1))
         })
     };
     list_compared_fields(reference).all(is_equal) && actual_fields.next().is_none()

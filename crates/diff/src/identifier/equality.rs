@@ -1,45 +1,31 @@
-//! Compares two texts byte by byte, modulo the identifiers that a session knows.
+//! Compares two texts byte by byte, modulo known identifiers.
 //!
-//! Most responses differ from production's only in such identifiers, and then need no decoding. See
-//! `journal/comparison-speed.md`.
+//! Most responses differ from production's only in such identifiers, and then need no decoding.
 
-use shadowtee_verdict::Side;
-
-use super::SessionState;
 use super::rewrite::is_term_byte;
 use crate::text::get_common_length;
 
-impl SessionState {
-    /// Whether `actual` is `reference`, with any of production's identifiers replaced by `side`'s.
-    pub(crate) fn is_equal_modulo_identifiers<'a>(
-        &self,
-        side: Side,
-        mut reference: &'a [u8],
-        mut actual: &'a [u8],
-    ) -> bool {
-        if self.mapping_count() == 0 {
-            return reference == actual;
+/// Whether `actual` is `reference`, except for terms that `is_mapped` accepts.
+pub(crate) fn is_equal_modulo_terms<'a>(
+    mut reference: &'a [u8],
+    mut actual: &'a [u8],
+    is_mapped: impl Fn(&str, &str) -> bool,
+) -> bool {
+    loop {
+        let common_length = get_common_length(reference, actual);
+        if common_length == reference.len().max(actual.len()) {
+            return true;
         }
-        loop {
-            let common_length = get_common_length(reference, actual);
-            if common_length == reference.len().max(actual.len()) {
-                return true;
-            }
-            let shared_bytes = reference[..common_length].iter().rev();
-            let start = common_length - shared_bytes.take_while(is_value_byte).count();
-            let [production, shadow] = [&mut reference, &mut actual].map(|text| {
-                let length = text[start..].iter().take_while(is_value_byte).count();
-                let (term, rest) = text[start..].split_at(length);
-                *text = rest;
-                term
-            });
-            let is_mapped = std::str::from_utf8(shadow).is_ok_and(|shadow| {
-                let mut mappings = self.find_by_side(side, shadow);
-                mappings.any(|mapping| mapping.production().as_bytes() == production)
-            });
-            if !is_mapped || production.is_empty() {
-                return false;
-            }
+        let shared_bytes = reference[..common_length].iter().rev();
+        let start = common_length - shared_bytes.take_while(is_value_byte).count();
+        let terms = [&mut reference, &mut actual].map(|text| {
+            let length = text[start..].iter().take_while(is_value_byte).count();
+            let (term, rest) = text[start..].split_at(length);
+            *text = rest;
+            std::str::from_utf8(term).ok().filter(|term| !term.is_empty())
+        });
+        if !matches!(terms, [Some(left), Some(right)] if is_mapped(left, right)) {
+            return false;
         }
     }
 }

@@ -1,15 +1,18 @@
-//! Generated identifiers: how they are recognized, remembered and rewritten.
+//! Generated identifiers: how they are learned, remembered and rewritten.
 
 mod equality;
+mod keys;
+mod learn;
 mod name;
-mod reuse;
 mod rewrite;
 mod session;
 mod shape;
 
+pub(crate) use self::equality::is_equal_modulo_terms;
+pub use self::keys::KeyMap;
+pub(crate) use self::learn::{learn_identifiers, names_new_resource};
 pub(crate) use self::name::{FieldName, Namespace};
 pub use self::name::{is_quantity_name, split_name};
-pub(crate) use self::reuse::RecentValues;
 pub use self::rewrite::echo_generated_values;
 pub(crate) use self::rewrite::{AliasStatistics, Rewriter, mark_coincidences};
 pub(crate) use self::session::NewMapping;

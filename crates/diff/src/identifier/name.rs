@@ -99,6 +99,14 @@ impl<'a> FieldName<'a> {
         Self { name, parent: keys.next().unwrap_or_default() }
     }
 
+    /// Returns the field's name for a whole value, and the previous word for a term inside one.
+    pub(crate) fn from_term(field: &'a str, previous_word: &'a str, is_whole: bool) -> Self {
+        match is_whole || previous_word.is_empty() {
+            true => Self::from_field(field),
+            false => Self::from_word(previous_word),
+        }
+    }
+
     fn ends_with(self, words: &[&str]) -> bool {
         is_among(split_last_word(self.name).1, words)
     }

@@ -5,7 +5,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
 use crate::cause::Cause;
-use crate::divergence::DivergedWrites;
 
 const MAX_MAPPING_COUNT: usize = 1024;
 /// Limits the text of all mappings of a session.
@@ -32,9 +31,6 @@ pub(crate) struct SessionData {
     /// Production's values of the serials that were learned lately.
     new_serials: Vec<u64>,
     pub(crate) causes: Vec<Cause>,
-    /// Whether the control failed a request that the candidate did not, so that its rows differ.
-    pub(crate) has_control_diverged: bool,
-    pub(crate) diverged_writes: DivergedWrites,
 }
 
 /// One identifier as each side generated it. A side without a value has an empty string.
@@ -179,20 +175,16 @@ impl SessionState {
             .any(|mapping| mapping.get_shadow_value(Side::Candidate) == candidate)
     }
 
-    /// Whether `mapping` would break the one-to-one relation of the control's and the candidate's
-    /// values within its namespace.
-    pub(crate) fn conflicts_with(&self, mapping: &NewMapping) -> bool {
-        let conflicts = |side, value, other_side, other_value| {
+    /// Whether the control's value or the candidate's is known with another counterpart.
+    pub(crate) fn has_other_counterpart(&self, control: &str, candidate: &str) -> bool {
+        let has_other = |side, value, other_side, other_value| {
             self.find_by_side(side, value).any(|known| {
                 let known_value = known.get_shadow_value(other_side);
-                known.namespace == mapping.namespace
-                    && !known.is_namespace_inferred
-                    && !known_value.is_empty()
-                    && known_value != other_value
+                !known_value.is_empty() && known_value != other_value
             })
         };
-        conflicts(Side::Candidate, mapping.candidate, Side::Control, mapping.control)
-            || conflicts(Side::Control, mapping.control, Side::Candidate, mapping.candidate)
+        has_other(Side::Candidate, candidate, Side::Control, control)
+            || has_other(Side::Control, control, Side::Candidate, candidate)
     }
 
     pub(crate) fn mark_used(&mut self, index: usize) {

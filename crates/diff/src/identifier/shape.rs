@@ -21,8 +21,6 @@ pub(crate) enum Generated {
     Time,
     /// Unix time as a number, with this many units per second.
     UnixTime(u64),
-    /// A value whose content is never checked.
-    Unchecked,
 }
 
 impl Generated {
@@ -90,7 +88,6 @@ impl Generated {
                     _ => false,
                 }
             }
-            Self::Unchecked => true,
         }
     }
 }

@@ -14,7 +14,7 @@ use shadowtee_capture::{Failure, Outcome};
 use shadowtee_proxy::{ClientConnection, IdleConnection, IdlePool};
 use tokio::net::TcpStream;
 
-pub(crate) use self::request::{InvalidRequest, WireRequest};
+pub(crate) use self::request::WireRequest;
 
 /// A request is never retried, so a connection must not be reused while the server may be closing
 /// it. Common servers keep an idle connection for 2 s or longer.

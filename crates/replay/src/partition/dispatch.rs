@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::time::Instant;
 
-use shadowtee_capture::{Capture, CaptureKind, DropReason, Timestamp};
-use shadowtee_diff::{Production, format_route};
-use shadowtee_log::TimeRange;
+use shadowtee_capture::{DropReason, Timestamp};
+use shadowtee_diff::Production;
 
 use super::Partition;
+use super::settlement::Settlement;
 use crate::ReplayError;
-use crate::environment::{Environment, Execution, Settlement};
+use crate::concurrent::Environment;
 use crate::intake::{CALL_RETENTION, RecordedRequest};
 use crate::scheduler::{Backlog, JobSize, Sequence, Step};
 use crate::session::Session;
@@ -92,26 +92,23 @@ impl Partition {
         for earlier in history {
             // A request that cannot be sent now was not sent by the previous owner either, but a
             // poison request may have written rows before it caused the failure.
-            if self.suspects.borrow().is_poison(earlier.record.header.id) {
+            if self.poison_detector.borrow().is_poison(earlier.record.header.id) {
                 session.drop_reason.set(Some(DropReason::OverlayLost));
                 return Ok(Err(DropReason::OverlayLost));
             }
-            _ = Box::pin(self.execute_request(&environment, &session, &earlier, None)).await?;
+            let production = self.context.decode_request(&earlier).ok();
+            _ = Box::pin(self.execute_request(&environment, &session, earlier, production, None))
+                .await?;
         }
-        let decoded = self.context.decode_request(&request);
-        let lookup_start = (decoded.as_ref().ok())
-            .and_then(|production| self.get_call_lookup_start(&request, production));
-        if let Some(started_at) = lookup_start {
+        let mut production = self.context.decode_request(&request).ok();
+        if let Some(started_at) = production
+            .as_ref()
+            .and_then(|production| self.get_call_lookup_start(&request, production))
+        {
             Box::pin(self.log.fetch_calls(std::slice::from_mut(&mut request), started_at)).await?;
-            return Box::pin(self.execute_request(
-                &environment,
-                &session,
-                &request,
-                Some(sequence),
-            ))
-            .await;
+            production = self.context.decode_request(&request).ok();
         }
-        self.execute_decoded(&environment, &session, &request, decoded.ok(), Some(sequence)).await
+        self.execute_request(&environment, &session, request, production, Some(sequence)).await
     }
 
     /// Returns when the request started, if the reader may have missed some of its calls.
@@ -128,92 +125,36 @@ impl Partition {
         (!has_all_calls).then_some(started_at)
     }
 
-    /// Returns the part of the request's call window whose uncorrelated calls are not in memory.
-    fn get_unavailable_range(&self, capture: &Capture) -> Option<TimeRange> {
-        let removed_through = self.context.uncorrelated_recordings.borrow().removed_through();
-        let window_end = capture.header.timestamp + self.context.run.spec.replay.call_window;
-        let after = capture.header.timestamp - capture.latency;
-        let through = removed_through.max(self.initial_cursor).min(window_end);
-        (self.context.has_uncorrelated_calls.get() && after < through)
-            .then_some(TimeRange { after, through })
-    }
-
+    /// Executes a request with the isolation that it needs. `production` is `None` if it cannot be decoded.
     async fn execute_request(
         &self,
         environment: &Environment,
         session: &Rc<Session>,
-        request: &RecordedRequest,
-        sequence: Option<Sequence>,
-    ) -> Result<ExecutionResult, ReplayError> {
-        let production = self.context.decode_request(request).ok();
-        self.execute_decoded(environment, session, request, production, sequence).await
-    }
-
-    async fn execute_decoded(
-        &self,
-        environment: &Environment,
-        session: &Rc<Session>,
-        request: &RecordedRequest,
+        request: RecordedRequest,
         production: Option<Production>,
         sequence: Option<Sequence>,
     ) -> Result<ExecutionResult, ReplayError> {
-        let is_poison = self.suspects.borrow().is_poison(request.record.header.id);
-        let result = match production.filter(|_| !is_poison) {
-            Some(production) => {
-                let mut execution = Execution::new(request, production, session.clone(), sequence);
-                if let Some(range) = self.get_unavailable_range(&execution.production.capture) {
-                    let fetch = self.log.fetch_shared_calls(self.assignment.slots.first(), range);
-                    execution.fetched_calls = Box::pin(fetch).await?;
-                    execution
-                        .fetched_calls
-                        .retain(|call| call.header.kind == CaptureKind::UncorrelatedCall);
-                }
-                self.execute_isolated(environment, execution).await?
-            }
-            None => Err(DropReason::Unreplayable),
+        let (id, detector) = (request.record.header.id, &self.poison_detector);
+        let Some(production) = production.filter(|_| !detector.borrow().is_poison(id)) else {
+            session.has_gap.set(true);
+            return Ok(Err(DropReason::Unreplayable));
         };
-        session.has_gap.update(|has_gap| has_gap || result.is_err());
-        Ok(result)
-    }
-
-    /// Executes a request with the isolation that it needs.
-    async fn execute_isolated(
-        &self,
-        environment: &Environment,
-        execution: Execution,
-    ) -> Result<ExecutionResult, ReplayError> {
-        let capture = &execution.production.capture;
-        let id = capture.header.id;
-        if self.suspects.borrow().is_suspect(id) {
-            return Box::pin(self.execute_alone(environment, execution)).await;
+        let runs_alone = detector.borrow().is_suspect(id);
+        let _guards = match runs_alone {
+            true => (None, Some(self.isolation_lock.write().await)),
+            false => (Some(self.isolation_lock.read().await), None),
+        };
+        detector.borrow_mut().record_start(id);
+        detector.borrow_mut().running_alone = runs_alone.then_some(id);
+        let result = environment.execute(request, production, session, sequence).await?;
+        if runs_alone {
+            let detection_time = detector.borrow().get_detection_time();
+            tokio::time::sleep(detection_time).await;
+            Box::pin(environment.read_effects()).await?;
+            detector.borrow_mut().running_alone = None;
         }
-        let _shared_guard = self.suspect_lock.read().await;
-        let _serial_guard = if self.is_behind(capture.header.timestamp) {
-            None
-        } else {
-            self.serial_routes.acquire(|| format_route(capture)).await
-        };
-        self.suspects.borrow_mut().record_start(id);
-        let result = environment.execute(execution).await?;
-        self.suspects.borrow_mut().record_end(id);
-        Ok(result)
-    }
-
-    async fn execute_alone(
-        &self,
-        environment: &Environment,
-        execution: Execution,
-    ) -> Result<ExecutionResult, ReplayError> {
-        let id = execution.production.capture.header.id;
-        let _exclusive_guard = self.suspect_lock.write().await;
-        self.suspects.borrow_mut().record_start(id);
-        self.suspects.borrow_mut().running_alone = Some(id);
-        let result = environment.execute(execution).await?;
-        let detection_time = self.suspects.borrow().get_detection_time();
-        tokio::time::sleep(detection_time).await;
-        environment.read_rows().await?;
-        self.suspects.borrow_mut().running_alone = None;
-        self.suspects.borrow_mut().record_end(id);
+        detector.borrow_mut().record_end(id);
+        session.has_gap.update(|has_gap| has_gap || result.is_err());
         Ok(result)
     }
 }

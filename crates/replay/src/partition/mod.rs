@@ -1,13 +1,13 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
-mod ambiguous_rows;
 mod dispatch;
+mod poison;
 mod purge_margin;
 mod reader;
-mod serial_batch;
-mod serial_routes;
+mod reexecution;
+mod settlement;
 mod supervisor;
-mod suspects;
+mod triage;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -16,19 +16,18 @@ use std::time::{Duration, Instant};
 use shadowtee_capture::{DropCounts, GenerationId, Timestamp};
 use shadowtee_cluster::{Assignment, Generation, Pace, PartitionPhase, PartitionStatus};
 use shadowtee_log::{Commit, PartitionId, PartitionState};
-use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
-use self::ambiguous_rows::AmbiguousRequests;
 use self::dispatch::Job;
-use self::serial_routes::SerialRoutes;
+use self::poison::PoisonDetector;
+use self::reexecution::Suspects;
+use self::settlement::Settlement;
 pub(crate) use self::supervisor::PartitionThread;
-use self::suspects::Suspects;
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::environment::{InstanceDatabase, Settlement};
 use crate::generations::Generations;
+use crate::instance::InstanceDatabase;
 use crate::run_log::RunLog;
 use crate::scheduler::{LagLimit, OrderGate, Scheduler, Sequence};
 use crate::session::Session;
@@ -74,10 +73,10 @@ struct Partition {
     generations: Generations,
     /// The generations that an earlier attempt could not get.
     lost_generations: Vec<GenerationId>,
-    serial_routes: SerialRoutes,
-    ambiguous_requests: AmbiguousRequests,
-    suspects: Rc<RefCell<Suspects>>,
-    suspect_lock: RwLock<()>,
+    suspects: Suspects,
+    poison_detector: Rc<RefCell<PoisonDetector>>,
+    /// Held for writing by a request that runs alone because it may be a poison request.
+    isolation_lock: RwLock<()>,
     dispatch_signal: Notify,
     buffer_signal: Notify,
 }
@@ -89,7 +88,7 @@ impl Partition {
         state: PartitionState,
         plan: watch::Receiver<PartitionPlan>,
         status: watch::Sender<PartitionStatus>,
-        suspects: Rc<RefCell<Suspects>>,
+        poison_detector: Rc<RefCell<PoisonDetector>>,
     ) -> Self {
         let replay = &context.run.spec.replay;
         let speed = match context.run.spec.pace {
@@ -101,6 +100,7 @@ impl Partition {
         scheduler.set_byte_limit(context.host.get_partition_buffer_bytes());
         let assignment = status.borrow().assignment;
         context.replay_position.set(state.cursor);
+        context.remove_shared_recordings(state.cursor);
         Self {
             assignment,
             log,
@@ -114,10 +114,9 @@ impl Partition {
             sessions: RefCell::new(SessionTable::new(replay.into())),
             generations: Generations::new(context.clone()),
             lost_generations: Vec::new(),
-            serial_routes: SerialRoutes::default(),
-            ambiguous_requests: AmbiguousRequests::default(),
-            suspects,
-            suspect_lock: RwLock::new(()),
+            suspects: Suspects::default(),
+            poison_detector,
+            isolation_lock: RwLock::new(()),
             dispatch_signal: Notify::new(),
             buffer_signal: Notify::new(),
             context,
@@ -129,7 +128,6 @@ impl Partition {
         if self.context.run.spec.database.is_some() && self.plan.borrow().generations.is_empty() {
             return Err(ReplayError::NoGeneration);
         }
-        self.context.watch_for_stalls();
         self.context.spawn(self.clone().run_maintenance());
         // A service may make context-free calls as it starts.
         let slot = self.assignment.slots.first();
@@ -145,7 +143,7 @@ impl Partition {
             self.context.spawn(self.clone().execute_requests());
         }
         self.context.spawn(self.clone().finalize_requests());
-        self.context.spawn(self.clone().settle_ambiguous_requests());
+        self.context.spawn(self.clone().run_session_replays());
         self.commit_results().await
     }
 
@@ -164,44 +162,25 @@ impl Partition {
         (closed_timestamp + read_at.elapsed()).duration_since(ready_at)
     }
 
-    /// Serial replay costs throughput, which a live run that is falling behind cannot spare.
-    fn is_behind(&self, timestamp: Timestamp) -> bool {
-        let run = &self.context.run;
-        run.is_live && self.get_lag(timestamp) > run.spec.replay.max_lag / 2
-    }
-
     async fn finalize_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
-            let ended_requests = self.suspects.borrow().get_ended(Instant::now());
+            let ended_requests = self.poison_detector.borrow().get_ended(Instant::now());
             sleep(FINALIZE_INTERVAL).await;
             for environment in self.generations.get_ready_environments() {
-                for (sequence, settlement) in environment.finalize_requests().await? {
-                    if let Some(settlement) = self.handle_ambiguity(sequence, settlement) {
-                        self.settle_request(sequence, settlement);
-                    }
+                for screened in environment.close_requests().await? {
+                    self.route_screened(screened, environment.has_change_log());
                 }
             }
-            self.suspects.borrow_mut().clear(&ended_requests);
+            self.add_lane_if_needed();
+            self.poison_detector.borrow_mut().clear(&ended_requests);
             self.buffer_signal.notify_one();
             self.dispatch_signal.notify_one();
         }
     }
 
-    /// Returns `settlement` unless a serial replay will replace it.
-    fn handle_ambiguity(&self, sequence: Sequence, settlement: Settlement) -> Option<Settlement> {
-        use InconclusiveReason::{AmbiguousCall, AmbiguousRows, ReplayRace};
-        let Settlement::Compared(request) = settlement else { return Some(settlement) };
-        let verdict = &request.comparison.verdict;
-        if let VerdictKind::Inconclusive(AmbiguousRows | AmbiguousCall) = verdict.kind {
-            self.serial_routes.record_ambiguous_verdict(&verdict.route);
-        }
-        if let VerdictKind::Inconclusive(AmbiguousRows | ReplayRace) = verdict.kind {
-            return self.queue_ambiguous_request(sequence, request).map(Settlement::Compared);
-        }
-        Some(Settlement::Compared(request))
-    }
-
-    fn settle_request(&self, sequence: Sequence, settlement: Settlement) {
+    /// Does nothing without a `sequence`, as for a request that only rebuilds its session's state.
+    fn settle_request(&self, sequence: Option<Sequence>, settlement: Settlement) {
+        let Some(sequence) = sequence else { return };
         let byte_count = settlement.estimate_size();
         self.scheduler.borrow_mut().settle(sequence, settlement, byte_count);
     }
@@ -228,6 +207,9 @@ impl Partition {
                 {
                     for environment in self.generations.get_ready_environments() {
                         environment.collect_statistics().await?;
+                        if cursor == last_timestamp {
+                            environment.flush_effects();
+                        }
                     }
                     collected_at = Some(Instant::now());
                 }
@@ -277,9 +259,7 @@ impl Partition {
             );
             self.generations.remove_drained();
             let environments = self.generations.get_ready_environments();
-            let oldest_usable = (environments.iter())
-                .filter_map(|environment| environment.get_oldest_open_start())
-                .fold(scheduler.executed_through() - call_window, Timestamp::min);
+            let oldest_usable = scheduler.settled_through() - call_window;
             self.context.remove_shared_recordings(oldest_usable - SHARED_RECORDING_MARGIN);
             environments.iter().for_each(|environment| environment.run_maintenance());
             let newest_databases =
@@ -288,7 +268,9 @@ impl Partition {
                 status.generations = self.generations.get_generation_ids();
                 status.overlay_backend =
                     newest_databases().next().map(InstanceDatabase::get_overlay_backend);
-                status.is_over_quota = newest_databases().any(InstanceDatabase::is_over_quota);
+                status.is_over_quota = newest_databases().any(InstanceDatabase::is_over_quota)
+                    || newest_generation
+                        .is_some_and(|id| self.suspects.over_quota_generation.get() == Some(id));
             });
         }
     }

@@ -10,8 +10,8 @@ use shadowtee_log::PartitionId;
 use tokio::sync::watch;
 use tokio::task::LocalSet;
 
+use super::poison::PoisonDetector;
 use super::purge_margin::PurgeMargin;
-use super::suspects::Suspects;
 use super::{Partition, PartitionPlan};
 use crate::context::RunContext;
 use crate::error::format_error_chain;
@@ -112,7 +112,7 @@ impl Supervisor {
         let Assignment { run, slots, epoch } = assignment;
         let log =
             RunLog { client: self.host.log.clone(), call_window: self.run.spec.replay.call_window };
-        let suspects = Rc::new(RefCell::new(Suspects::default()));
+        let poison_detector = Rc::new(RefCell::new(PoisonDetector::default()));
         let (mut last_cursor, mut attempt_count) = (None, 0);
         let (id, mut purge_margin) = (PartitionId { run, slots }, PurgeMargin::default());
         let mut lost_generations = Vec::new();
@@ -126,13 +126,19 @@ impl Supervisor {
             }
             attempt_count = if last_cursor == Some(state.cursor) { attempt_count + 1 } else { 1 };
             last_cursor = Some(state.cursor);
-            suspects.borrow_mut().begin_attempt(attempt_count);
+            poison_detector.borrow_mut().begin_attempt(attempt_count);
             tracing::info!("replaying from {}", state.cursor);
             let name = format!("run-{run}-slot-{}", slots.start);
             let context = RunContext::create(self.host.clone(), self.run.clone(), &name, false)?;
             let (plan, status) = (self.plan.clone(), self.status.clone());
-            let partition =
-                Partition::new(context.clone(), log.clone(), state, plan, status, suspects.clone());
+            let partition = Partition::new(
+                context.clone(),
+                log.clone(),
+                state,
+                plan,
+                status,
+                poison_detector.clone(),
+            );
             let partition = Partition { lost_generations: lost_generations.clone(), ..partition };
             let partition = Rc::new(partition);
             // Dropping the set drops every task, and with them the sandboxes and the overlays.
@@ -140,7 +146,7 @@ impl Supervisor {
             let Err(error) = tasks.run_until(context.supervise(partition.replay())).await else {
                 return Ok(());
             };
-            if suspects.borrow_mut().end_attempt(error.is_environment_failure()) {
+            if poison_detector.borrow_mut().end_attempt(error.is_environment_failure()) {
                 attempt_count = 0;
             }
             if let ReplayError::GenerationLost { generation, .. } = error {

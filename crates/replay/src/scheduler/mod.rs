@@ -282,11 +282,11 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         (cursor, outcomes)
     }
 
-    /// Every request up to this timestamp has been executed.
-    pub fn executed_through(&self) -> Timestamp {
-        let index = (self.oldest_unexecuted - self.first_sequence) as usize;
-        let oldest = self.entries.get(index);
-        oldest.map_or(self.admitted_through, |entry| entry.timestamp - Duration::from_nanos(1))
+    /// Every request up to this timestamp has been taken for a commit.
+    pub fn settled_through(&self) -> Timestamp {
+        self.entries
+            .front()
+            .map_or(self.admitted_through, |entry| entry.timestamp - Duration::from_nanos(1))
     }
 
     pub fn admitted_through(&self) -> Timestamp {

@@ -74,8 +74,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         () = listen_for_shutdown()? => bail!("interrupted"),
     };
     ensure!(!results.is_empty(), "run {run_id} has no saved request of this session");
-    for side in ["candidate", "control"] {
-        let path = directory.path().join(format!("logs/session-{side}.log"));
+    for side in ["session-candidate", "session-control", "lane-candidate", "lane-control"] {
+        let path = directory.path().join(format!("logs/debug-{side}.log"));
         for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
             print_diagnostic!("{side}: {line}");
         }

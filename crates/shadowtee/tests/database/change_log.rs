@@ -167,7 +167,7 @@ async fn an_overlay_that_applies_the_log_equals_a_masked_copy() {
     writer.apply_logged(std::slice::from_ref(last)).await.unwrap();
     assert_eq!(dump_tables(&lane).await, dump_tables(&copy).await);
     assert_eq!(read_rows(&mut stream).await, []);
-    assert!(fixture.open_image(&snapshot).await.has_change_log());
+    assert!(fixture.open_image(&snapshot).await.change_log().is_some());
     generator.stop().await.unwrap();
     for value in ["Zebediah", "ZEBEDIAH", "Quixote"] {
         assert_eq!(find_files_containing(fixture.directory.path(), value).len(), 0);

@@ -40,7 +40,7 @@ fn format_change(change: &RowChange) -> String {
 /// Returns one string for each transaction.
 async fn read_transactions(stream: &mut ChangeStream) -> Vec<String> {
     let batch = stream.read_committed().await.unwrap();
-    assert!(batch.caught_up_at.is_some());
+    assert!(batch.is_caught_up);
     let transactions = batch.transactions.iter();
     transactions
         .map(|transaction| {
@@ -95,13 +95,10 @@ async fn check_decoding(programs: &Programs) {
         assert_eq!(read_transactions(&mut stream).await, expected, "{statement}");
     }
 
-    let started_at = Instant::now();
     open_client.batch_execute(r#"INSERT INTO carts DEFAULT VALUES; INSERT INTO "Odd ]: ""Table" DEFAULT VALUES; COMMIT"#).await.unwrap();
-    let finished_at = Instant::now();
     let batch = stream.read_committed().await.unwrap();
     let [transaction] = &batch.transactions[..] else { panic!("{batch:?}") };
-    assert!((started_at..finished_at).contains(&transaction.committed_at));
-    assert!(batch.caught_up_at.unwrap() >= finished_at);
+    assert!(batch.is_caught_up);
     let columns = transaction.changes.iter().flat_map(|change| &change.table.columns);
     let columns: Vec<_> = columns
         .map(|column| {
@@ -182,7 +179,7 @@ async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
     let mut expected_changes = vec!["Insert cache () (<1048576>)"; 16];
     expected_changes.push("Omitted cache () ()");
     assert_eq!(Vec::from_iter(transaction.changes.iter().map(format_change)), expected_changes);
-    assert_eq!(batch.caught_up_at, None);
+    assert!(!batch.is_caught_up);
     assert_eq!(read_transactions(&mut stream).await, ["Delete parts (0) ()"]);
 
     // A crashed backend ends the server, and the stream says so.

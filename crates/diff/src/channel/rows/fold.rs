@@ -29,13 +29,18 @@ impl<'a> Row<'a> {
         self.old_values.get(index)?.as_deref()
     }
 
+    /// Whether it is an update that left every value as it was.
+    pub(super) fn is_unchanged(&self) -> bool {
+        self.operation == RowOperation::Update && self.old_values == self.new_values
+    }
+
     pub(super) fn get_group(&self) -> (&'a str, &'a str, RowOperation) {
         (&self.table.schema, &self.table.name, self.operation)
     }
 }
 
 /// Returns the table's name, with its schema unless that is `public`.
-pub(crate) fn format_table_name(table: &TableSchema) -> Cow<'_, str> {
+pub fn format_table_name(table: &TableSchema) -> Cow<'_, str> {
     match table.schema.as_str() {
         "public" => Cow::from(&table.name),
         schema => format!("{schema}.{}", table.name).into(),
@@ -43,7 +48,7 @@ pub(crate) fn format_table_name(table: &TableSchema) -> Cow<'_, str> {
 }
 
 /// Hashes the primary key, or every column of a table without one.
-pub(super) fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
+fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
     let has_key = table.columns.iter().any(|column| column.is_key);
     let key = table.columns.iter().zip(values).filter(|(column, _)| column.is_key || !has_key);
     let parts = key.map(|(_, value)| value.as_deref().unwrap_or("\0"));
@@ -52,30 +57,31 @@ pub(super) fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
 }
 
 /// Folds `changes` into one net change for each row, sorted by table and operation.
-pub(super) fn fold_changes(changes: &[RowChange]) -> Vec<Row<'_>> {
-    let mut rows = Vec::<Option<Row>>::with_capacity(changes.len());
-    let mut indexes_by_key = HashMap::<u64, usize>::new();
-    for change in changes {
-        let RowChange { table, operation, old_values, new_values } = change;
+pub(super) fn fold_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) -> Vec<Row<'a>> {
+    let mut rows = Vec::<Option<Row>>::new();
+    // The last change of each key. A table without a key can have equal rows.
+    let mut indexes_by_key = HashMap::<u64, Vec<usize>>::new();
+    for RowChange { table, operation, old_values, new_values } in changes {
         let mut row = Row { table, operation: *operation, old_values, new_values };
-        if changes.len() > 1 {
-            let earlier_index = match operation {
-                RowOperation::Update | RowOperation::Delete => {
-                    indexes_by_key.remove(&hash_key(table, old_values))
-                }
-                _ => None,
+        let is_insert = *operation == RowOperation::Insert;
+        let identity = if is_insert { new_values } else { old_values };
+        // Only an insert follows a delete, and nothing else precedes an insert.
+        let is_predecessor = |index: &mut usize| {
+            rows[*index].is_some_and(|row| (row.operation == RowOperation::Delete) == is_insert)
+        };
+        let indexes = indexes_by_key.get_mut(&hash_key(table, identity));
+        let earlier_index = indexes.and_then(|indexes| indexes.pop_if(is_predecessor));
+        if let Some(earlier) = earlier_index.and_then(|index| rows[index].take()) {
+            row.old_values = earlier.old_values;
+            row.operation = match (earlier.operation, *operation) {
+                (RowOperation::Insert, RowOperation::Delete) => continue,
+                (RowOperation::Insert, _) => RowOperation::Insert,
+                (RowOperation::Delete, _) => RowOperation::Update,
+                (_, operation) => operation,
             };
-            if let Some(earlier) = earlier_index.and_then(|index| rows[index].take()) {
-                row.old_values = earlier.old_values;
-                match (earlier.operation, operation) {
-                    (RowOperation::Insert, RowOperation::Delete) => continue,
-                    (RowOperation::Insert, _) => row.operation = RowOperation::Insert,
-                    _ => {}
-                }
-            }
-            if !new_values.is_empty() {
-                indexes_by_key.insert(hash_key(table, new_values), rows.len());
-            }
+        }
+        if !row.values().is_empty() {
+            indexes_by_key.entry(hash_key(table, row.values())).or_default().push(rows.len());
         }
         rows.push(Some(row));
     }

@@ -1,0 +1,84 @@
+//! What the candidate wrote differently from the control, in the terms of production's rows.
+
+use std::sync::Arc;
+
+use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+
+use super::fold::Row;
+use super::list_common_columns;
+use crate::pair::Pair;
+use crate::profile::Inputs;
+
+/// One column of one row, in which the candidate's write differs from the control's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowPatch {
+    /// The key columns, and then the column that differs.
+    pub table: Arc<TableSchema>,
+    /// The values of the key columns.
+    pub key: Vec<ColumnValue>,
+    /// What the control wrote, or `None` if it has no such column.
+    pub control: Option<ColumnValue>,
+    /// What the candidate wrote.
+    pub candidate: ColumnValue,
+}
+
+impl Pair<'_> {
+    /// Returns a patch for each column in which `candidate` deviates from `control`, or that only
+    /// the candidate has. Returns `None` if patches cannot express the difference, as for an extra
+    /// row. `to_production` translates a key that the control generated.
+    pub(crate) fn list_patches<'r>(
+        &mut self,
+        control: impl Iterator<Item = &'r RowChange>,
+        candidate: impl Iterator<Item = &'r RowChange>,
+        to_production: impl Fn(&str) -> String,
+    ) -> Option<Vec<RowPatch>> {
+        let pairs = self.pair_rows(control, candidate);
+        if self.findings.deviations.drain(..).any(|deviation| deviation.is_structural()) {
+            return None;
+        }
+        let mut patches = Vec::new();
+        for (control, candidate) in pairs {
+            let mut columns: Vec<_> = (candidate.table.columns.iter().enumerate())
+                .filter(|&(index, column)| {
+                    candidate.get_value(index) != candidate.get_old_value(index)
+                        && !control.table.columns.iter().any(|other| other.name == column.name)
+                })
+                .map(|(index, column)| (column, None, index))
+                .collect();
+            for (column, left, right) in list_common_columns(control.table, candidate.table) {
+                let values = (control.get_value(left), candidate.get_value(right));
+                if self.has_other_value(column, (&control, left), (&candidate, right)) {
+                    self.compare_values(control.table, column, values);
+                    self.scope.remove_side_noise(&mut self.findings, Inputs::Equal, None);
+                }
+                if !std::mem::take(&mut self.findings.deviations).is_empty() {
+                    columns.push((column, Some(values.0.map(String::from)), right));
+                }
+            }
+            for (column, control_value, index) in columns {
+                let value = candidate.get_value(index).map(|value| {
+                    let mut keys = self.findings.new_keys.iter();
+                    to_production(keys.find(|keys| keys.1 == value).map_or(value, |keys| &keys.0))
+                });
+                let (table, key) = describe_row(&control, column, &to_production)?;
+                patches.push(RowPatch { table, key, control: control_value, candidate: value });
+            }
+        }
+        Some(patches)
+    }
+}
+
+/// Returns the table and the key of a patch of `column`, or `None` if no update can address it.
+fn describe_row(
+    row: &Row,
+    column: &ColumnSchema,
+    to_production: impl Fn(&str) -> String,
+) -> Option<(Arc<TableSchema>, Vec<ColumnValue>)> {
+    let key_columns = row.table.columns.iter().enumerate().filter(|(_, column)| column.is_key);
+    let key: Vec<_> =
+        key_columns.clone().map(|(index, _)| row.get_value(index).map(&to_production)).collect();
+    let columns = key_columns.map(|(_, column)| column).chain([column]).cloned().collect();
+    let (schema, name) = (row.table.schema.clone(), row.table.name.clone());
+    (!key.is_empty() && !column.is_key && row.operation != RowOperation::Delete)
+        .then(|| (Arc::new(TableSchema { schema, name, columns }), key))
+}

@@ -1,0 +1,180 @@
+//! Decides a verdict from the rounds of one request. It is a pure function of its arguments.
+
+use shadowtee_verdict::{Channel, DifferenceKind};
+
+use crate::deviation::Deviation;
+use crate::profile::Profile;
+use crate::round::RoundResult;
+
+/// A mismatch is shown in at least this many rounds.
+const MIN_MISMATCH_ROUND_COUNT: usize = 2;
+/// The first mismatch in a field is shown by this many new processes of each side. A choice between
+/// two values that each process makes once passes that by chance once in 4,096 times.
+const FIRST_MISMATCH_PROCESS_COUNT: usize = 5;
+/// Where the control's own path varies, it must reproduce production this often while the candidate
+/// never does. That happens by chance once in a million times.
+const UNSTABLE_MISMATCH_ROUND_COUNT: usize = 20;
+/// How many new processes may show that a field which the control does not reproduce is noise.
+const MEASUREMENT_PROCESS_COUNT: usize = 5;
+/// A candidate that differs in another way each time is given up after this many rounds.
+const MAX_INCONSISTENT_ROUND_COUNT: usize = 8;
+/// The rounds before any restart. The last two have equal inputs.
+const WARM_ROUND_COUNT: usize = 3;
+
+/// What the next round must provide.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repetition {
+    /// Both services start again, so that they remember nothing.
+    pub needs_new_processes: bool,
+    /// Effects are awaited for all of `call_window`.
+    pub needs_full_wait: bool,
+}
+
+/// What is known besides the rounds.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions<'a> {
+    pub(crate) profile: &'a Profile,
+    pub(crate) route: &'a str,
+    pub(crate) has_control: bool,
+    /// Whether a deviation that persists is the candidate's fault.
+    pub(crate) can_blame: bool,
+    /// Whether to spend restarts on a control that does not reproduce production.
+    pub(crate) is_measuring: bool,
+    pub(crate) max_round_count: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Repeat(Repetition),
+    /// Each of the others has the index of the round that shows it.
+    Match(usize),
+    /// The candidate deviates in these fields in every round.
+    Mismatch(usize, Vec<(Channel, String)>),
+    /// The control did not reproduce production, and the candidate cannot be blamed.
+    Unreproduced(usize),
+    /// The rounds disagree with each other.
+    Inconsistent(usize),
+}
+
+impl RoundResult {
+    pub(crate) fn is_reproduced(&self) -> bool {
+        self.reference.is_empty()
+    }
+
+    /// Whether the candidate has production's response and calls, although the control has not.
+    pub(crate) fn is_candidate_reproduced(&self) -> bool {
+        !self.is_reproduced() && self.production.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    fn is_match(&self) -> bool {
+        self.candidate.is_empty()
+            && (self.is_reproduced()
+                || (self.is_candidate_reproduced()
+                    && (self.is_control_usable || self.is_read_only)))
+    }
+}
+
+/// `results` has one entry for each round so far, and is not empty.
+pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) -> Decision {
+    let Conditions { profile, route, .. } = conditions;
+    // An execution that does what production did shows that any difference was chance.
+    if let Some(index) = results.iter().position(RoundResult::is_match) {
+        return Decision::Match(index);
+    }
+    let last_index = results.len() - 1;
+    let repeat = |needs_new_processes: bool, needs_full_wait| {
+        if results.len() >= conditions.max_round_count {
+            return Decision::Inconsistent(last_index);
+        }
+        let needs_new_processes = needs_new_processes && results.len() >= WARM_ROUND_COUNT;
+        Decision::Repeat(Repetition { needs_new_processes, needs_full_wait })
+    };
+    let is_unstable = |deviation: &Deviation| profile.is_unstable(route, &deviation.field);
+    let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
+
+    let (indexes, regressions) = find_regressions(results, conditions);
+    if let Some(&index) = indexes.last().filter(|_| !regressions.is_empty()) {
+        let rounds = || indexes.iter().map(|&index| &results[index]);
+        let is_known = indexes.len() == results.len()
+            && regressions.iter().all(|found| profile.is_regression(route, &found.field));
+        // Each of these rounds lasts for `request_timeout`, and ends with a restart.
+        let is_timeout =
+            regressions.iter().any(|found| found.actual.as_deref() == Some("\"timeout\""));
+        let min_round_count = match regressions.iter().all(|found| is_unstable(found)) {
+            true => UNSTABLE_MISMATCH_ROUND_COUNT,
+            false => MIN_MISMATCH_ROUND_COUNT,
+        };
+        let needs_new_processes = !is_known
+            && !is_timeout
+            && rounds().filter(|round| round.has_new_processes).count()
+                < FIRST_MISMATCH_PROCESS_COUNT;
+        let needs_full_wait = !is_known
+            && regressions.iter().any(|found| may_be_late(found))
+            && !rounds().any(|round| round.has_full_wait);
+        if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
+            return repeat(needs_new_processes, needs_full_wait && indexes.len() > 1);
+        }
+        let fields = regressions.iter().map(|found| (found.channel, found.field.clone()));
+        return Decision::Mismatch(index, fields.collect());
+    }
+
+    let last = &results[last_index];
+    if results.iter().any(|result| result.reference.iter().any(is_unstable)) {
+        return repeat(false, false);
+    }
+    if is_ever_reproduced && conditions.can_blame {
+        return match results.len() < MAX_INCONSISTENT_ROUND_COUNT {
+            true => repeat(true, false),
+            false => Decision::Inconsistent(last_index),
+        };
+    }
+    let new_process_count = results.iter().filter(|result| result.has_new_processes).count();
+    if conditions.is_measuring && new_process_count < MEASUREMENT_PROCESS_COUNT {
+        let is_wait_due = last.reference.iter().any(may_be_late)
+            && results.len() > 1
+            && !results.iter().any(|result| result.has_full_wait);
+        return repeat(true, is_wait_due);
+    }
+    // A value outside its field's format may only extend that format.
+    let is_noisy = |found: &Deviation| profile.get_variation(route, &found.field).is_some();
+    if results.len() < WARM_ROUND_COUNT && last.reference.iter().any(is_noisy) {
+        return repeat(false, false);
+    }
+    Decision::Unreproduced(last_index)
+}
+
+/// Whether `deviation` may only mean that an effect had not happened yet.
+fn may_be_late(deviation: &Deviation) -> bool {
+    deviation.channel != Channel::Response
+        && matches!(
+            deviation.kind,
+            DifferenceKind::Missing | DifferenceKind::Extra | DifferenceKind::Repeated
+        )
+        || deviation.channel == Channel::Rows
+}
+
+/// Returns the indexes of the rounds in which the candidate can be judged, and its deviations in the
+/// last of them that it has in all of them.
+fn find_regressions<'a>(
+    results: &'a [RoundResult],
+    conditions: Conditions,
+) -> (Vec<usize>, Vec<&'a Deviation>) {
+    let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
+    let is_usable = |&index: &usize| match (conditions.has_control, is_ever_reproduced) {
+        _ if !conditions.can_blame => false,
+        (false, _) => true,
+        (true, true) => results[index].is_reproduced(),
+        (true, false) => results[index].is_control_usable,
+    };
+    let indexes: Vec<_> = (0..results.len()).filter(is_usable).collect();
+    let get_deviations = |&index: &usize| match conditions.has_control {
+        true => &results[index].candidate,
+        false => &results[index].reference,
+    };
+    let is_persistent = |deviation: &&Deviation| {
+        indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
+    };
+    let regressions =
+        indexes.last().into_iter().flat_map(get_deviations).filter(is_persistent).collect();
+    (indexes, regressions)
+}

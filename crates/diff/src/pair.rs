@@ -1,0 +1,382 @@
+//! Compares two executions of a request. Every comparison is one of these, so a rule means the same
+//! between production and the control as between the control and the candidate.
+
+use std::cell::{LazyCell, OnceCell};
+
+use foldhash::HashSet;
+use percent_encoding::percent_decode_str;
+use shadowtee_config::RuleAction;
+use shadowtee_masking::split_words;
+use shadowtee_verdict::{Channel, Side};
+
+use crate::deviation::{ChangedTerm, Deviation, render_value};
+use crate::identifier::{KeyMap, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
+use crate::input::Production;
+use crate::scope::{Scope, insert_field};
+use crate::selector::is_field_kept;
+use crate::text::{Term, align_terms};
+use crate::timestamp::{Time, parse_unix_time};
+use crate::value::Decimal;
+use crate::walk::{Delta, Walker};
+
+/// Fields that measure the execution itself, so that a slower candidate has other values.
+const TIMING_NAMES: &[&str] =
+    &["elapsed", "elapsed_ms", "processing_time_ms", "response_time_ms", "took", "took_ms"];
+/// A shorter cookie is a setting, not a credential.
+const MIN_CREDENTIAL_LENGTH: usize = 12;
+/// A shorter key equals other values by chance, so it is mapped only in a key column.
+pub(crate) const MIN_DISTINCTIVE_LENGTH: usize = 6;
+/// Further literals are masked at each occurrence.
+const MAX_LITERAL_COUNT: usize = 4096;
+
+/// What the two executions are.
+#[derive(Clone, Copy)]
+pub(crate) enum Relation<'a> {
+    /// The reference is production's masked record, and the actual execution is this side's.
+    Production(&'a Production, Side),
+    /// The reference is the control's, and the actual execution is the candidate's.
+    Sides,
+    /// Both are executions of one side.
+    Repetitions,
+}
+
+/// Where two sides' times may differ by `clock_tolerance`.
+#[derive(Clone, Copy)]
+pub(crate) enum TimeTolerance<'a> {
+    /// Both saw the same instant.
+    Nowhere,
+    /// In rows, and in these fields.
+    Fields(&'a [(Channel, String)]),
+    Everywhere,
+}
+
+/// The result of comparing a pair.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Findings {
+    pub(crate) deviations: Vec<Deviation>,
+    /// The fields whose different values are accepted as generated.
+    pub(crate) generated_fields: Vec<(Channel, String)>,
+    /// Hashes of the terms that were accepted as measured noise, or of the field for a whole value.
+    pub(crate) generated_terms: HashSet<u64>,
+    /// The keys of corresponding inserted rows, as the reference and the actual execution have them.
+    pub(crate) new_keys: Vec<(String, String)>,
+    /// Both values of each cookie, and of each long value that a rule declares generated.
+    pub(crate) credentials: Vec<(String, String)>,
+}
+
+pub(crate) struct Pair<'a> {
+    pub(crate) scope: &'a Scope<'a>,
+    pub(crate) relation: Relation<'a>,
+    pub(crate) session: &'a SessionState,
+    /// The keys that earlier requests generated.
+    pub(crate) known_keys: Option<&'a KeyMap>,
+    pub(crate) time_tolerance: TimeTolerance<'a>,
+    /// An index of `findings.new_keys`.
+    pub(crate) new_keys: KeyMap,
+    pub(crate) findings: Findings,
+}
+
+impl<'a> Pair<'a> {
+    pub(crate) fn new(scope: &'a Scope, relation: Relation<'a>, session: &'a SessionState) -> Self {
+        Self {
+            scope,
+            relation,
+            session,
+            known_keys: None,
+            time_tolerance: TimeTolerance::Nowhere,
+            new_keys: KeyMap::default(),
+            findings: Findings::default(),
+        }
+    }
+
+    /// Whether the counterpart of the key `reference` is `actual`, if it has one.
+    pub(crate) fn check_key(&self, reference: &str, actual: &str) -> Option<bool> {
+        (self.new_keys.check_counterpart(reference, actual))
+            .or_else(|| self.known_keys?.check_counterpart(reference, actual))
+    }
+
+    /// Whether both values are known to stand for one identifier.
+    pub(crate) fn is_mapped(&self, reference: &str, actual: &str) -> bool {
+        let is_key = reference.len().max(actual.len()) >= MIN_DISTINCTIVE_LENGTH
+            && self.check_key(reference, actual) == Some(true);
+        is_key
+            || match self.relation {
+                // Production's value may be masked in only one of two places.
+                Relation::Production(_, side) => {
+                    let mask = |text| self.scope.masker().mask_text(text);
+                    let known_values =
+                        || self.session.find_by_side(side, actual).map(|known| known.production());
+                    known_values().any(|known| known == reference)
+                        || known_values().any(|known| {
+                            known.len() == reference.len()
+                                && (mask(known) == reference || mask(reference) == known)
+                        })
+                }
+                Relation::Sides => self.session.is_shadow_pair(reference, actual),
+                Relation::Repetitions => false,
+            }
+    }
+
+    pub(crate) fn is_equal_modulo_identifiers(&self, reference: &[u8], actual: &[u8]) -> bool {
+        is_equal_modulo_terms(reference, actual, |left, right| self.is_mapped(left, right))
+    }
+
+    /// Returns the spellings that a key of the actual execution may have in the reference.
+    fn translate_key(&self, key: &str) -> Vec<String> {
+        match self.relation {
+            Relation::Production(_, side) => {
+                let known = self.session.find_by_side(side, key).map(|known| known.production());
+                let masked = known.clone().chain([key]);
+                let masked = masked.map(|key| self.scope.masker().mask_text(key));
+                let partly_masked =
+                    list_partly_masked_keys(key, |word| self.scope.masker().mask_text(word));
+                known.map(String::from).chain(masked).chain(partly_masked).collect()
+            }
+            Relation::Sides => (self.session.find_by_side(Side::Candidate, key))
+                .map(|known| known.get_shadow_value(Side::Control).into())
+                .collect(),
+            Relation::Repetitions => Vec::new(),
+        }
+    }
+
+    /// Records the deltas that `visit` finds, unless something explains them.
+    pub(crate) fn walk<'v>(&mut self, channel: Channel, visit: impl FnOnce(&mut Walker<'_, 'v>)) {
+        let translate_key = |key: &str| self.translate_key(key);
+        let mut walker = Walker::new(self.scope, &translate_key);
+        walker.masked_channel =
+            matches!(self.relation, Relation::Production(..)).then_some(channel);
+        visit(&mut walker);
+        let deltas = walker.finish();
+        // A page has a delta for each literal in a tokenized field, and most of them repeat.
+        let mut explained_texts = HashSet::default();
+        for delta in &deltas {
+            let key = delta.as_texts().map(|texts| (&delta.field, texts));
+            if key.is_some_and(|key| explained_texts.contains(&key)) {
+                continue;
+            }
+            if !self.add_delta(channel, delta) && explained_texts.len() < MAX_LITERAL_COUNT {
+                explained_texts.extend(key);
+            }
+        }
+    }
+
+    /// Returns whether `delta` is a deviation.
+    pub(crate) fn add_delta(&mut self, channel: Channel, delta: &Delta) -> bool {
+        let mut terms = Vec::new();
+        if let Some((reference, actual)) = delta.as_texts() {
+            let is_long = reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH;
+            if is_long && is_cookie_value(&delta.field) {
+                self.findings.credentials.push((reference.into(), actual.into()));
+            }
+            let (changed_terms, has_generated_term) =
+                self.list_changed_terms(channel, &delta.field, reference, actual);
+            if has_generated_term {
+                self.add_generated_field(channel, &delta.field);
+            }
+            if changed_terms.is_empty() || self.is_tolerated(&delta.field, reference, actual) {
+                return false;
+            }
+            if self.is_declared_generated(&delta.field) {
+                self.findings
+                    .credentials
+                    .extend(is_long.then(|| (reference.into(), actual.into())));
+                self.add_generated_field(channel, &delta.field);
+                return false;
+            }
+            terms = changed_terms;
+        }
+        if self.scope.use_rule(RuleAction::Ignore, &delta.field).is_some() {
+            return false;
+        }
+        if matches!(self.relation, Relation::Production(_, Side::Control))
+            && self.scope.use_rule(RuleAction::UseControl, &delta.field).is_some()
+        {
+            self.scope.add_unconfirmed_field(channel, &delta.field);
+            return false;
+        }
+        let length = delta.as_texts().map_or(0, |(reference, _)| reference.len());
+        let terms = terms.iter().map(|term| ChangedTerm {
+            reference: term.reference.into(),
+            actual: term.actual.into(),
+            previous_word: term.previous_word.into(),
+            is_whole: term.range.len() == length,
+            has_other_counterpart: self.has_other_counterpart(term),
+        });
+        let deviation = Deviation {
+            channel,
+            field: delta.field.clone(),
+            kind: delta.kind,
+            reference: delta.reference.as_deref().map(render_value),
+            actual: delta.actual.as_deref().map(render_value),
+            terms: terms.collect(),
+        };
+        self.findings.deviations.push(deviation);
+        true
+    }
+
+    fn add_generated_field(&mut self, channel: Channel, field: &str) {
+        insert_field(&mut self.findings.generated_fields, channel, field);
+        self.scope.add_noise(channel, field);
+    }
+
+    fn has_other_counterpart(&self, term: &Term) -> bool {
+        matches!(self.relation, Relation::Sides)
+            && term.reference.len() >= MIN_DISTINCTIVE_LENGTH
+            && (self.check_key(term.reference, term.actual) == Some(false)
+                || self.session.has_other_counterpart(term.reference, term.actual))
+    }
+
+    fn is_declared_generated(&self, field: &str) -> bool {
+        // An entity tag digests the body's formatting too.
+        field == "headers.etag"
+            || TIMING_NAMES.contains(&field.rsplit('.').next().unwrap_or_default())
+            || self.scope.use_rule(RuleAction::Generated, field).is_some()
+    }
+
+    fn is_tolerated(&self, field: &str, reference: &str, actual: &str) -> bool {
+        let rule = self.scope.settings.rules.find(RuleAction::Tolerate, self.scope.route, field);
+        let is_within = |tolerance| {
+            let distance = Decimal::parse(reference)?.subtract(&Decimal::parse(actual)?)?;
+            (Some(distance.magnitude()) <= tolerance).then_some(())
+        };
+        rule.filter(|rule| is_within(rule.config.tolerance).is_some())
+            .inspect(|rule| self.scope.record_use(rule))
+            .is_some()
+    }
+
+    /// Returns the terms that are neither masked nor mapped forms of the reference's, nor a time
+    /// within the tolerance, and whether there was such a time or a redacted value.
+    fn list_changed_terms<'t>(
+        &self,
+        channel: Channel,
+        field: &str,
+        reference: &'t str,
+        actual: &'t str,
+    ) -> (Vec<Term<'t>>, bool) {
+        if self.is_mapped(reference, actual) {
+            return (Vec::new(), false);
+        }
+        let masker = self.scope.masker();
+        let production = match self.relation {
+            Relation::Production(production, _) => Some(production),
+            _ => None,
+        };
+        // Production's value is unknown, so only the control's is a reference for the candidate.
+        if production.is_some() && masker.is_redacted(reference) {
+            return (Vec::new(), true);
+        }
+        let is_kept = LazyCell::new(|| {
+            production.is_none_or(|production| is_field_kept(masker, production, channel, field))
+        });
+        let mask = |text: &str| match *is_kept {
+            true => masker.scrub_text(text),
+            false => masker.mask_text(text),
+        };
+        let masked = OnceCell::new();
+        let get_masked = || masked.get_or_init(|| mask(actual));
+        let mut has_time = false;
+        let mut is_equivalent = |term: &Term| {
+            if self.is_mapped(term.reference, term.actual) {
+                return true;
+            }
+            if self.is_tolerated_time(channel, field, term, || *is_kept) {
+                has_time = true;
+                return true;
+            }
+            if production.is_none() || term.reference.chars().count() != term.actual.chars().count()
+            {
+                return false;
+            }
+            // Detectors claim values that span terms, so the whole text is masked at once.
+            let range = term.actual_start..term.actual_start + term.actual.len();
+            match get_masked() {
+                masked if masked.len() == actual.len() => masked.get(range) == Some(term.reference),
+                _ => mask(term.actual) == term.reference,
+            }
+        };
+        let terms = align_terms(reference, actual, &mut is_equivalent);
+        if terms.as_ref().is_some_and(Vec::is_empty) {
+            return (Vec::new(), has_time);
+        }
+        // A detector may have claimed several terms at once, and changed their lengths. The masker
+        // also removes percent-encoding from the text of a body.
+        let matches_decoded = || mask(&percent_decode_str(actual).decode_utf8_lossy()) == reference;
+        if production.is_some()
+            && (get_masked() == reference || (actual.contains('%') && matches_decoded()))
+        {
+            return (Vec::new(), false);
+        }
+        // The separators in a random value fall anywhere.
+        let is_token = is_opaque(reference) && looks_random(actual);
+        let terms = terms.filter(|_| !is_token);
+        (terms.unwrap_or_else(|| vec![Term::from_whole(reference, actual)]), has_time)
+    }
+
+    fn is_tolerated_time(
+        &self,
+        channel: Channel,
+        field: &str,
+        term: &Term,
+        is_kept: impl Fn() -> bool,
+    ) -> bool {
+        let Some(is_near) = self.scope.compare_times(term.reference, term.actual) else {
+            return false;
+        };
+        match (self.relation, self.time_tolerance) {
+            // A tokenized time, or one from the real clock, says nothing about production's.
+            (Relation::Production(..), _) => {
+                is_near || !self.scope.settings.has_virtual_clock || !is_kept()
+            }
+            (_, TimeTolerance::Nowhere) => false,
+            (_, TimeTolerance::Fields(fields)) => {
+                is_near && (channel == Channel::Rows || contains_field(fields, channel, field))
+            }
+            (_, TimeTolerance::Everywhere) => is_near,
+        }
+    }
+}
+
+impl Scope<'_> {
+    /// Whether `reference` is a time in the notation of `actual` and within `clock_tolerance` of it.
+    /// Returns `None` if `actual` is no time.
+    pub(crate) fn compare_times(&self, reference: &str, actual: &str) -> Option<bool> {
+        let tolerance = self.settings.tolerance_seconds;
+        if let Some(time) = Time::parse(actual) {
+            return Some(
+                Time::parse(reference).is_some_and(|other| other.is_near(time, tolerance)),
+            );
+        }
+        let seconds = parse_unix_time(actual, self.now_seconds)?;
+        let count_digits = |text: &str| text.find('.').unwrap_or(text.len());
+        (count_digits(reference) == count_digits(actual)).then(|| {
+            parse_unix_time(reference, self.now_seconds)
+                .is_some_and(|other| (other - seconds).abs() <= tolerance as f64)
+        })
+    }
+}
+
+/// Lists `key` with each subset of its words masked. A side builds `user:TOKEN` from a literal and
+/// masked data, and production's key has tokens for both.
+fn list_partly_masked_keys(key: &str, mask_word: impl Fn(&str) -> String) -> Vec<String> {
+    const MAX_WORD_COUNT: usize = 5;
+    let ranges = Vec::from_iter(split_words(key).take(MAX_WORD_COUNT + 1));
+    if !(2..=MAX_WORD_COUNT).contains(&ranges.len()) {
+        return Vec::new();
+    }
+    let mut keys = vec![key.to_owned()];
+    for range in ranges.into_iter().rev() {
+        let token = mask_word(&key[range.clone()]);
+        for index in 0..keys.len() {
+            keys.push([&keys[index][..range.start], &token, &keys[index][range.end..]].concat());
+        }
+    }
+    keys
+}
+
+pub(crate) fn contains_field(fields: &[(Channel, String)], channel: Channel, field: &str) -> bool {
+    fields.iter().any(|known| known.0 == channel && known.1 == field)
+}
+
+pub(crate) fn is_cookie_value(field: &str) -> bool {
+    field.starts_with("cookies.") && field.ends_with(".value")
+}

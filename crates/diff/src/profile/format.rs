@@ -1,0 +1,122 @@
+//! What the control's values in a varying field have in common.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::text::get_common_length;
+
+/// A field with more distinct values is not a choice from a set.
+const MAX_CHOICE_COUNT: usize = 8;
+const MAX_WORD_COUNT: usize = 4;
+/// A set counts as complete once there are this many samples for each of its values.
+const SAMPLES_PER_CHOICE: usize = 4;
+
+#[derive(Clone, Debug)]
+pub(super) struct ValueFormat {
+    /// Whether the values are whole fields, and not terms in a text.
+    is_whole: bool,
+    min_length: usize,
+    max_length: usize,
+    /// A bit for each class of characters that has occurred.
+    character_classes: u128,
+    /// What all values start with, up to a separator, as in `ord_`.
+    prefix: String,
+    /// The greatest distance between two values of one request, if all were numbers.
+    max_distance: Option<f64>,
+    /// The hashes of the first distinct values, one more than [`MAX_CHOICE_COUNT`] at most.
+    values: Vec<u64>,
+    sample_count: usize,
+}
+
+fn classify_characters(text: &str) -> u128 {
+    text.bytes().fold(0, |classes, byte| {
+        let representative = match byte {
+            b'0'..=b'9' => b'0',
+            b'a'..=b'f' => b'a',
+            b'g'..=b'z' => b'g',
+            b'A'..=b'F' => b'A',
+            b'G'..=b'Z' => b'G',
+            _ => byte.min(127),
+        };
+        classes | 1 << representative
+    })
+}
+
+fn compute_distance(left: &str, right: &str) -> Option<f64> {
+    let parse = |text: &str| text.parse::<f64>().ok().filter(|number| number.is_finite());
+    Some((parse(left)? - parse(right)?).abs())
+}
+
+impl ValueFormat {
+    pub fn new(value: &str, is_whole: bool) -> Self {
+        Self {
+            is_whole,
+            min_length: value.len(),
+            max_length: value.len(),
+            character_classes: 0,
+            prefix: value.into(),
+            max_distance: Some(0.0),
+            values: Vec::new(),
+            sample_count: 0,
+        }
+    }
+
+    /// Adds the values of two executions of one request.
+    pub fn add_samples(&mut self, left: &str, right: &str) {
+        let distances = self.max_distance.zip(compute_distance(left, right));
+        self.max_distance = distances.map(|(known, distance)| known.max(distance));
+        for value in [left, right] {
+            self.min_length = self.min_length.min(value.len());
+            self.max_length = self.max_length.max(value.len());
+            self.character_classes |= classify_characters(value);
+            let common_length = get_common_length(self.prefix.as_bytes(), value.as_bytes());
+            let separator = self.prefix.as_bytes()[..common_length]
+                .iter()
+                .rposition(|byte| byte.is_ascii_punctuation() && self.max_distance.is_none());
+            self.prefix.truncate(separator.map_or(0, |index| index + 1));
+            let hash = xxh3_64(value.as_bytes());
+            if self.values.len() <= MAX_CHOICE_COUNT && !self.values.contains(&hash) {
+                self.values.push(hash);
+            }
+            self.sample_count += 1;
+        }
+    }
+
+    /// Whether the values come from a small set, all of which has been seen.
+    pub fn is_choice(&self) -> bool {
+        self.values.len() <= MAX_CHOICE_COUNT
+            && self.sample_count >= SAMPLES_PER_CHOICE * self.values.len()
+    }
+
+    /// Whether the control's `value` is one of the values that this format describes. A text can
+    /// have varying terms of several formats, and others that do not vary.
+    pub fn describes(&self, value: &str, is_whole: bool) -> bool {
+        let lengths = self.min_length - self.min_length / 4..=self.max_length + self.max_length / 4;
+        self.is_whole == is_whole
+            && (is_whole
+                || (lengths.contains(&value.len())
+                    && (self.max_distance.is_none() || compute_distance(value, "0").is_some())))
+    }
+
+    /// Whether the control could have produced `candidate` where it produced `control`. Values that
+    /// follow a sequence can be any distance apart, so the distance counts only if `is_random`.
+    pub fn accepts(&self, control: &str, candidate: &str, is_random: bool) -> bool {
+        // A few words are more likely all the choices than the first samples of a random code.
+        let has_only_words = self.character_classes & classify_characters("0") == 0;
+        if is_random
+            && (self.is_choice() || (has_only_words && self.values.len() <= MAX_WORD_COUNT))
+        {
+            return self.values.contains(&xxh3_64(candidate.as_bytes()));
+        }
+        let length_slack = self.max_length - self.min_length;
+        let is_near = |max_distance: f64| {
+            compute_distance(control, candidate)
+                .is_some_and(|distance| !is_random || distance <= 2.0 * max_distance)
+        };
+        control.len().abs_diff(candidate.len()) <= length_slack
+            && classify_characters(candidate)
+                & !(self.character_classes | classify_characters(control))
+                == 0
+            && candidate.starts_with(&self.prefix) == control.starts_with(&self.prefix)
+            && self.max_distance.is_none_or(is_near)
+    }
+}

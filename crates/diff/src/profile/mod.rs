@@ -1,0 +1,189 @@
+//! What repeated executions of the control have shown about each field of each route.
+//!
+//! A field in which they differ is noise, and the candidate's value must only have its format. In
+//! every other field the candidate must equal the control.
+
+mod format;
+mod noise;
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_verdict::DifferenceKind;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::format::ValueFormat;
+use crate::deviation::Deviation;
+
+/// Nothing is learned about further fields.
+const MAX_FIELD_COUNT: usize = 1 << 15;
+const MAX_FORMAT_COUNT: usize = 8;
+/// How many of a field's newest values are checked for reuse.
+const RECENT_VALUE_COUNT: usize = 16;
+
+/// Whether two executions had the same sequence values and the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Inputs {
+    Equal,
+    Different,
+}
+
+/// Why the control cannot have production's value in a field. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Variation {
+    /// It is a digest of masked data, or a counter in memory. Only its shape shows that.
+    Digest,
+    /// It follows from a sequence or from the time.
+    Derived,
+    /// It differs although the inputs are equal.
+    Random,
+}
+
+#[derive(Debug, Default)]
+struct FieldProfile {
+    variation: Option<Variation>,
+    formats: Vec<ValueFormat>,
+    /// Hashes of the control's and the candidate's newest values, newest first.
+    recent_values: VecDeque<[u64; 2]>,
+    /// Whether the control has it in only some executions of a request.
+    is_unstable: bool,
+    /// Whether a difference of the candidate here has outlasted restarts of both sides.
+    is_regression: bool,
+    /// How many requests were inconclusive because the control did not reproduce it.
+    failure_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Profile {
+    fields: HashMap<u64, FieldProfile>,
+    /// Hashes of the unordered arrays, and of their routes.
+    unordered_arrays: HashSet<u64>,
+    /// The same for the arrays that the control sorts by a masked value.
+    masked_orders: HashSet<u64>,
+    /// Increases whenever the control is seen to vary.
+    version: u64,
+}
+
+fn hash_field(route: &str, field: &str) -> u64 {
+    xxh3_64_with_seed(field.as_bytes(), xxh3_64(route.as_bytes()))
+}
+
+impl Profile {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn get_field(&self, route: &str, field: &str) -> Option<&FieldProfile> {
+        self.fields.get(&hash_field(route, field))
+    }
+
+    fn update_field(&mut self, route: &str, field: &str, update: impl FnOnce(&mut FieldProfile)) {
+        let hash = hash_field(route, field);
+        if self.fields.len() < MAX_FIELD_COUNT || self.fields.contains_key(&hash) {
+            update(self.fields.entry(hash).or_default());
+        }
+    }
+
+    pub fn get_variation(&self, route: &str, field: &str) -> Option<Variation> {
+        self.get_field(route, field)?.variation
+    }
+
+    /// Whether `field` has values that a client may send back, and that are no choice from a set.
+    pub fn is_identifier(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field)
+            .is_some_and(|field| field.formats.iter().any(|format| !format.is_choice()))
+    }
+
+    pub fn is_unordered(&self, route: &str, field: &str) -> bool {
+        !self.unordered_arrays.is_empty()
+            && self.unordered_arrays.contains(&hash_field(route, field))
+    }
+
+    pub fn has_masked_order(&self, route: &str, field: &str) -> bool {
+        !self.masked_orders.is_empty() && self.masked_orders.contains(&hash_field(route, field))
+    }
+
+    pub fn has_unordered_array(&self, route: &str) -> bool {
+        self.is_unordered(route, "") || self.has_masked_order(route, "")
+    }
+
+    pub fn is_unstable(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| field.is_unstable)
+    }
+
+    pub fn is_regression(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| field.is_regression)
+    }
+
+    /// Whether to spend restarts on finding out why the control does not reproduce `field`. That is
+    /// done for the first request that shows it, and then at rapidly growing intervals.
+    pub fn is_measurement_due(&self, route: &str, field: &str) -> bool {
+        let failure_count = self.get_field(route, field).map_or(0, |field| field.failure_count);
+        failure_count == 0 || (failure_count.is_power_of_two() && failure_count.ilog2() % 4 == 3)
+    }
+
+    pub fn record_regression(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.is_regression = true);
+    }
+
+    pub fn record_failure(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.failure_count += 1);
+    }
+
+    /// Records that executions of the control take different paths at `field`.
+    pub fn record_instability(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.is_unstable = true);
+    }
+
+    /// Records a `deviation` between two executions of the control, also for the effects whose
+    /// route is unknown.
+    pub fn record_variation(&mut self, route: &str, deviation: &Deviation, variation: Variation) {
+        self.version += 1;
+        for route in [route, ""] {
+            if deviation.kind == DifferenceKind::Reordered {
+                let array = deviation.field.strip_suffix("[]").unwrap_or(&deviation.field);
+                let arrays = match variation {
+                    Variation::Digest => &mut self.masked_orders,
+                    _ => &mut self.unordered_arrays,
+                };
+                arrays.extend([array, ""].map(|field| hash_field(route, field)));
+                continue;
+            }
+            self.update_field(route, &deviation.field, |field| {
+                field.variation = field.variation.max(Some(variation));
+                for term in &deviation.terms {
+                    let left =
+                        if variation == Variation::Digest { &term.actual } else { &term.reference };
+                    field.add_samples(left, &term.actual, term.is_whole);
+                }
+            });
+        }
+    }
+}
+
+impl FieldProfile {
+    fn add_samples(&mut self, left: &str, right: &str, is_whole: bool) {
+        let index = self.formats.iter().position(|format| {
+            format.describes(left, is_whole) && format.describes(right, is_whole)
+        });
+        let index = index.unwrap_or_else(|| {
+            self.formats.truncate(MAX_FORMAT_COUNT - 1);
+            self.formats.insert(0, ValueFormat::new(left, is_whole));
+            0
+        });
+        self.formats[index].add_samples(left, right);
+    }
+
+    /// Adds both sides' values. Returns whether the candidate has had its value before, while the
+    /// control has a new one each time.
+    fn check_reuse(&mut self, control: &str, candidate: &str) -> bool {
+        let values = [control, candidate].map(|value| xxh3_64(value.as_bytes()));
+        let recent = &mut self.recent_values;
+        if !recent.contains(&values) {
+            recent.truncate(RECENT_VALUE_COUNT - 1);
+            recent.push_front(values);
+        }
+        let count = |side: usize, value| recent.iter().filter(|known| known[side] == value).count();
+        count(1, values[1]) > 1 && recent.iter().all(|known| count(0, known[0]) == 1)
+    }
+}

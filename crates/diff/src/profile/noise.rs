@@ -1,0 +1,191 @@
+//! Applies the profile to the findings of a pair, and extends it from repeated executions.
+
+use shadowtee_verdict::{Channel, DifferenceKind};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{FieldProfile, Inputs, Variation, hash_field};
+use crate::deviation::{ChangedTerm, Deviation};
+use crate::identifier::{Generated, are_independent, names_new_resource};
+use crate::input::Production;
+use crate::pair::{Findings, MIN_DISTINCTIVE_LENGTH, contains_field, is_cookie_value};
+use crate::scope::{Scope, insert_field};
+use crate::value::is_digits;
+
+/// Two draws of a shorter value are equal too often to show that the candidate reuses one.
+const MIN_UNIQUE_LENGTH: usize = 8;
+
+impl Scope<'_> {
+    /// Removes the deviations from production in which the control is known to vary.
+    pub(crate) fn remove_production_noise(&self, findings: &mut Findings) {
+        let Findings { deviations, generated_fields, generated_terms, .. } = findings;
+        let profile = self.profile();
+        deviations.retain(|deviation| {
+            let Some(field) = profile.get_field(self.route, &deviation.field) else { return true };
+            // Masking gives production's value other separators, so a token may not be split alike.
+            let is_described = |term: &ChangedTerm| {
+                field.formats.iter().any(|format| format.describes(&term.actual, term.is_whole))
+                    || field.formats.iter().any(|format| format.describes("", true))
+            };
+            if deviation.terms.is_empty() || !deviation.terms.iter().all(is_described) {
+                return true;
+            }
+            insert_field(generated_fields, deviation.channel, &deviation.field);
+            generated_terms.extend(deviation.terms.iter().map(|term| {
+                xxh3_64(if term.is_whole { &deviation.field } else { &term.actual }.as_bytes())
+            }));
+            self.add_noise(deviation.channel, &deviation.field);
+            if field.variation == Some(Variation::Digest) {
+                self.add_unconfirmed_field(deviation.channel, &deviation.field);
+            }
+            false
+        });
+    }
+
+    /// Removes the deviations between the sides in which the candidate has a value that the control
+    /// could have had. `reference` has the findings between production and the control. Returns
+    /// whether a removal relied on the sides having had different `inputs`.
+    pub(crate) fn remove_side_noise(
+        &self,
+        findings: &mut Findings,
+        inputs: Inputs,
+        reference: Option<&Findings>,
+    ) -> bool {
+        let mut profile = self.settings.profile.borrow_mut();
+        let mut has_derived_value = false;
+        let mut counterparts = foldhash::HashMap::default();
+        findings.deviations.retain_mut(|deviation| {
+            let hash = hash_field(self.route, &deviation.field);
+            let Some(field) = profile.fields.get_mut(&hash) else { return true };
+            let is_random = field.variation == Some(Variation::Random);
+            if deviation.terms.is_empty() || (!is_random && inputs == Inputs::Equal) {
+                return true;
+            }
+            for term in &deviation.terms {
+                if !self.is_conforming(field, deviation, term, reference) {
+                    return true;
+                }
+                if term.reference.len() < MIN_UNIQUE_LENGTH {
+                    continue;
+                }
+                // One value that occurs twice has one counterpart.
+                let [control, candidate] =
+                    [&term.reference, &term.actual].map(|value| xxh3_64(value.as_bytes()));
+                if *counterparts.entry(control).or_insert(candidate) != candidate {
+                    return true;
+                }
+                if is_random
+                    && !field.formats.iter().any(|format| format.is_choice())
+                    && field.check_reuse(&term.reference, &term.actual)
+                {
+                    deviation.kind = DifferenceKind::Reused;
+                    return true;
+                }
+            }
+            has_derived_value |= !is_random;
+            self.add_noise(deviation.channel, &deviation.field);
+            false
+        });
+        has_derived_value
+    }
+
+    fn is_conforming(
+        &self,
+        field: &FieldProfile,
+        deviation: &Deviation,
+        term: &ChangedTerm,
+        reference: Option<&Findings>,
+    ) -> bool {
+        // A control that has production's very value did not draw it, except from a small set.
+        let has_varied = reference.is_none_or(|reference| {
+            let has_term =
+                |text: &str| reference.generated_terms.contains(&xxh3_64(text.as_bytes()));
+            deviation.channel == Channel::Rows
+                || has_term(&term.reference)
+                || has_term(&deviation.field)
+                || ((term.is_whole || self.compare_times("", &term.reference).is_some())
+                    && contains_field(
+                        &reference.generated_fields,
+                        deviation.channel,
+                        &deviation.field,
+                    ))
+        });
+        let is_random = field.variation == Some(Variation::Random);
+        !term.has_other_counterpart
+            && self.compare_times(&term.actual, &term.reference) != Some(false)
+            && field.formats.iter().any(|format| {
+                (has_varied || format.is_choice())
+                    && format.describes(&term.reference, term.is_whole)
+                    && format.accepts(&term.reference, &term.actual, is_random)
+            })
+    }
+
+    /// Learns from the `deviations` between two executions of the control on one state.
+    ///
+    /// A process that has run before can differ by what it remembers, such as a cached price. So
+    /// unless `are_processes_new`, only values that no cache or counter would hold are learned.
+    pub(crate) fn learn_variations(
+        &self,
+        deviations: &[Deviation],
+        inputs: Inputs,
+        are_processes_new: bool,
+    ) {
+        let mut profile = self.settings.profile.borrow_mut();
+        // The values on another path are not alternatives of those on the first.
+        if deviations.iter().any(Deviation::is_structural) {
+            for deviation in
+                deviations.iter().filter(|_| are_processes_new && inputs == Inputs::Equal)
+            {
+                profile.record_instability(self.route, &deviation.field);
+            }
+            return;
+        }
+        let variation = match inputs {
+            Inputs::Equal => Variation::Random,
+            Inputs::Different => Variation::Derived,
+        };
+        for deviation in deviations {
+            let is_generated = |term: &ChangedTerm| match is_digits(&term.actual) {
+                true => term.actual.len() >= MIN_DISTINCTIVE_LENGTH,
+                false => {
+                    let name = deviation.get_name(term);
+                    Generated::classify(name, &term.reference, &term.actual).is_some()
+                        || (term.actual.contains(char::is_alphabetic)
+                            && are_independent(&term.reference, &term.actual))
+                }
+            };
+            if are_processes_new
+                || profile.get_variation(self.route, &deviation.field) >= Some(variation)
+                || (!deviation.terms.is_empty() && deviation.terms.iter().all(is_generated))
+            {
+                profile.record_variation(self.route, deviation, variation);
+            }
+        }
+    }
+
+    /// Learns the `deviations` from production that the control repeats, and that cannot be expected
+    /// to equal production's. The candidate must still equal the control there.
+    pub(crate) fn learn_digests(&self, production: &Production, deviations: &[Deviation]) {
+        for deviation in deviations {
+            let is_digest = |term: &ChangedTerm| {
+                let name = deviation.get_name(term);
+                match Generated::classify(name, &term.reference, &term.actual) {
+                    Some(Generated::Serial) => true,
+                    Some(Generated::Token) => !production.has_input(&term.actual),
+                    // A random UUID that the control repeats was read from another entity's row.
+                    Some(Generated::Uuid) => matches!(term.actual.as_bytes()[14], b'3' | b'5'),
+                    _ if is_digits(&term.actual) => names_new_resource(self, name),
+                    _ => {
+                        is_cookie_value(&deviation.field) && term.actual.len() >= MIN_UNIQUE_LENGTH
+                    }
+                }
+            };
+            // Tokens do not sort as their values do.
+            if deviation.kind == DifferenceKind::Reordered
+                || (!deviation.terms.is_empty() && deviation.terms.iter().all(is_digest))
+            {
+                let mut profile = self.settings.profile.borrow_mut();
+                profile.record_variation(self.route, deviation, Variation::Digest);
+            }
+        }
+    }
+}

@@ -1,0 +1,414 @@
+//! Collects the rounds of one request until they decide its verdict.
+
+use std::sync::Arc;
+
+use shadowtee_verdict::{
+    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
+};
+
+use crate::cause::assign_causes;
+use crate::comparator::{Comparator, build_comparison};
+use crate::decision::{Conditions, Decision, Repetition, decide_verdict};
+use crate::deviation::Deviation;
+use crate::differences::ThreeWay;
+use crate::evidence::EvidenceBuilder;
+use crate::identifier::SessionState;
+use crate::input::{CallAnswer, Observation, format_route, get_status, measure_outcome};
+use crate::profile::Inputs;
+use crate::round::{Round, RoundResult};
+use crate::scope::Scope;
+use crate::selector::is_field_kept;
+
+/// What is imperfect about the execution of a request, with the reason that a verdict then gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caveat {
+    /// It can make both sides differ from production. A control shows whether it did.
+    Shared(InconclusiveReason),
+    /// It can make the sides differ from each other too.
+    Unequal(InconclusiveReason),
+    /// Equal results do not show that the candidate did what production did.
+    Unverified(InconclusiveReason),
+}
+
+/// Whether to spend restarts on finding out why the control does not reproduce production.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Measuring {
+    /// If few requests have failed in one of the fields so far.
+    IfDue,
+    /// Yes.
+    Always,
+    /// No.
+    Never,
+}
+
+/// What a request may cost.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundLimits {
+    /// After this many rounds, the verdict is final.
+    pub max_round_count: usize,
+    /// Whether to measure.
+    pub measuring: Measuring,
+}
+
+/// The rounds of one request on one state.
+#[derive(Debug)]
+pub struct Reexecution {
+    route: String,
+    rounds: Vec<Round>,
+    results: Vec<RoundResult>,
+    /// In order of precedence.
+    pub caveats: Vec<Caveat>,
+    limits: RoundLimits,
+    is_measuring: bool,
+    /// The profile's version when `results` were computed.
+    profile_version: u64,
+    decision: Decision,
+}
+
+impl Reexecution {
+    /// Starts with `round`.
+    pub fn new(
+        comparator: &Comparator,
+        round: Round,
+        caveats: Vec<Caveat>,
+        limits: RoundLimits,
+    ) -> Self {
+        let mut reexecution = Self {
+            route: format_route(&round.production.capture),
+            rounds: Vec::new(),
+            results: Vec::new(),
+            caveats,
+            limits,
+            is_measuring: false,
+            profile_version: comparator.profile_version(),
+            decision: Decision::Repeat(Repetition::default()),
+        };
+        reexecution.add_round(comparator, round);
+        reexecution
+    }
+
+    /// What the next round must provide, or `None` if the verdict is decided.
+    pub fn get_repetition(&self) -> Option<Repetition> {
+        if let Decision::Repeat(repetition) = self.decision { Some(repetition) } else { None }
+    }
+
+    /// The round that shows the verdict, or else the last one.
+    pub fn get_deciding_round(&self) -> &Round {
+        &self.rounds[self.get_deciding_index()]
+    }
+
+    /// Whether the reference side had production's response and calls in some round.
+    pub fn is_reproduced(&self) -> bool {
+        self.results.iter().any(RoundResult::is_reproduced)
+    }
+
+    /// Whether it spends restarts on a control that does not reproduce production.
+    pub fn is_measuring(&self) -> bool {
+        self.is_measuring
+    }
+
+    /// Whether a call or a row has deviated in some round.
+    pub fn has_effect_deviation(&self) -> bool {
+        let mut deviations =
+            self.results.iter().flat_map(|result| result.reference.iter().chain(&result.candidate));
+        deviations.any(|found| found.channel != Channel::Response)
+    }
+
+    /// Returns a hash of the route and the deviating fields. What further rounds show about one
+    /// request often decides the others with the same hash.
+    pub fn hash_deviations(&self) -> u64 {
+        let result = &self.results[self.get_deciding_index()];
+        let fields = result.reference.iter().chain(&result.candidate).map(|found| &found.field);
+        let fields: std::collections::BTreeSet<_> = fields.chain([&self.route]).collect();
+        fields
+            .iter()
+            .fold(0, |seed, field| xxhash_rust::xxh3::xxh3_64_with_seed(field.as_bytes(), seed))
+    }
+
+    fn get_deciding_index(&self) -> usize {
+        match self.decision {
+            Decision::Repeat(_) => self.rounds.len() - 1,
+            Decision::Match(index)
+            | Decision::Mismatch(index, _)
+            | Decision::Unreproduced(index)
+            | Decision::Inconsistent(index) => index,
+        }
+    }
+
+    /// Adds a round, learns from how it differs from the previous one, and decides again.
+    pub fn add_round(&mut self, comparator: &Comparator, round: Round) {
+        let route = self.route.clone();
+        let scope =
+            Scope::new(&comparator.settings, &route, round.production.capture.header.timestamp);
+        let mut is_repeated_exactly = false;
+        if let Some(previous) = self.rounds.last() {
+            is_repeated_exactly = previous.input_id == round.input_id;
+            scope.learn_variations(
+                &round.compare_repetition(&scope, previous),
+                if is_repeated_exactly { Inputs::Equal } else { Inputs::Different },
+                // Later rounds may wait longer for the session's earlier requests than the first two.
+                previous.has_new_processes && round.has_new_processes && self.rounds.len() != 2,
+            );
+        }
+        scope.notes.take();
+        let result = round.assess(&scope);
+        if is_repeated_exactly && !self.is_reproduced() && result.is_control_usable {
+            scope.learn_digests(&round.production, &result.reference);
+        }
+        self.rounds.push(round);
+        self.results.push(result);
+        self.update_decision(comparator);
+    }
+
+    /// Decides again, with what other requests have added to the profile.
+    pub fn update_decision(&mut self, comparator: &Comparator) {
+        let route = self.route.clone();
+        let timestamp = self.rounds[0].production.capture.header.timestamp;
+        let scope = Scope::new(&comparator.settings, &route, timestamp);
+        let profile_version = comparator.profile_version();
+        if std::mem::replace(&mut self.profile_version, profile_version) != profile_version {
+            // A reused value shows only once all rounds have been seen.
+            for _ in 0..2 {
+                self.results = self.rounds.iter().map(|round| round.assess(&scope)).collect();
+            }
+        }
+        let is_due = |found: &Deviation| scope.profile().is_measurement_due(&route, &found.field);
+        self.is_measuring = match self.limits.measuring {
+            Measuring::IfDue if self.rounds.len() > 2 && self.is_measuring => true,
+            Measuring::IfDue => {
+                self.results.iter().flat_map(|result| &result.reference).any(is_due)
+            }
+            measuring => measuring == Measuring::Always,
+        };
+        self.decision = self.find_match_across_rounds(&scope).unwrap_or_else(|| {
+            let conditions = Conditions {
+                profile: &scope.profile(),
+                route: &route,
+                has_control: self.rounds[0].control.is_some(),
+                can_blame: self.can_blame(),
+                is_measuring: self.is_measuring,
+                max_round_count: self.limits.max_round_count,
+            };
+            decide_verdict(&self.results, conditions)
+        });
+        if let Decision::Mismatch(_, fields) = &self.decision {
+            let mut profile = comparator.settings.profile.borrow_mut();
+            fields.iter().for_each(|(_, field)| profile.record_regression(&route, field));
+        }
+    }
+
+    /// A service that chooses its path at random may take production's in a different round on each side.
+    fn find_match_across_rounds(&self, scope: &Scope) -> Option<Decision> {
+        let find_last = |test: fn(&RoundResult) -> bool| self.results.iter().rposition(test);
+        let control_index = find_last(RoundResult::is_reproduced)?;
+        let index = find_last(RoundResult::is_candidate_reproduced)?;
+        (self.rounds[index].has_rows_of(scope, &self.rounds[control_index]))
+            .then_some(Decision::Match(index))
+    }
+
+    fn can_blame(&self) -> bool {
+        let round = &self.rounds[0];
+        let is_excuse = |caveat: &Caveat| match caveat {
+            Caveat::Shared(_) => round.control.is_none(),
+            Caveat::Unequal(_) => true,
+            Caveat::Unverified(_) => false,
+        };
+        !self.caveats.iter().any(is_excuse)
+            && (round.control.is_some() || !has_unrecorded_call(round, &round.candidate))
+    }
+
+    fn find_reason(
+        &self,
+        scope: &Scope,
+        round: &Round,
+        result: &RoundResult,
+    ) -> InconclusiveReason {
+        let (_, reference) = round.get_reference();
+        let find_caveat = |is_unequal: bool| {
+            self.caveats.iter().find_map(|caveat| match *caveat {
+                Caveat::Unequal(reason) => Some(reason),
+                Caveat::Shared(reason) if !is_unequal => Some(reason),
+                _ => None,
+            })
+        };
+        let is_time = |deviation: &Deviation| {
+            let mut terms = deviation.terms.iter();
+            terms.any(|term| scope.compare_times(&term.reference, &term.actual).is_some())
+        };
+        let is_masked = |deviation: &Deviation| match deviation.kind {
+            DifferenceKind::Reordered => true,
+            _ if deviation.field == "status" => {
+                matches!(get_status(&reference.outcome), Some(400 | 422))
+            }
+            _ => {
+                !deviation.terms.is_empty()
+                    && !is_field_kept(
+                        scope.masker(),
+                        &round.production,
+                        deviation.channel,
+                        &deviation.field,
+                    )
+            }
+        };
+        let own_reasons = [
+            (
+                round.control.is_some() && reference.outcome.response().is_none(),
+                InconclusiveReason::ControlFailed,
+            ),
+            (result.is_candidate_reproduced(), InconclusiveReason::UnverifiedRows),
+            (has_unrecorded_call(round, reference), InconclusiveReason::IncompleteRecording),
+        ];
+        let causes = [
+            (result.reference.iter().all(is_time), InconclusiveReason::Clock),
+            (result.reference.iter().any(is_masked), InconclusiveReason::Masking),
+        ];
+        let find_first = |reasons: &[(bool, InconclusiveReason)]| {
+            reasons.iter().find(|(applies, _)| *applies).map(|(_, reason)| *reason)
+        };
+        (find_caveat(true).or(find_first(&own_reasons[..2])))
+            .or(find_caveat(false).filter(|&reason| reason != InconclusiveReason::State))
+            .or(find_first(&own_reasons[2..]))
+            .or(find_first(&causes))
+            .unwrap_or(InconclusiveReason::State)
+    }
+
+    /// Returns the verdict so far. A mismatch whose differences are all accepted becomes a match in
+    /// [`Self::finish`].
+    pub fn get_verdict(&self, comparator: &Comparator) -> VerdictKind {
+        let index = self.get_deciding_index();
+        let (round, result) = (&self.rounds[index], &self.results[index]);
+        let timestamp = round.production.capture.header.timestamp;
+        let scope = Scope::new(&comparator.settings, &self.route, timestamp);
+        VerdictKind::Inconclusive(match self.decision {
+            Decision::Mismatch(..) => return VerdictKind::Mismatch,
+            Decision::Match(_) => return self.get_matching_verdict(round),
+            Decision::Unreproduced(_) => self.find_reason(&scope, round, result),
+            Decision::Inconsistent(_) if self.results.iter().all(RoundResult::is_reproduced) => {
+                InconclusiveReason::NotReproduced
+            }
+            Decision::Inconsistent(_) => InconclusiveReason::Nondeterministic,
+            Decision::Repeat(_) => InconclusiveReason::Budget,
+        })
+    }
+
+    /// Whether the verdict is a mismatch all of whose differences a rule accepts.
+    pub fn is_accepted(&self, comparator: &Comparator) -> bool {
+        let Decision::Mismatch(index, fields) = &self.decision else { return false };
+        let (scope, result) = (
+            Scope::new(&comparator.settings, &self.route, Default::default()),
+            &self.results[*index],
+        );
+        let deviations = result.candidate.iter().chain(&result.reference);
+        let mut regressions =
+            deviations.filter(|found| fields.iter().any(|(_, field)| *field == found.field));
+        regressions.all(|found| scope.find_acceptance(found).is_some())
+    }
+
+    fn get_matching_verdict(&self, round: &Round) -> VerdictKind {
+        let reason = self.caveats.iter().find_map(|caveat| match *caveat {
+            Caveat::Unverified(reason) => Some(reason),
+            _ => None,
+        });
+        (reason.or(round.has_omitted_rows().then_some(InconclusiveReason::UnverifiedRows)))
+            .map_or(VerdictKind::Match, VerdictKind::Inconclusive)
+    }
+
+    /// Records that no state lets the control reproduce the request, so that later requests spend
+    /// fewer restarts on the same fields.
+    pub fn record_failure(&self, comparator: &Comparator) {
+        if let Decision::Unreproduced(index) = self.decision {
+            let deviations = self.results[index].reference.iter();
+            let fields: std::collections::BTreeSet<_> =
+                deviations.map(|found| &found.field).collect();
+            let mut profile = comparator.settings.profile.borrow_mut();
+            fields.into_iter().for_each(|field| profile.record_failure(&self.route, field));
+        }
+    }
+
+    /// Returns the comparison. `session` remembers first causes, so call it in the session's order.
+    pub fn finish(mut self, comparator: &Comparator, session: &mut SessionState) -> Comparison {
+        let (mut kind, index) = (self.get_verdict(comparator), self.get_deciding_index());
+        let (round, result) = (&self.rounds[index], self.results.swap_remove(index));
+        let capture = &round.production.capture;
+        let scope = Scope::new(&comparator.settings, &self.route, capture.header.timestamp);
+        scope.notes.replace(result.notes);
+        let sides = ThreeWay {
+            reference_side: round.get_reference().0,
+            reference: &result.reference,
+            candidate: &result.candidate,
+            production: result.production.as_deref().unwrap_or_default(),
+        };
+        let regressions: &[(Channel, String)] = match &self.decision {
+            Decision::Mismatch(_, fields) => fields,
+            _ => &[],
+        };
+        let is_regression = |found: &Deviation| {
+            regressions
+                .iter()
+                .any(|(channel, field)| (channel, field) == (&found.channel, &found.field))
+        };
+        let suspect = match kind {
+            VerdictKind::Inconclusive(InconclusiveReason::Masking) => Suspect::Masking,
+            VerdictKind::Inconclusive(InconclusiveReason::State | InconclusiveReason::Clock)
+            | VerdictKind::Mismatch => Suspect::State,
+            _ => Suspect::Replay,
+        };
+        let mut findings = match self.decision {
+            Decision::Match(_) => Vec::new(),
+            _ => scope.list_differences(sides, is_regression, suspect),
+        };
+        let mut dispositions = findings.iter().map(|finding| &finding.difference.disposition);
+        if kind == VerdictKind::Mismatch
+            && !dispositions.clone().any(|found| *found == Disposition::Regression)
+        {
+            kind = match dispositions.all(|found| matches!(found, Disposition::Accepted(_))) {
+                true => self.get_matching_verdict(round),
+                false => VerdictKind::Inconclusive(InconclusiveReason::State),
+            };
+        }
+        assign_causes(session, &self.route, &mut findings);
+        let differences: Vec<_> = findings.into_iter().map(|found| found.difference).collect();
+        let evidence = comparator.needs_evidence(&self.route, &differences).then(|| {
+            let builder = EvidenceBuilder(scope.masker());
+            Arc::new(builder.build(&round.production, &round.candidate, round.control.as_ref()))
+        });
+        let notes = scope.notes.take();
+        Comparison {
+            production: Some(measure_outcome(&capture.exchange.outcome, capture.latency)),
+            candidate: Some(round.candidate.measure()),
+            control: round.control.as_ref().map(Observation::measure),
+            evidence,
+            ..build_comparison(&capture.header, self.route, kind, differences, notes)
+        }
+    }
+}
+
+/// The fields that deviate in each round, from production and between the sides. It has no values.
+impl std::fmt::Display for Reexecution {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} rounds of {}:", self.rounds.len(), self.route)?;
+        for result in &self.results {
+            let [reference, candidate] = [&result.reference, &result.candidate].map(|deviations| {
+                let fields =
+                    deviations.iter().map(|found| format!("{} {}", found.field, found.kind));
+                fields.collect::<std::collections::BTreeSet<_>>()
+            });
+            write!(formatter, " {reference:?}/{candidate:?}")?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether `side` made a call that production may have made too, and whose recording was dropped.
+/// The exact repeat of a call that had succeeded is none.
+fn has_unrecorded_call(round: &Round, side: &Observation) -> bool {
+    side.list_calls().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
+        !side.list_calls().any(|earlier| {
+            let CallAnswer::Recording(index) = earlier.answer else { return false };
+            (&earlier.request.target, &earlier.request.body)
+                == (&call.request.target, &call.request.body)
+                && get_status(&round.production.calls[index].exchange.outcome)
+                    .is_some_and(|status| status < 400)
+        })
+    })
+}

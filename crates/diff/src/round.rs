@@ -1,0 +1,272 @@
+//! One execution of a request alone on both sides, and its three comparisons.
+
+use shadowtee_capture::{RowChange, RowOperation};
+use shadowtee_verdict::{Channel, Side};
+
+use crate::channel::RowPatch;
+use crate::comparator::Comparator;
+use crate::deviation::Deviation;
+use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
+use crate::input::{CallAnswer, Observation, Production, format_route, get_status, is_safe_method};
+use crate::pair::{Findings, Pair, Relation, TimeTolerance};
+use crate::profile::Inputs;
+use crate::scope::{Notes, Scope};
+
+/// What the earlier requests of a session generated on the sandboxes that execute a request.
+#[derive(Clone, Debug, Default)]
+pub struct SessionIdentifiers {
+    /// The identifiers in responses and calls.
+    pub messages: SessionState,
+    /// The keys of rows.
+    pub keys: KeyMap,
+}
+
+/// One execution of a request on both sides, with nothing else in flight.
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// What production did. Its calls include those without context that the sides used.
+    pub production: Production,
+    /// What was known before the execution.
+    pub identifiers: SessionIdentifiers,
+    /// What the candidate did.
+    pub candidate: Observation,
+    /// What the control did, if the run has one.
+    pub control: Option<Observation>,
+    /// Rounds with equal numbers started with the same sequence values, at the same time.
+    pub input_id: u64,
+    /// Whether both services were started for this round.
+    pub has_new_processes: bool,
+    /// Whether both sides saw one instant throughout.
+    pub is_clock_exact: bool,
+    /// Whether effects were awaited for all of `call_window`.
+    pub has_full_wait: bool,
+}
+
+/// The deviations of a round that the profile does not explain.
+#[derive(Debug)]
+pub(crate) struct RoundResult {
+    /// Between production and the reference side.
+    pub(crate) reference: Vec<Deviation>,
+    /// Between the control and the candidate, except where the candidate has production's value.
+    pub(crate) candidate: Vec<Deviation>,
+    /// Between production and the candidate. `None` if they are those of `reference`.
+    pub(crate) production: Option<Vec<Deviation>>,
+    /// Whether the control took production's path, so that it is a reference for the candidate.
+    pub(crate) is_control_usable: bool,
+    /// Whether it makes no difference to the rows which path the control took.
+    pub(crate) is_read_only: bool,
+    pub(crate) has_new_processes: bool,
+    pub(crate) has_full_wait: bool,
+    pub(crate) notes: Notes,
+}
+
+/// How the control's transaction relates to one of production's.
+#[derive(Debug)]
+pub struct RowAgreement {
+    /// The number of written values that are not production's.
+    pub difference_count: usize,
+    /// The keys of inserted rows, as production and the control have them.
+    pub keys: Vec<(String, String)>,
+}
+
+impl Round {
+    /// The side that is expected to reproduce production: the control, if the run has one.
+    pub fn get_reference(&self) -> (Side, &Observation) {
+        match &self.control {
+            Some(control) => (Side::Control, control),
+            None => (Side::Candidate, &self.candidate),
+        }
+    }
+
+    /// Iterates over what the sides did.
+    pub fn list_observations(&self) -> impl Iterator<Item = &Observation> {
+        [&self.candidate].into_iter().chain(&self.control)
+    }
+
+    pub(crate) fn has_omitted_rows(&self) -> bool {
+        let mut rows = self.list_observations().flat_map(Observation::list_rows);
+        rows.any(|row| row.operation == RowOperation::Omitted)
+    }
+
+    fn create_pair<'a>(&'a self, scope: &'a Scope, relation: Relation<'a>) -> Pair<'a> {
+        let mut pair = Pair::new(scope, relation, &self.identifiers.messages);
+        if !self.is_clock_exact {
+            pair.time_tolerance = TimeTolerance::Everywhere;
+        }
+        pair.known_keys = matches!(relation, Relation::Sides).then_some(&self.identifiers.keys);
+        pair
+    }
+
+    fn compare_with_production(
+        &self,
+        scope: &Scope,
+        (side, actual): (Side, &Observation),
+    ) -> Findings {
+        let production = &self.production;
+        let mut pair = self.create_pair(scope, Relation::Production(production, side));
+        pair.compare_responses(&production.capture.exchange.outcome, &actual.outcome);
+        pair.compare_calls(production.get_calls(), production.get_calls_of(&actual.effects));
+        pair.findings
+    }
+
+    /// The rows come first, because their keys explain values in the messages.
+    fn compare_sides(&self, scope: &Scope, control: &Observation) -> Findings {
+        let (mut pair, production) = (self.create_pair(scope, Relation::Sides), &self.production);
+        pair.compare_rows(control.list_rows(), self.candidate.list_rows());
+        pair.compare_responses(&control.outcome, &self.candidate.outcome);
+        pair.compare_calls(
+            production.get_calls_of(&control.effects),
+            production.get_calls_of(&self.candidate.effects),
+        );
+        pair.findings
+    }
+
+    /// Returns where the reference side differs from its execution in the `earlier` round.
+    pub(crate) fn compare_repetition(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
+        let [(_, left), (_, right)] = [earlier, self].map(Self::get_reference);
+        let mut pair = self.create_pair(scope, Relation::Repetitions);
+        if !earlier.is_clock_exact || earlier.input_id != self.input_id {
+            pair.time_tolerance = TimeTolerance::Everywhere;
+        }
+        // The messages come first, so that a key in them is seen to vary.
+        pair.compare_responses(&left.outcome, &right.outcome);
+        pair.compare_calls(
+            earlier.production.get_calls_of(&left.effects),
+            self.production.get_calls_of(&right.effects),
+        );
+        pair.compare_rows(left.list_rows(), right.list_rows());
+        pair.findings.deviations
+    }
+
+    /// Whether the candidate wrote the rows that the control wrote in the round `other`.
+    pub(crate) fn has_rows_of(&self, scope: &Scope, other: &Self) -> bool {
+        let mut pair = self.create_pair(scope, Relation::Sides);
+        pair.time_tolerance = TimeTolerance::Everywhere;
+        pair.compare_rows(other.get_reference().1.list_rows(), self.candidate.list_rows());
+        scope.remove_side_noise(&mut pair.findings, Inputs::Different, None);
+        pair.findings.deviations.is_empty()
+    }
+
+    pub(crate) fn assess(&self, scope: &Scope) -> RoundResult {
+        let capture = &self.production.capture;
+        let (side, reference_observation) = self.get_reference();
+        let mut reference = self.compare_with_production(scope, (side, reference_observation));
+        scope.remove_production_noise(&mut reference);
+        let (mut candidate, mut production) = (Findings::default(), None);
+        if let Some(control) = &self.control {
+            candidate = self.compare_sides(scope, control);
+            scope.remove_side_noise(&mut candidate, Inputs::Equal, Some(&reference));
+        }
+        if !candidate.deviations.is_empty() {
+            let mut findings =
+                self.compare_with_production(scope, (Side::Candidate, &self.candidate));
+            scope.remove_production_noise(&mut findings);
+            let is_at =
+                |list: &[Deviation], at: &Deviation| list.iter().any(|other| other.is_at(at));
+            candidate.deviations.retain(|deviation| {
+                deviation.channel == Channel::Rows
+                    || is_at(&findings.deviations, deviation)
+                    || !is_at(&reference.deviations, deviation)
+            });
+            production = Some(findings.deviations);
+        }
+        let is_read = is_safe_method(&capture.exchange.request.method);
+        RoundResult {
+            reference: reference.deviations,
+            candidate: candidate.deviations,
+            production,
+            is_control_usable: get_status(&reference_observation.outcome)
+                == get_status(&capture.exchange.outcome)
+                && reference_observation
+                    .list_calls()
+                    .all(|call| call.answer != CallAnswer::Unanswered),
+            is_read_only: is_read || !scope.settings.has_database,
+            has_new_processes: self.has_new_processes,
+            has_full_wait: self.has_full_wait,
+            notes: scope.notes.take(),
+        }
+    }
+}
+
+impl Comparator {
+    fn use_scope<T>(&self, round: &Round, action: impl FnOnce(&Scope) -> T) -> T {
+        let capture = &round.production.capture;
+        action(&Scope::new(&self.settings, &format_route(capture), capture.header.timestamp))
+    }
+
+    /// Returns the identifiers of the session after `round`.
+    pub fn learn_identifiers(&self, round: &Round) -> SessionIdentifiers {
+        self.use_scope(round, |scope| {
+            let reference = round.compare_with_production(scope, round.get_reference());
+            let candidate =
+                round.control.as_ref().map(|control| round.compare_sides(scope, control));
+            let SessionIdentifiers { mut messages, mut keys } = round.identifiers.clone();
+            messages.take_new_serials();
+            learn_identifiers(
+                scope,
+                &mut messages,
+                &round.production,
+                &reference,
+                candidate.as_ref(),
+            );
+            let serials = messages.take_new_serials();
+            mark_coincidences(&mut messages, &round.production.capture.exchange.request, &serials);
+            keys.extend(&candidate.unwrap_or_default().new_keys);
+            SessionIdentifiers { messages, keys }
+        })
+    }
+
+    /// Returns how far the reference side's response and calls are from production's. It is 0 if
+    /// they are reproduced.
+    pub fn measure_distance(&self, round: &Round) -> usize {
+        self.use_scope(round, |scope| {
+            let mut findings = round.compare_with_production(scope, round.get_reference());
+            scope.remove_production_noise(&mut findings);
+            // Nothing else of a response is compared after its status.
+            let weigh =
+                |deviation: &Deviation| if deviation.field == "status" { 1 << 20 } else { 1 };
+            findings.deviations.iter().map(weigh).sum()
+        })
+    }
+
+    /// Compares a transaction of the reference side in `round` with one of production's. Returns
+    /// `None` if production's lacks one of its rows.
+    pub fn compare_with_logged_rows<'r>(
+        &self,
+        round: &Round,
+        logged_rows: impl Iterator<Item = &'r RowChange>,
+        rows: impl Iterator<Item = &'r RowChange>,
+        known_keys: &[(String, String)],
+    ) -> Option<RowAgreement> {
+        self.use_scope(round, |scope| {
+            let relation = Relation::Production(&round.production, round.get_reference().0);
+            let mut pair = round.create_pair(scope, relation);
+            pair.new_keys.extend(known_keys);
+            pair.compare_rows(logged_rows, rows);
+            let mut findings = pair.findings;
+            scope.remove_production_noise(&mut findings);
+            let is_whole_row = |deviation: &Deviation| deviation.field.contains(' ');
+            (!findings.deviations.iter().any(is_whole_row)).then(|| RowAgreement {
+                difference_count: findings.deviations.len(),
+                keys: findings.new_keys,
+            })
+        })
+    }
+
+    /// Returns what the candidate wrote differently in `round`, or `None` if updates cannot express
+    /// that. `keys` are those of [`RowAgreement::keys`].
+    pub fn list_row_patches(
+        &self,
+        round: &Round,
+        keys: &[(String, String)],
+    ) -> Option<Vec<RowPatch>> {
+        let Some(control) = &round.control else { return Some(Vec::new()) };
+        let to_production = |value: &str| {
+            keys.iter().find(|keys| keys.1 == value).map_or(value, |keys| &keys.0).to_owned()
+        };
+        self.use_scope(round, |scope| {
+            let mut pair = round.create_pair(scope, Relation::Sides);
+            pair.list_patches(control.list_rows(), round.candidate.list_rows(), to_production)
+        })
+    }
+}

@@ -1,0 +1,325 @@
+//! The comparison of a request that ran among others. It can show a match, and nothing else.
+
+use shadowtee_capture::{Capture, Request};
+use shadowtee_verdict::{
+    Channel, Comparison, InconclusiveReason, Measurement, Side, Suspect, VerdictKind,
+};
+
+use crate::channel::Calls;
+use crate::comparator::{Comparator, build_comparison};
+use crate::deviation::Deviation;
+use crate::differences::ThreeWay;
+use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
+use crate::input::{
+    CallAnswer, Effect, Observation, ObservedCall, Production, format_route, measure_outcome,
+};
+use crate::pair::{Findings, Pair, Relation, TimeTolerance};
+use crate::profile::Inputs;
+use crate::scope::{Notes, Scope};
+
+/// A request with more deviations is executed again, whatever is learned about them.
+const MAX_DEVIATION_COUNT: usize = 64;
+
+/// What remains unexplained about a request. It holds no body of the request or the responses.
+#[derive(Debug)]
+pub struct Screening {
+    production: Production,
+    route: String,
+    /// Production's, the candidate's and the control's.
+    measurements: [Option<Measurement>; 3],
+    /// Between production and the control, or the candidate in a run without a control.
+    reference: Findings,
+    /// Between the control and the candidate.
+    candidate: Findings,
+    /// Between production and the candidate, if both of the others had deviations.
+    candidate_from_production: Option<Findings>,
+    is_truncated: bool,
+    has_derived_value: bool,
+    profile_version: u64,
+    notes: Notes,
+}
+
+impl Screening {
+    /// `METHOD template`.
+    pub fn route(&self) -> &str {
+        &self.route
+    }
+
+    /// Whether the candidate has a value that can be checked only when both sides have equal inputs.
+    pub fn has_derived_value(&self) -> bool {
+        self.has_derived_value
+    }
+
+    /// Whether production gave a complete response.
+    pub fn is_comparable(&self) -> bool {
+        self.production.capture.exchange.outcome.response().is_some()
+    }
+
+    /// Returns the side that differs from production while the other does not.
+    pub fn find_lone_side(&self) -> Option<Side> {
+        self.measurements[2]?;
+        let is_clean = |findings: &Findings| findings.deviations.is_empty();
+        match (is_clean(&self.reference), is_clean(&self.candidate)) {
+            (true, false) => Some(Side::Candidate),
+            (false, false) if self.candidate_from_production.as_ref().is_some_and(is_clean) => {
+                Some(Side::Control)
+            }
+            _ => None,
+        }
+    }
+
+    /// An estimate of the memory that the value holds.
+    pub fn estimate_size(&self) -> usize {
+        let findings = [&self.reference, &self.candidate];
+        let findings = findings.into_iter().chain(&self.candidate_from_production);
+        size_of::<Self>()
+            + self.production.calls.iter().map(Capture::estimate_size).sum::<usize>()
+            + (findings.flat_map(|findings| &findings.deviations))
+                .map(Deviation::estimate_size)
+                .sum::<usize>()
+    }
+
+    fn get_reference_side(&self) -> Side {
+        if self.measurements[2].is_some() { Side::Control } else { Side::Candidate }
+    }
+
+    /// Copies the latencies and errors into `comparison`, since they are those under the run's load.
+    pub fn copy_measurements(&self, comparison: &mut Comparison) {
+        [comparison.production, comparison.candidate, comparison.control] = self.measurements;
+    }
+}
+
+impl Comparator {
+    /// Compares the responses and the calls so far, and adds their identifiers to `session`.
+    pub fn screen_request(
+        &self,
+        session: &mut SessionState,
+        mut production: Production,
+        candidate: &Observation,
+        control: Option<&Observation>,
+    ) -> Screening {
+        let (route, capture) = (format_route(&production.capture), &production.capture);
+        let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
+        let compare_with_production = |session: &SessionState, side, observation: &Observation| {
+            let mut pair = Pair::new(&scope, Relation::Production(&production, side), session);
+            if capture.exchange.outcome.response().is_some() {
+                pair.compare_responses(&capture.exchange.outcome, &observation.outcome);
+                pair.compare_calls(
+                    production.get_calls(),
+                    production.get_calls_of(&observation.effects),
+                );
+            }
+            pair.findings
+        };
+        let mut reference = match control {
+            Some(control) => compare_with_production(session, Side::Control, control),
+            None => compare_with_production(session, Side::Candidate, candidate),
+        };
+        let between_sides = control.map(|control| {
+            let mut pair = Pair::new(&scope, Relation::Sides, session);
+            pair.time_tolerance = TimeTolerance::Fields(&reference.generated_fields);
+            pair.compare_responses(&control.outcome, &candidate.outcome);
+            pair.compare_calls(
+                production.get_calls_of(&control.effects),
+                production.get_calls_of(&candidate.effects),
+            );
+            pair.findings
+        });
+        // Only the deviations that outlast the profile are worth a third comparison.
+        let has_unknown_field = |findings: &Findings| {
+            let profile = scope.profile();
+            (findings.deviations.iter())
+                .any(|deviation| profile.get_variation(&route, &deviation.field).is_none())
+        };
+        let candidate_from_production = (has_unknown_field(&reference)
+            && between_sides.as_ref().is_some_and(has_unknown_field))
+        .then(|| compare_with_production(session, Side::Candidate, candidate));
+
+        session.take_new_serials();
+        learn_identifiers(&scope, session, &production, &reference, between_sides.as_ref());
+        let serials = session.take_new_serials();
+        mark_coincidences(session, &capture.exchange.request, &serials);
+        reference.credentials = Vec::new();
+
+        let notes = scope.notes.take();
+        let measurement = measure_outcome(&capture.exchange.outcome, capture.latency);
+        production.release_messages();
+        let mut screening = Screening {
+            production,
+            route,
+            measurements: [
+                Some(measurement),
+                Some(candidate.measure()),
+                control.map(Observation::measure),
+            ],
+            reference,
+            candidate: between_sides.unwrap_or_default(),
+            candidate_from_production,
+            is_truncated: false,
+            has_derived_value: false,
+            profile_version: 0,
+            notes,
+        };
+        self.remove_noise(&mut screening);
+        screening
+    }
+
+    /// Compares the calls again, after a side has made one since [`Self::screen_request`].
+    pub fn screen_late_calls(
+        &self,
+        session: &mut SessionState,
+        screening: &mut Screening,
+        candidate: &[Effect],
+        control: Option<&[Effect]>,
+    ) {
+        let (production, side) = (&screening.production, screening.get_reference_side());
+        let scope =
+            Scope::new(&self.settings, &screening.route, production.capture.header.timestamp);
+        scope.notes.replace(std::mem::take(&mut screening.notes));
+        let mut pair = Pair::new(&scope, Relation::Production(production, side), session);
+        pair.compare_calls(
+            production.get_calls(),
+            production.get_calls_of(control.unwrap_or(candidate)),
+        );
+        let reference = pair.findings;
+        let between_sides = control.map(|control| {
+            let mut pair = Pair::new(&scope, Relation::Sides, session);
+            pair.time_tolerance = TimeTolerance::Fields(&reference.generated_fields);
+            pair.compare_calls(
+                production.get_calls_of(control),
+                production.get_calls_of(candidate),
+            );
+            pair.findings
+        });
+        learn_identifiers(&scope, session, production, &reference, between_sides.as_ref());
+        screening.notes = scope.notes.take();
+        let replace_calls = |findings: &mut Findings, new: Findings| {
+            // An earlier changed value may have become a known identifier, so it stays.
+            let is_outdated =
+                |old: &Deviation| old.channel == Channel::Calls && old.is_structural();
+            findings.deviations.retain(|old| !is_outdated(old));
+            findings.deviations.extend(new.deviations);
+            findings.generated_fields.extend(new.generated_fields);
+        };
+        replace_calls(&mut screening.reference, reference);
+        replace_calls(&mut screening.candidate, between_sides.unwrap_or_default());
+        self.remove_noise(screening);
+    }
+
+    fn remove_noise(&self, screening: &mut Screening) {
+        screening.profile_version = self.profile_version();
+        let Screening { reference, candidate, candidate_from_production, .. } = screening;
+        if reference.deviations.is_empty() && candidate.deviations.is_empty() {
+            return;
+        }
+        let timestamp = screening.production.capture.header.timestamp;
+        let scope = Scope::new(&self.settings, &screening.route, timestamp);
+        scope.notes.replace(std::mem::take(&mut screening.notes));
+        scope.remove_production_noise(reference);
+        screening.has_derived_value |=
+            scope.remove_side_noise(candidate, Inputs::Different, Some(reference));
+        if let Some(findings) = candidate_from_production {
+            scope.remove_production_noise(findings);
+        }
+        for findings in [reference, candidate].into_iter().chain(candidate_from_production) {
+            screening.is_truncated |= findings.deviations.len() > MAX_DEVIATION_COUNT;
+            findings.deviations.truncate(MAX_DEVIATION_COUNT);
+            findings.deviations.shrink_to_fit();
+        }
+        screening.notes = scope.notes.take();
+    }
+
+    /// Whether the request's response and calls match, by all that has been learned so far. An
+    /// accepted difference counts once an execution alone has shown that it is the candidate's.
+    pub fn is_screened_match(&self, screening: &mut Screening) -> bool {
+        if screening.profile_version != self.profile_version() {
+            self.remove_noise(screening);
+        }
+        let scope = Scope::new(&self.settings, &screening.route, Default::default());
+        let is_accepted = |deviation: &Deviation| {
+            scope.profile().is_regression(scope.route, &deviation.field)
+                && scope.find_acceptance(deviation).is_some()
+        };
+        let has_control = screening.get_reference_side() == Side::Control;
+        !screening.is_truncated
+            && (screening.reference.deviations.iter())
+                .all(|found| !has_control && is_accepted(found))
+            && screening.candidate.deviations.iter().all(is_accepted)
+    }
+
+    /// Returns the comparison of a request that is not executed again: a match if `reason` is `None`.
+    pub fn conclude_screening(
+        &self,
+        screening: Screening,
+        reason: Option<InconclusiveReason>,
+    ) -> Comparison {
+        let sides = ThreeWay {
+            reference_side: screening.get_reference_side(),
+            reference: &screening.reference.deviations,
+            candidate: &screening.candidate.deviations,
+            production: screening
+                .candidate_from_production
+                .as_ref()
+                .map_or(&[], |found| &found.deviations),
+        };
+        let header = &screening.production.capture.header;
+        let scope = Scope::new(&self.settings, &screening.route, header.timestamp);
+        scope.notes.replace(screening.notes);
+        let findings = scope.list_differences(sides, |_| reason.is_none(), Suspect::Replay);
+        let differences = findings.into_iter().map(|finding| finding.difference).collect();
+        let (kind, notes) =
+            (reason.map_or(VerdictKind::Match, VerdictKind::Inconclusive), scope.notes.take());
+        let [production, candidate, control] = screening.measurements;
+        let comparison = build_comparison(header, screening.route, kind, differences, notes);
+        Comparison { production, candidate, control, ..comparison }
+    }
+
+    /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that
+    /// they generated. `recording` is the one that answered both, if they are calls.
+    pub fn pair_effects(
+        &self,
+        keys: &mut KeyMap,
+        [candidate, control]: [&Effect; 2],
+        recording: Option<&Capture>,
+        timestamp: shadowtee_capture::Timestamp,
+    ) -> Option<EffectPairing> {
+        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
+        let mut pair = Pair::new(&scope, Relation::Sides, &session);
+        (pair.known_keys, pair.time_tolerance) = (Some(&*keys), TimeTolerance::Everywhere);
+        match (control, candidate, recording) {
+            (Effect::Transaction(left), Effect::Transaction(right), _) => {
+                pair.compare_rows(left.iter(), right.iter());
+            }
+            (Effect::Call(left), Effect::Call(right), Some(recording)) => {
+                let to_effects = |request: &Request| {
+                    [Effect::Call(ObservedCall {
+                        request: request.clone(),
+                        answer: CallAnswer::Recording(0),
+                    })]
+                };
+                let [left, right] = [&left.request, &right.request].map(to_effects);
+                let recordings = std::slice::from_ref(recording);
+                let [left, right] =
+                    [&left, &right].map(|effects| Calls { recordings, effects: Some(effects) });
+                pair.compare_calls(left, right);
+            }
+            _ => return None,
+        }
+        let mut findings = pair.findings;
+        scope.remove_side_noise(&mut findings, Inputs::Different, None);
+        findings.deviations.is_empty().then(|| {
+            keys.extend(&findings.new_keys);
+            let Notes { schema_changes, used_rules, .. } = scope.notes.take();
+            EffectPairing { schema_changes, used_rules }
+        })
+    }
+}
+
+/// What the comparison of two equal effects noted.
+#[derive(Debug)]
+pub struct EffectPairing {
+    /// The columns that only one side has.
+    pub schema_changes: Vec<String>,
+    /// The names of the rules that applied.
+    pub used_rules: Vec<std::sync::Arc<str>>,
+}

@@ -1,0 +1,74 @@
+//! The kinds of effect that a service has been seen to have without any request, as a poller has.
+
+use foldhash::HashSet;
+use shadowtee_capture::{Request, RowOperation};
+use shadowtee_diff::Effect;
+
+const MAX_SHAPE_COUNT: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(crate) struct BackgroundJobs(HashSet<u64>);
+
+fn hash_value(value: impl std::hash::Hash) -> u64 {
+    std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), value)
+}
+
+/// Hashes the method, the authority, and the path segments that have no digit after their second byte.
+fn hash_call(call: &Request) -> u64 {
+    let is_literal = |segment: &&str| {
+        !segment.bytes().skip(2).any(|byte| byte.is_ascii_digit())
+            && !segment.starts_with(|first: char| first.is_ascii_digit())
+    };
+    hash_value((
+        &call.method,
+        &call.authority,
+        Vec::from_iter(call.path().split('/').filter(is_literal)),
+    ))
+}
+
+/// Returns a hash of each thing that `effect` does: a call, or an operation on a table or a column.
+fn list_shapes(effect: &Effect) -> Vec<u64> {
+    let mut shapes = Vec::from_iter(effect.as_call().map(|call| hash_call(&call.request)));
+    for row in effect.as_rows() {
+        let table = (&row.table.schema, &row.table.name, row.operation);
+        let values = row.old_values.iter().zip(&row.new_values);
+        let changed_columns =
+            row.table.columns.iter().zip(values).filter(|(_, (old, new))| old != new);
+        match row.operation {
+            RowOperation::Update => {
+                shapes.extend(changed_columns.map(|(column, _)| hash_value((table, &column.name))))
+            }
+            _ => shapes.push(hash_value(table)),
+        }
+    }
+    shapes
+}
+
+impl BackgroundJobs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Increases whenever an effect of a new kind is added.
+    pub fn version(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn add_effect(&mut self, effect: &Effect) {
+        if self.0.len() < MAX_SHAPE_COUNT {
+            self.0.extend(list_shapes(effect));
+        }
+    }
+
+    pub fn has_call(&self, call: &Request) -> bool {
+        !self.is_empty() && self.0.contains(&hash_call(call))
+    }
+
+    /// Whether a background job does everything that `effect` does.
+    pub fn has_effect(&self, effect: &Effect) -> bool {
+        !self.is_empty() && {
+            let shapes = list_shapes(effect);
+            !shapes.is_empty() && shapes.iter().all(|shape| self.0.contains(shape))
+        }
+    }
+}

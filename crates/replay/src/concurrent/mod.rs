@@ -1,0 +1,350 @@
+//! The first stage: both sides execute many sessions at once, on one overlay each.
+//!
+//! It can only show that a request matches. Whatever else it sees makes the request a suspect, which
+//! the `exclusive` stage executes again.
+
+mod pool;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::{Capture, DropReason};
+use shadowtee_cluster::Generation;
+use shadowtee_diff::{Effect, KeyMap, Production, Screening};
+use shadowtee_verdict::{InconclusiveReason, Side, UncomparedKind};
+
+pub(crate) use self::pool::{Contention, EffectState};
+use self::pool::{EffectPool, PAIRING_DELAY, WindowId};
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::instance::{
+    Instance, InstanceDatabase, OpenRequest, Purpose, UnownedEffect, start_instances,
+};
+use crate::intake::RecordedRequest;
+use crate::recordings::RecordingSearch;
+use crate::routes::{RouteKey, get_route_key, list_targets};
+use crate::scheduler::Sequence;
+use crate::session::Session;
+use crate::values::{Values, Words};
+
+/// The clock stops this far past the newest request, so that a slow replay does not run ahead of it.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
+/// An estimate of what a request occupies in the pool and in the recorders.
+const OPEN_REQUEST_BYTES: usize = 2 * size_of::<OpenRequest>() + 128;
+
+/// A request that both sides have answered.
+pub(crate) struct ScreenedRequest {
+    /// `None` for a request that only rebuilds its session's state.
+    pub sequence: Option<Sequence>,
+    pub request: RecordedRequest,
+    pub session: Rc<Session>,
+    pub route: RouteKey,
+    pub screening: Screening,
+    pub contentions: Vec<Contention>,
+    pub refusals: Vec<(Side, String)>,
+    /// Why the session's earlier requests may not rebuild its state.
+    pub discontinuity: Option<InconclusiveReason>,
+    /// Whether it may have overtaken work that an earlier request of its session left running.
+    pub follows_late_work: bool,
+    /// Whether production may have made a call without context for it that nothing compares.
+    pub may_lack_call: bool,
+}
+
+impl ScreenedRequest {
+    /// Whether it may have written a column that only one side has.
+    pub fn has_other_columns(&self) -> bool {
+        self.contentions
+            .iter()
+            .any(|found| found.effect.state.get() == EffectState::PairedWithOtherColumns)
+    }
+}
+
+struct AnsweredRequest {
+    screened: ScreenedRequest,
+    window: WindowId,
+    answered_at: Instant,
+    /// How many effects each side had when it was screened.
+    effect_counts: [usize; 2],
+}
+
+/// The candidate and the control on one generation, and the requests that they have in common.
+pub(crate) struct Environment {
+    context: Rc<RunContext>,
+    /// The candidate, then the control if the run has one.
+    instances: Vec<Instance>,
+    /// In order of `answered_at`, which is also session order.
+    answered_requests: RefCell<VecDeque<AnsweredRequest>>,
+    pool: RefCell<EffectPool>,
+    keys: RefCell<KeyMap>,
+    /// When the last read of the databases began.
+    read_at: Cell<Instant>,
+    /// Whether a request has been sent since the last maintenance.
+    has_sent_request: Cell<bool>,
+    in_flight_count: Cell<usize>,
+}
+
+impl Environment {
+    /// Starts both sides and waits until they are ready.
+    pub async fn start(
+        context: Rc<RunContext>,
+        generation: Option<&Generation>,
+    ) -> Result<Rc<Self>, ReplayError> {
+        let (read_at, start_time) = (Cell::new(Instant::now()), context.replay_position.get());
+        let instances =
+            start_instances(&context, generation, start_time, Purpose::Concurrent).await?;
+        // Starting took time that production's service did not spend here.
+        instances
+            .iter()
+            .for_each(|instance| instance.set_clock(start_time, Some(start_time + MAX_CLOCK_LEAD)));
+        let pool = EffectPool::new(context.run.spec.replay.call_window, context.summary.clone());
+        Ok(Rc::new(Self {
+            context,
+            instances,
+            answered_requests: RefCell::default(),
+            pool: RefCell::new(pool),
+            keys: RefCell::default(),
+            read_at,
+            has_sent_request: Cell::new(false),
+            in_flight_count: Cell::new(0),
+        }))
+    }
+
+    pub fn get_databases(&self) -> impl Iterator<Item = &InstanceDatabase> {
+        self.instances.iter().flat_map(|instance| &instance.database)
+    }
+
+    /// Whether production's changes after this generation are logged.
+    pub fn has_change_log(&self) -> bool {
+        self.get_databases().any(|database| database.change_log.is_some())
+    }
+
+    /// Stores the services' output, and keeps time passing for a request that waits for it. Call it
+    /// several times a second.
+    pub fn run_maintenance(&self) {
+        let is_waiting = !self.has_sent_request.take() && self.in_flight_count.get() > 0;
+        for instance in &self.instances {
+            instance.run_maintenance();
+            if is_waiting {
+                instance.set_clock(instance.read_clock(), None);
+            }
+        }
+    }
+
+    /// Updates the summary and the overlay sizes. Call it every few seconds.
+    pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
+        let collections = self.instances.iter().map(Instance::collect_statistics);
+        futures::future::try_join_all(collections).await.map(drop)
+    }
+
+    /// Adds the effects that no request has to the summary. Call it when the last request is settled.
+    pub fn flush_effects(&self) {
+        self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());
+    }
+
+    fn advance_clock(&self, capture: &Capture) {
+        let start = capture.header.timestamp - capture.latency;
+        let lead = MAX_CLOCK_LEAD + capture.latency;
+        let time = self.instances[0].read_clock().max(start);
+        self.instances
+            .iter()
+            .for_each(|instance| instance.set_clock(time, Some(time.max(start + lead))));
+        self.has_sent_request.set(true);
+    }
+
+    /// Sends the request to each side, once, and waits for the responses. `production` is its decoded
+    /// form. Returns the memory that it holds until its verdict, or the reason why it was not sent.
+    pub async fn execute(
+        &self,
+        request: RecordedRequest,
+        production: Production,
+        session: &Rc<Session>,
+        sequence: Option<Sequence>,
+    ) -> Result<Result<usize, DropReason>, ReplayError> {
+        let (context, capture) = (&self.context, &production.capture);
+        let Some(prepared) =
+            context.prepare_request(capture, &mut session.identifiers.borrow_mut())
+        else {
+            return Ok(Err(DropReason::Unreplayable));
+        };
+        // The requests that are ready are sent in a row, so that a service wakes once for them all.
+        tokio::task::yield_now().await;
+        for instance in &self.instances {
+            instance.wait_until_ready().await?;
+        }
+        let (id, route) = (capture.header.id, get_route_key(capture));
+        context.decode_uncorrelated_recordings(capture.header.timestamp);
+        self.advance_clock(capture);
+        let window = self.pool.borrow_mut().open_window(route, Instant::now());
+        let mut sends =
+            self.instances.iter().zip(&prepared.sides).map(|(instance, (_, encoded))| {
+                let open_request = OpenRequest::new(
+                    capture,
+                    production.calls.clone(),
+                    session.identifiers.clone(),
+                );
+                instance.recorder.open_request(id, open_request, false);
+                instance.send_request(encoded)
+            });
+        let (candidate, control) = (sends.next().expect("a run has a candidate"), sends.next());
+        self.in_flight_count.update(|count| count + 1);
+        let (candidate, control) =
+            futures::join!(candidate, futures::future::OptionFuture::from(control));
+        self.in_flight_count.update(|count| count - 1);
+        let (mut candidate, mut control, answered_at) =
+            (candidate?, control.transpose()?, Instant::now());
+
+        let (mut values, mut effect_counts) = (Values::default(), [0; 2]);
+        let has_unowned_effects =
+            context.run.spec.database.is_some() || context.has_uncorrelated_calls.get();
+        let observations = [&mut candidate].into_iter().chain(&mut control);
+        for ((instance, observation), (sent, _)) in
+            self.instances.iter().zip(observations).zip(&prepared.sides)
+        {
+            observation.effects = instance.recorder.use_request(id, |open| open.effects.clone());
+            effect_counts[instance.side as usize] = observation.effects.len();
+            if has_unowned_effects {
+                values.add_request(sent, Words::Identifiers);
+                values.add_response(observation.outcome.response(), Words::Identifiers);
+            }
+        }
+        let mut byte_count =
+            OPEN_REQUEST_BYTES + size_of::<AnsweredRequest>() + values.byte_count();
+        self.pool.borrow_mut().record_answer(window, answered_at, values);
+
+        let (timestamp, call_window) =
+            (capture.header.timestamp, context.run.spec.replay.call_window);
+        let follows_late_work = timestamp < session.last_late_work_at.get() + call_window;
+        if production.calls.last().is_some_and(|call| call.header.timestamp > timestamp)
+            || !context.routes.borrow().get_settle_time(route).is_zero()
+        {
+            session.last_late_work_at.set(timestamp);
+        }
+        let discontinuity = session.check_continuity(request.continuity, capture.latency);
+        let may_lack_call = control.is_none() && context.has_uncorrelated_calls.get() && {
+            let search = RecordingSearch::for_request(capture, call_window, Words::Identifiers);
+            context.uncorrelated_recordings.borrow().has_related_recording(&search, |_| true)
+        };
+        // The recordings, and the calls that the sides make in their place.
+        byte_count += production.calls.iter().map(Capture::estimate_size).sum::<usize>() * 2;
+        let screening = catch_unwind(AssertUnwindSafe(|| {
+            let identifiers = &mut session.identifiers.borrow_mut();
+            context.comparator.screen_request(identifiers, production, &candidate, control.as_ref())
+        }));
+        let Ok(screening) = screening else {
+            self.instances.iter().for_each(|instance| drop(instance.recorder.close_request(id)));
+            self.pool.borrow_mut().close_window(window);
+            return Ok(Err(DropReason::Unreplayable));
+        };
+        byte_count += screening.estimate_size() - size_of::<Screening>() + request.byte_count();
+        let screened = ScreenedRequest {
+            sequence,
+            request,
+            session: session.clone(),
+            route,
+            screening,
+            contentions: Vec::new(),
+            refusals: Vec::new(),
+            discontinuity,
+            follows_late_work,
+            may_lack_call,
+        };
+        let answered = AnsweredRequest { screened, window, answered_at, effect_counts };
+        self.answered_requests.borrow_mut().push_back(answered);
+        Ok(Ok(byte_count))
+    }
+
+    /// Reads both sides' unowned effects into the pool. Success also proves that the sides work.
+    pub async fn read_effects(&self) -> Result<(), ReplayError> {
+        let previous_read_at = self.read_at.replace(Instant::now());
+        let reads = self.instances.iter().map(Instance::read_commits);
+        let commits = futures::future::try_join_all(reads).await?;
+        let interval = previous_read_at..Instant::now();
+        for (instance, commits) in self.instances.iter().zip(commits) {
+            let transactions = commits.transactions.into_iter().map(|rows| UnownedEffect {
+                effect: Effect::Transaction(rows),
+                recording: None,
+                interval: interval.clone(),
+            });
+            for unowned in instance.recorder.take_unowned_effects().into_iter().chain(transactions)
+            {
+                self.add_effect(instance.side, unowned);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_effect(&self, side: Side, unowned: UnownedEffect) {
+        let context = &self.context;
+        if self.instances.len() == 1 && matches!(unowned.effect, Effect::Transaction(_)) {
+            // Without a control, rows have no reference.
+            for table in list_targets(&unowned.effect) {
+                context.summary.borrow_mut().add_uncompared_effect(
+                    side,
+                    UncomparedKind::UnownedRows,
+                    &table,
+                    1,
+                );
+            }
+            return;
+        }
+        let mut pair_effects = |[candidate, control]: [&UnownedEffect; 2]| {
+            if let Effect::Refusal(destination) = &candidate.effect {
+                Side::ALL.iter().for_each(|&side| context.count_refusals(side, destination, 1));
+                return Some(EffectState::Paired);
+            }
+            let pairing = context.comparator.pair_effects(
+                &mut self.keys.borrow_mut(),
+                [&candidate.effect, &control.effect],
+                candidate.recording.as_deref(),
+                context.replay_position.get(),
+            )?;
+            let mut summary = context.summary.borrow_mut();
+            summary.add_schema_changes(&pairing.schema_changes);
+            summary.add_rule_usage(&pairing.used_rules);
+            // A later request of the session may read such a column in a lane.
+            Some(match pairing.schema_changes.is_empty() || !self.has_change_log() {
+                true => EffectState::Paired,
+                false => EffectState::PairedWithOtherColumns,
+            })
+        };
+        self.pool.borrow_mut().add_effect(side, unowned, &mut pair_effects);
+    }
+
+    /// Returns the requests whose call windows have closed, in their sessions' order.
+    pub async fn close_requests(&self) -> Result<Vec<ScreenedRequest>, ReplayError> {
+        let observed_through = Instant::now();
+        self.read_effects().await?;
+        let (context, mut pool) = (&self.context, self.pool.borrow_mut());
+        pool.assign_contenders(
+            observed_through,
+            context.replay_position.get(),
+            &context.routes.borrow(),
+        );
+        let delay = context.run.spec.replay.call_window + PAIRING_DELAY;
+        let is_due =
+            |request: &mut AnsweredRequest| request.answered_at + delay <= observed_through;
+        let mut answered_requests = self.answered_requests.borrow_mut();
+        let due_requests = std::iter::from_fn(|| answered_requests.pop_front_if(is_due));
+        let close_request = |AnsweredRequest { mut screened, window, effect_counts, .. }| {
+            screened.contentions = pool.close_window(window);
+            let mut effects = [Vec::new(), Vec::new()];
+            for Instance { side, recorder, .. } in &self.instances {
+                effects[*side as usize] =
+                    recorder.close_request(screened.request.record.header.id).effects;
+                let refusals = effects[*side as usize].iter().filter_map(Effect::as_refusal);
+                screened.refusals.extend(refusals.map(|destination| (*side, destination.into())));
+            }
+            if effects.each_ref().map(Vec::len) != effect_counts {
+                let (identifiers, screening) =
+                    (&mut screened.session.identifiers.borrow_mut(), &mut screened.screening);
+                let control = self.instances.get(1).map(|_| &*effects[1]);
+                context.comparator.screen_late_calls(identifiers, screening, &effects[0], control);
+            }
+            screened
+        };
+        Ok(due_requests.map(close_request).collect())
+    }
+}

@@ -1,0 +1,344 @@
+//! Pairs the unowned effects of the two sides, and names the contenders for those that stay unpaired.
+//!
+//! Nothing here decides whose an effect is. Every contender is executed again alone, and an effect
+//! that none of them turns out to have is reported as uncompared. The pool reads no clock.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shadowtee_capture::Timestamp;
+use shadowtee_diff::Effect;
+use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
+
+use crate::instance::UnownedEffect;
+use crate::routes::{RouteKey, Routes, list_targets};
+use crate::values::{ValueHash, Values};
+
+/// An effect waits this long for its counterpart before it gets contenders.
+pub(super) const PAIRING_DELAY: Duration = Duration::from_millis(250);
+/// How many effects of the other side are tried as the counterpart of a new one.
+const MAX_ATTEMPT_COUNT: usize = 96;
+/// A value that more requests have links an effect to none of them.
+const MAX_HOLDER_COUNT: usize = 8;
+/// A request may make an effect this long after its response without any timer.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(20);
+
+/// What has become of an effect that had no equal counterpart in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EffectState {
+    Unpaired,
+    /// Its counterpart is equal, except for columns that only one side has.
+    PairedWithOtherColumns,
+    Paired,
+}
+
+/// An effect with contenders. If the last reference is dropped before one has explained it, the
+/// summary gets it.
+pub(crate) struct ContendedEffect {
+    side: Side,
+    /// `None` for a refusal.
+    kind: Option<UncomparedKind>,
+    pub targets: Vec<String>,
+    pub state: Cell<EffectState>,
+    pub is_explained: Cell<bool>,
+    /// The routes of the contenders that were in progress, each with whether one shares a value.
+    active_routes: RefCell<Vec<(RouteKey, bool)>>,
+    summary: Rc<RefCell<RunSummary>>,
+    timestamp: Timestamp,
+}
+
+impl Drop for ContendedEffect {
+    fn drop(&mut self) {
+        let mut summary = self.summary.borrow_mut();
+        for target in self.targets.iter().filter(|_| !self.is_explained.get()) {
+            match self.kind {
+                None => summary.add_refusal(self.side, target, None, self.timestamp),
+                Some(kind) if self.state.get() == EffectState::Unpaired => {
+                    summary.add_uncompared_effect(self.side, kind, target, 1);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+/// One request's claim to an effect.
+pub(crate) struct Contention {
+    pub effect: Rc<ContendedEffect>,
+    /// How long after the request's response the effect happened. Zero if it was in progress.
+    pub lateness: Duration,
+    /// Whether they share a rare value.
+    pub is_linked: bool,
+}
+
+impl Contention {
+    /// Keeps the effect from being reported as uncompared. A refusal is always reported.
+    pub fn excuse(&self) {
+        self.effect.is_explained.update(|is_explained| is_explained || self.effect.kind.is_some());
+    }
+
+    /// Whether a request of `route` has to be executed again, by what is known about routes now.
+    pub fn is_plausible(&self, route: RouteKey, routes: &Routes) -> bool {
+        let effect = &*self.effect;
+        let has_usual_owner = |needs_link: bool| {
+            (effect.active_routes.borrow().iter()).any(|&(other, is_linked)| {
+                (is_linked || !needs_link) && routes.has_targets(other, &effect.targets)
+            })
+        };
+        match effect.state.get() {
+            EffectState::Paired => false,
+            _ if routes.has_targets(route, &effect.targets)
+                && self.lateness <= routes.get_settle_time(route) =>
+            {
+                true
+            }
+            _ if !self.lateness.is_zero() => !has_usual_owner(self.is_linked),
+            _ => !routes.is_known(route) || !has_usual_owner(self.is_linked),
+        }
+    }
+}
+
+pub(crate) type WindowId = u64;
+
+/// A request, for as long as it can have effects.
+struct Window {
+    route: RouteKey,
+    sent_at: Instant,
+    answered_at: Option<Instant>,
+    values: Values,
+    contentions: Vec<Contention>,
+}
+
+struct PendingEffect {
+    unowned: UnownedEffect,
+    /// A hash of what an equal effect has in common with it.
+    shape: u64,
+    /// Present once it has contenders.
+    contended: Option<Rc<ContendedEffect>>,
+}
+
+/// Compares the candidate's effect with the control's. Returns `None` if they differ.
+pub(super) type PairEffects<'a> = dyn FnMut([&UnownedEffect; 2]) -> Option<EffectState> + 'a;
+
+pub(crate) struct EffectPool {
+    call_window: Duration,
+    summary: Rc<RefCell<RunSummary>>,
+    windows: BTreeMap<WindowId, Window>,
+    next_window: WindowId,
+    /// Indexed by side, oldest first.
+    pending: [VecDeque<PendingEffect>; 2],
+    /// The effects that need contenders although they are paired.
+    paired_with_other_columns: Vec<PendingEffect>,
+}
+
+fn hash_shape(unowned: &UnownedEffect) -> u64 {
+    let recording = unowned.recording.as_ref().map(|recording| recording.header.id);
+    let hasher = foldhash::fast::FixedState::default();
+    std::hash::BuildHasher::hash_one(&hasher, (list_targets(&unowned.effect), recording))
+}
+
+impl EffectPool {
+    pub fn new(call_window: Duration, summary: Rc<RefCell<RunSummary>>) -> Self {
+        let (windows, pending, paired_with_other_columns) = Default::default();
+        Self { call_window, summary, windows, next_window: 0, pending, paired_with_other_columns }
+    }
+
+    pub fn open_window(&mut self, route: RouteKey, sent_at: Instant) -> WindowId {
+        self.next_window += 1;
+        let window = Window {
+            route,
+            sent_at,
+            answered_at: None,
+            values: Values::default(),
+            contentions: Vec::new(),
+        };
+        self.windows.insert(self.next_window, window);
+        self.next_window
+    }
+
+    /// `values` are those of the request's messages on both sides.
+    pub fn record_answer(&mut self, id: WindowId, answered_at: Instant, values: Values) {
+        if let Some(window) = self.windows.get_mut(&id) {
+            (window.answered_at, window.values) = (Some(answered_at), values);
+        }
+    }
+
+    /// Returns the effects for which the request is a contender.
+    pub fn close_window(&mut self, id: WindowId) -> Vec<Contention> {
+        self.windows.remove(&id).map_or_else(Vec::new, |window| window.contentions)
+    }
+
+    /// Adds an effect of `side`, or removes its counterpart.
+    pub fn add_effect(
+        &mut self,
+        side: Side,
+        unowned: UnownedEffect,
+        pair_effects: &mut PairEffects,
+    ) {
+        let shape = hash_shape(&unowned);
+        let others = &mut self.pending[usize::from(side == Side::Candidate)];
+        // The sides commit in nearly the same order, so the oldest that is not overdue comes first.
+        let overdue_count = others.partition_point(|other| other.contended.is_some());
+        let indexes = (overdue_count..others.len()).chain((0..overdue_count).rev());
+        let found = (indexes.filter(|&index| others[index].shape == shape).take(MAX_ATTEMPT_COUNT))
+            .find_map(|index| {
+                let other = &others[index].unowned;
+                let sides =
+                    if side == Side::Candidate { [&unowned, other] } else { [other, &unowned] };
+                Some((index, pair_effects(sides)?))
+            });
+        let effect = PendingEffect { unowned, shape, contended: None };
+        let Some((index, state)) = found else {
+            return self.pending[side as usize].push_back(effect);
+        };
+        let other = others.remove(index).expect("the index is that of a pending effect");
+        match other.contended {
+            Some(contended) => {
+                contended.state.set(state);
+                contended.is_explained.set(true);
+            }
+            None if state == EffectState::PairedWithOtherColumns => {
+                self.paired_with_other_columns.push(if side == Side::Candidate {
+                    effect
+                } else {
+                    other
+                });
+            }
+            None => {}
+        }
+    }
+
+    /// Gives contenders to the effects that are overdue at `now`, and forgets those that can no longer
+    /// be paired. `timestamp` is the replay's position.
+    pub fn assign_contenders(&mut self, now: Instant, timestamp: Timestamp, routes: &Routes) {
+        // The counterpart may be the effect of a request that the other side has not answered yet.
+        let oldest_in_flight = self.windows.values().find(|window| window.answered_at.is_none());
+        let oldest_sent_at = oldest_in_flight.map_or(now, |window| window.sent_at);
+        let is_overdue = |effect: &PendingEffect| {
+            let (ended_at, age) =
+                (effect.unowned.interval.end, now.duration_since(effect.unowned.interval.end));
+            age >= PAIRING_DELAY && (ended_at < oldest_sent_at || age >= self.call_window / 2)
+        };
+        let mut effects = Vec::new();
+        for (&side, pending) in Side::ALL.iter().zip(&mut self.pending) {
+            let is_expired = |effect: &mut PendingEffect| {
+                effect.contended.is_some() && effect.unowned.interval.end + self.call_window < now
+            };
+            while pending.pop_front_if(is_expired).is_some() {}
+            let waiting = pending.iter_mut().skip_while(|effect| effect.contended.is_some());
+            effects.extend(
+                waiting
+                    .take_while(|effect| is_overdue(effect))
+                    .map(|effect| (side, EffectState::Unpaired, effect)),
+            );
+        }
+        let mut paired = std::mem::take(&mut self.paired_with_other_columns);
+        effects.extend(
+            paired
+                .iter_mut()
+                .map(|effect| (Side::Candidate, EffectState::PairedWithOtherColumns, effect)),
+        );
+        if effects.is_empty() {
+            return;
+        }
+
+        let mut holders = HashMap::<ValueHash, Vec<WindowId>>::default();
+        let value_lists = Vec::from_iter(effects.iter().map(|(_, _, effect)| {
+            let mut values = Values::default();
+            values.add_effect(&effect.unowned.effect);
+            holders.extend(values.iter().map(|hash| (hash, Vec::new())));
+            values
+        }));
+        for (&id, window) in &self.windows {
+            for hash in window.values.iter() {
+                holders
+                    .get_mut(&hash)
+                    .filter(|ids| ids.len() <= MAX_HOLDER_COUNT)
+                    .into_iter()
+                    .for_each(|ids| ids.push(id));
+            }
+        }
+        for ((side, state, effect), values) in effects.into_iter().zip(value_lists) {
+            let contended = Rc::new(ContendedEffect {
+                side,
+                kind: match effect.unowned.effect {
+                    Effect::Call(_) => Some(UncomparedKind::UnownedCall),
+                    Effect::Refusal(_) => None,
+                    Effect::Transaction(_) => Some(UncomparedKind::UnownedRows),
+                },
+                targets: list_targets(&effect.unowned.effect),
+                state: Cell::new(state),
+                is_explained: Cell::new(false),
+                active_routes: RefCell::default(),
+                summary: self.summary.clone(),
+                timestamp,
+            });
+            let rare_holders = values
+                .iter()
+                .map(|hash| &holders[&hash])
+                .filter(|ids| ids.len() <= MAX_HOLDER_COUNT);
+            let linked_ids: Vec<_> = rare_holders.flatten().copied().collect();
+            add_contentions(&mut self.windows, &effect.unowned, &contended, &linked_ids, routes);
+            effect.contended = Some(contended);
+        }
+    }
+
+    /// Reports the effects that are still unpaired, when no request is open any more.
+    pub fn flush(&mut self, now: Instant, timestamp: Timestamp) {
+        self.assign_contenders(
+            now + PAIRING_DELAY + self.call_window,
+            timestamp,
+            &Routes::default(),
+        );
+        self.pending = Default::default();
+    }
+}
+
+/// The contenders are the requests that were in progress, and the earlier ones in `linked_ids`. If
+/// there is neither, they are the newest earlier request of each route. For what a background job
+/// does too, a contender must be both.
+fn add_contentions(
+    windows: &mut BTreeMap<WindowId, Window>,
+    unowned: &UnownedEffect,
+    effect: &Rc<ContendedEffect>,
+    linked_ids: &[WindowId],
+    routes: &Routes,
+) {
+    let interval = &unowned.interval;
+    let mut newest_by_route = HashMap::default();
+    let mut contenders = Vec::new();
+    let is_background = routes.background_jobs.has_effect(&unowned.effect);
+    for (&id, window) in windows.iter().take_while(|(_, window)| window.sent_at <= interval.end) {
+        let answered_at = window.answered_at.unwrap_or(interval.end);
+        let is_active = answered_at + RESPONSE_MARGIN >= interval.start;
+        let lateness = if is_active { Duration::ZERO } else { interval.end - answered_at };
+        let is_linked = linked_ids.contains(&id);
+        if is_background && !(is_active && is_linked) {
+            continue;
+        }
+        if is_active {
+            let mut active_routes = effect.active_routes.borrow_mut();
+            if !active_routes.contains(&(window.route, is_linked)) {
+                active_routes.push((window.route, is_linked));
+            }
+        }
+        if is_active
+            || is_linked
+            || answered_at + routes.get_settle_time(window.route) >= interval.start
+        {
+            contenders.push((id, lateness, is_linked));
+        } else if contenders.is_empty() {
+            newest_by_route.insert(window.route, (id, lateness, false));
+        }
+    }
+    if contenders.is_empty() {
+        contenders.extend(newest_by_route.into_values());
+    }
+    for (id, lateness, is_linked) in contenders {
+        let contention = Contention { effect: effect.clone(), lateness, is_linked };
+        windows.entry(id).and_modify(|window| window.contentions.push(contention));
+    }
+}

@@ -1,0 +1,546 @@
+//! Executes one request at a time on both sides, observes all that it does, and undoes its rows.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use shadowtee_capture::{Capture, RowChange, RowOperation, Timestamp};
+use shadowtee_cluster::Generation;
+use shadowtee_database::{RowWriter, SequenceValues, SetupSession, StatementError};
+use shadowtee_diff::{
+    CallAnswer, Caveat, Effect, Observation, Production, Round, RowPatch, SessionIdentifiers,
+};
+use shadowtee_verdict::InconclusiveReason;
+use tokio::time::{sleep, sleep_until};
+
+use super::Subject;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::credentials::AssumedSignature;
+use crate::http_client::WireRequest;
+use crate::instance::{Instance, OpenRequest, Purpose, start_instances};
+use crate::values::{Values, Words};
+
+/// The clock stands still for this long, so that both sides see one instant. Then it runs, for a
+/// request that waits until some time.
+const MAX_FROZEN_TIME: Duration = Duration::from_millis(500);
+/// A sandbox that is busy for longer has a thread that never sleeps.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A side may make a late call this much later than production did, plus half of production's delay.
+const LATE_CALL_MARGIN: Duration = Duration::from_millis(200);
+const CALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const EFFECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A background job can change a row while it is being written.
+pub(super) const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
+/// How long a service that gets no request is watched for background jobs, at most.
+const BACKGROUND_PROBE_TIME: Duration = Duration::from_millis(1500);
+const MAX_STRAY_COUNT: usize = 16;
+const STATISTICS_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct RoundOptions {
+    /// What the clock shows.
+    pub time: Timestamp,
+    pub input_id: u64,
+    /// Effects are awaited at least this long after the response.
+    pub min_wait: Duration,
+}
+
+pub(super) struct Execution {
+    pub round: Round,
+    pub caveats: Vec<Caveat>,
+}
+
+/// One side, with what it has written since its state was prepared.
+pub(super) struct UndoableSide {
+    pub instance: Instance,
+    pub writers: Option<(RowWriter, SetupSession)>,
+    written_rows: Vec<RowChange>,
+    has_schema_change: bool,
+    /// What it has written between executions, since the last check for background jobs.
+    stray_effects: Vec<Effect>,
+}
+
+struct SideResult {
+    observation: Observation,
+    request: OpenRequest,
+    is_clock_exact: bool,
+}
+
+pub(super) struct Executor {
+    context: Rc<RunContext>,
+    /// The candidate, then the control if the run has one.
+    pub sides: Vec<UndoableSide>,
+    has_new_processes: bool,
+    collected_at: Instant,
+}
+
+impl Executor {
+    pub async fn start(
+        context: &Rc<RunContext>,
+        generation: Option<&Generation>,
+        start_time: Timestamp,
+        log_suffix: &'static str,
+    ) -> Result<Self, ReplayError> {
+        let mut sides = Vec::new();
+        for instance in
+            start_instances(context, generation, start_time, Purpose::Exclusive(log_suffix)).await?
+        {
+            let mut writers = None;
+            if let Some(database) = &instance.database {
+                writers =
+                    Some(database.open_writers().await.map_err(|error| instance.to_error(&error))?);
+            }
+            // What a service does as it starts is part of every state.
+            instance.wait_until_idle(IDLE_TIMEOUT).await;
+            instance.read_commits().await?;
+            sides.push(UndoableSide {
+                instance,
+                writers,
+                written_rows: Vec::new(),
+                has_schema_change: false,
+                stray_effects: Vec::new(),
+            });
+        }
+        Ok(Self {
+            context: context.clone(),
+            sides,
+            has_new_processes: true,
+            collected_at: Instant::now(),
+        })
+    }
+
+    /// Starts both services again, so that they remember nothing.
+    pub async fn restart_services(&mut self) -> Result<(), ReplayError> {
+        self.sides.iter().for_each(|side| side.instance.restart());
+        for side in &mut self.sides {
+            side.instance.wait_until_ready().await?;
+            side.instance.wait_until_idle(IDLE_TIMEOUT).await;
+            side.read_transactions().await?;
+        }
+        self.has_new_processes = true;
+        Ok(())
+    }
+
+    /// Whether a side has written between executions, in a way that no known background job does.
+    pub fn take_unexplained_strays(&mut self) -> bool {
+        let jobs = &self.context.routes.borrow().background_jobs;
+        let strays = self.sides.iter_mut().flat_map(|side| side.stray_effects.drain(..));
+        strays.filter(|effect| !jobs.has_effect(effect)).count() > 0
+    }
+
+    /// Restarts the services, which ends every request's timers, and records what they then do without
+    /// any request. The rows that `round` inserted are their work. Returns whether that was anything new.
+    pub async fn probe_background_jobs(
+        &mut self,
+        round: Option<&Round>,
+    ) -> Result<bool, ReplayError> {
+        self.restart_services().await?;
+        let duration = BACKGROUND_PROBE_TIME.min(self.context.run.spec.replay.call_window);
+        let mut observations = round.into_iter().flat_map(Round::list_observations);
+        let probes = self.sides.iter_mut().map(|side| {
+            let rows = observations.next().into_iter().flat_map(Observation::list_rows);
+            let inserts =
+                Vec::from_iter(rows.filter(|row| row.operation == RowOperation::Insert).cloned());
+            async move { side.observe_background(&inserts, duration).await }
+        });
+        let effects = try_join_all(probes).await?;
+        let mut routes = self.context.routes.borrow_mut();
+        let version = routes.background_jobs.version();
+        effects.iter().flatten().for_each(|effect| routes.background_jobs.add_effect(effect));
+        let is_new = routes.background_jobs.version() != version;
+        if is_new {
+            tracing::info!("the service has a background job, whose effects belong to no request");
+            routes.reset_settle_times();
+        }
+        routes.background_probes.record_attempt(is_new);
+        Ok(is_new)
+    }
+
+    /// Returns the position of each sequence on the side that is further ahead.
+    pub async fn read_sequences(&self) -> Result<SequenceValues, ReplayError> {
+        let mut values = SequenceValues::new();
+        for side in &self.sides {
+            let Some((_, session)) = &side.writers else { continue };
+            for (name, value) in
+                session.read_sequences().await.map_err(|error| side.instance.to_error(&error))?
+            {
+                values.entry(name).and_modify(|known| *known = value.max(*known)).or_insert(value);
+            }
+        }
+        Ok(values)
+    }
+
+    /// Moves both sides' sequences to `step_count` increments past `values`.
+    pub async fn set_sequences(
+        &self,
+        values: &SequenceValues,
+        step_count: i64,
+    ) -> Result<(), ReplayError> {
+        for side in &self.sides {
+            let Some((_, session)) = &side.writers else { continue };
+            session
+                .set_sequences(values, step_count)
+                .await
+                .map_err(|error| side.instance.to_error(&error))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the candidate's rows the values that it wrote earlier in the session, until the next undo.
+    pub async fn apply_patches(&mut self, patches: &[RowPatch]) -> Result<(), ReplayError> {
+        let side = &mut self.sides[0];
+        let Some((_, session)) = side.writers.as_ref().filter(|_| !patches.is_empty()) else {
+            return Ok(());
+        };
+        for RowPatch { table, key, control, candidate } in patches {
+            let result = session.update_column(table, key, control.as_ref(), candidate).await;
+            result.map_err(|error| side.instance.to_error(&error))?;
+        }
+        side.read_transactions().await.map(drop)
+    }
+
+    /// Undoes all that the sides have written since the last call.
+    pub async fn undo_writes(&mut self) -> Result<(), ReplayError> {
+        try_join_all(self.sides.iter_mut().map(UndoableSide::undo_writes)).await?;
+        if self.collected_at.elapsed() >= STATISTICS_INTERVAL {
+            self.collect_statistics().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn collect_statistics(&mut self) -> Result<(), ReplayError> {
+        self.collected_at = Instant::now();
+        self.sides.iter().for_each(|side| side.instance.run_maintenance());
+        try_join_all(self.sides.iter().map(|side| side.instance.collect_statistics()))
+            .await
+            .map(drop)
+    }
+
+    /// Executes `subject` once on each side. Returns `None` if it cannot be sent.
+    pub async fn execute_round(
+        &mut self,
+        subject: &Subject,
+        mut identifiers: SessionIdentifiers,
+        options: RoundOptions,
+    ) -> Result<Option<Execution>, ReplayError> {
+        let (context, capture) = (&*self.context, &subject.production.capture);
+        let Some(prepared) = context.prepare_request(capture, &mut identifiers.messages) else {
+            return Ok(None);
+        };
+        let wait = options.min_wait.max(context.routes.borrow().get_settle_time(subject.route));
+        let shared_identifiers = Rc::new(RefCell::new(identifiers.messages.clone()));
+        let open_request = |recordings: &[Capture]| {
+            let mut request =
+                OpenRequest::new(capture, recordings.to_vec(), shared_identifiers.clone());
+            request.request_values = subject.request_values.clone();
+            request
+        };
+        let execute = async |side: &mut UndoableSide, request| {
+            let (_, encoded) = &prepared.sides[side.instance.side as usize];
+            side.execute(context, subject, encoded, request, options.time, wait).await
+        };
+        let (candidate_side, control_side) =
+            self.sides.split_first_mut().expect("a run has a candidate");
+        let [mut first_request, second_request] =
+            [(); 2].map(|()| open_request(&subject.production.calls));
+        first_request.search.clone_from(&subject.uncorrelated);
+        let (mut candidate, mut control) = match control_side.first_mut() {
+            None => (execute(candidate_side, first_request).await?, None),
+            Some(control_side) if subject.uncorrelated.is_none() => {
+                let (candidate, control) = futures::join!(
+                    execute(candidate_side, second_request),
+                    execute(control_side, first_request)
+                );
+                (candidate?, Some(control?))
+            }
+            // Only the control shows which calls without context production made for the request.
+            Some(control_side) => {
+                let control = execute(control_side, first_request).await?;
+                (
+                    execute(candidate_side, open_request(&control.request.recordings)).await?,
+                    Some(control),
+                )
+            }
+        };
+
+        // Production's own attempts of this kind are not recorded.
+        let mut connections = std::mem::take(&mut candidate.request.refused_connections);
+        let shared_connections =
+            control.as_ref().map_or(&[][..], |side| &side.request.refused_connections);
+        connections.retain(|destination| !shared_connections.contains(destination));
+        candidate.observation.effects.extend(connections.into_iter().map(Effect::Refusal));
+
+        let results = || [&candidate].into_iter().chain(&control);
+        let is_clock_exact =
+            context.run.spec.replay.virtual_clock && results().all(|side| side.is_clock_exact);
+        let has_awaited_body = results().any(|side| side.request.has_awaited_body);
+        let calls =
+            std::mem::take(&mut control.as_mut().unwrap_or(&mut candidate).request.recordings);
+        let round = Round {
+            production: Production { capture: capture.clone(), calls },
+            identifiers,
+            candidate: candidate.observation,
+            control: control.map(|side| side.observation),
+            input_id: options.input_id,
+            has_new_processes: std::mem::take(&mut self.has_new_processes),
+            is_clock_exact,
+            has_full_wait: wait >= context.run.spec.replay.call_window,
+        };
+        let mut routes = context.routes.borrow_mut();
+        let history = routes.get_mut(subject.route);
+        round
+            .list_observations()
+            .flat_map(|side| &side.effects)
+            .for_each(|effect| history.add_effect(effect));
+        let mut caveats = list_caveats(subject, &round, prepared.assumed_signature);
+        caveats.extend(
+            has_awaited_body.then_some(Caveat::Unequal(InconclusiveReason::IncompleteRecording)),
+        );
+        Ok(Some(Execution { round, caveats }))
+    }
+}
+
+fn list_caveats(
+    subject: &Subject,
+    round: &Round,
+    signature: Option<AssumedSignature>,
+) -> Vec<Caveat> {
+    let mut caveats = subject.caveats.clone();
+    let (_, reference) = round.get_reference();
+    let [expected_status, status] =
+        [&round.production.capture.exchange.outcome, &reference.outcome]
+            .map(|outcome| outcome.response().map(|response| response.status));
+    let is_signature_in_doubt = match signature {
+        Some(AssumedSignature::Valid) => status != expected_status,
+        // Production may have refused a valid token, with another message.
+        Some(AssumedSignature::Invalid) => {
+            status.is_some_and(|status| (300..500).contains(&status))
+        }
+        None => false,
+    };
+    caveats.extend(
+        is_signature_in_doubt.then_some(Caveat::Shared(InconclusiveReason::UnknownSignature)),
+    );
+    let Some((recordings, search)) = &subject.uncorrelated else { return caveats };
+    let used = &round.production.calls;
+    if used.len() > subject.production.calls.len()
+        && reference.list_calls().all(|call| call.answer != CallAnswer::Unanswered)
+    {
+        caveats.push(Caveat::Shared(InconclusiveReason::AmbiguousCall));
+    }
+    let is_unused =
+        |recording: &Capture| used.iter().all(|other| other.header.id != recording.header.id);
+    if round.control.is_none() && recordings.borrow().has_related_recording(search, is_unused) {
+        caveats.push(Caveat::Unverified(InconclusiveReason::AmbiguousCall));
+    }
+    caveats
+}
+
+impl UndoableSide {
+    /// Returns the transactions since the last call, and remembers their rows for the undo.
+    async fn read_transactions(&mut self) -> Result<Vec<Vec<RowChange>>, ReplayError> {
+        read_transactions(&self.instance, &mut self.written_rows, &mut self.has_schema_change).await
+    }
+
+    pub async fn undo_writes(&mut self) -> Result<(), ReplayError> {
+        if self.has_schema_change {
+            return Err(self
+                .instance
+                .to_error(&"the service changed the schema, which cannot be undone"));
+        }
+        let Some((writer, _)) = self.writers.as_mut().filter(|_| !self.written_rows.is_empty())
+        else {
+            return Ok(());
+        };
+        if writer.undo_rows(&self.written_rows).await.is_ok() {
+            self.written_rows.clear();
+            return Ok(());
+        }
+        // A background job has changed one of the rows since, or had changed one that is gone by now.
+        let mut failure_count = 0;
+        self.read_transactions().await?;
+        while let Some(((writer, _), row)) = self.writers.as_mut().zip(self.written_rows.last()) {
+            match writer.undo_rows(std::slice::from_ref(row)).await {
+                Ok(()) | Err(StatementError::RowCount { .. }) => drop(self.written_rows.pop()),
+                Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
+                    return Err(self
+                        .instance
+                        .to_error(&format_args!("cannot undo its writes: {error}")));
+                }
+                Err(_) => {
+                    failure_count += 1;
+                    self.read_transactions().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the side has written since its last undo. A background job can do that at any time.
+    pub async fn has_stray_writes(&mut self) -> Result<bool, ReplayError> {
+        self.instance.recorder.take_unowned_effects();
+        let transactions = self.read_transactions().await?;
+        self.stray_effects.extend(transactions.into_iter().map(Effect::Transaction));
+        self.stray_effects.truncate(MAX_STRAY_COUNT);
+        Ok(!self.written_rows.is_empty())
+    }
+
+    /// Returns what the service does while it gets no request, with `rows` as the work that may await it.
+    async fn observe_background(
+        &mut self,
+        rows: &[RowChange],
+        duration: Duration,
+    ) -> Result<Vec<Effect>, ReplayError> {
+        // What a service does as it starts is no job. If a job has run already, this makes it run again.
+        self.undo_writes().await?;
+        self.instance.recorder.take_unowned_effects();
+        if let Some((writer, _)) = &mut self.writers
+            && writer.write_rows(rows).await.is_ok()
+        {
+            self.written_rows.extend_from_slice(rows);
+        }
+        tokio::time::sleep(duration).await;
+        let calls =
+            self.instance.recorder.take_unowned_effects().into_iter().map(|unowned| unowned.effect);
+        let transactions = self.read_transactions().await?.into_iter().map(Effect::Transaction);
+        self.undo_writes().await?;
+        Ok(calls.chain(transactions).collect())
+    }
+
+    /// Sends `encoded` at `time`, and collects the effects until `wait` after the response.
+    async fn execute(
+        &mut self,
+        context: &RunContext,
+        subject: &Subject,
+        encoded: &WireRequest,
+        request: OpenRequest,
+        time: Timestamp,
+        wait: Duration,
+    ) -> Result<SideResult, ReplayError> {
+        let Self { instance, written_rows, has_schema_change, .. } = self;
+        let (instance, id) = (&*instance, subject.production.capture.header.id);
+        instance.wait_until_ready().await?;
+        instance.set_clock(time, Some(time));
+        instance.recorder.open_request(id, request, true);
+        let is_frozen = Cell::new(true);
+        let release_clock = async {
+            sleep(MAX_FROZEN_TIME).await;
+            is_frozen.set(false);
+            instance.set_clock(time, None);
+            std::future::pending().await
+        };
+        let observe = async {
+            let mut observation = instance.send_request(encoded).await?;
+            let answered_at = Instant::now();
+            wait_for_late_calls(
+                instance,
+                subject,
+                answered_at,
+                context.run.spec.replay.call_window,
+            )
+            .await;
+            let mut collect_effects = async |effects: &mut Vec<Effect>,
+                                             call_count: &mut usize,
+                                             is_late: bool| {
+                instance.wait_until_idle(IDLE_TIMEOUT).await;
+                let transactions =
+                    read_transactions(instance, written_rows, has_schema_change).await?;
+                let old_count = effects.len();
+                instance.recorder.use_request(id, |request| {
+                    effects.extend_from_slice(&request.effects[*call_count..]);
+                    *call_count = request.effects.len();
+                });
+                let jobs = &context.routes.borrow().background_jobs;
+                let is_own = |effect: &Effect| {
+                    !jobs.has_effect(effect)
+                        || (!is_late && {
+                            let mut values = Values::default();
+                            values.add_effect(effect);
+                            subject.request_values.intersects(&values)
+                        })
+                };
+                effects.extend(transactions.into_iter().map(Effect::Transaction).filter(is_own));
+                Ok::<_, ReplayError>(old_count)
+            };
+            let mut call_count = 0;
+            collect_effects(&mut observation.effects, &mut call_count, false).await?;
+            let mut is_clock_exact = is_frozen.get();
+            while answered_at.elapsed() < wait {
+                sleep_until((answered_at + wait).min(Instant::now() + EFFECT_POLL_INTERVAL).into())
+                    .await;
+                let delay = answered_at.elapsed();
+                let old_count =
+                    collect_effects(&mut observation.effects, &mut call_count, true).await?;
+                if observation.effects.len() > old_count {
+                    is_clock_exact &= is_frozen.get();
+                    if has_related_effect(subject, &observation, old_count) {
+                        let call_window = context.run.spec.replay.call_window;
+                        context
+                            .routes
+                            .borrow_mut()
+                            .get_mut(subject.route)
+                            .add_late_effect(delay, call_window);
+                    }
+                }
+            }
+            Ok((observation, is_clock_exact))
+        };
+        let result: Result<_, ReplayError> = tokio::select! {
+            result = observe => result,
+            result = release_clock => result,
+        };
+        // The database's timeouts need a clock that runs.
+        instance.set_clock(time, None);
+        let request = instance.recorder.close_request(id);
+        result.map(|(observation, is_clock_exact)| SideResult {
+            observation,
+            request,
+            is_clock_exact,
+        })
+    }
+}
+
+async fn read_transactions(
+    instance: &Instance,
+    written_rows: &mut Vec<RowChange>,
+    has_schema_change: &mut bool,
+) -> Result<Vec<Vec<RowChange>>, ReplayError> {
+    let commits = instance.read_commits().await?;
+    *has_schema_change |= commits.has_schema_change;
+    written_rows.extend(commits.transactions.iter().flatten().cloned());
+    Ok(commits.transactions)
+}
+
+/// Waits until the side has made the calls that production made after its response, or is overdue.
+async fn wait_for_late_calls(
+    instance: &Instance,
+    subject: &Subject,
+    answered_at: Instant,
+    call_window: Duration,
+) {
+    let (id, end) = (subject.production.capture.header.id, subject.get_end());
+    let get_last_call =
+        |request: &mut OpenRequest| request.list_unused().map(|call| call.header.timestamp).max();
+    while let Some(timestamp) =
+        instance.recorder.use_request(id, get_last_call).filter(|&timestamp| timestamp > end)
+        && answered_at.elapsed()
+            < (timestamp.duration_since(end) * 3 / 2 + LATE_CALL_MARGIN).min(call_window)
+    {
+        sleep(CALL_POLL_INTERVAL).await;
+    }
+}
+
+/// Whether an effect from `first_index` on is the request's rather than a background job's: it has a
+/// recording, or shares a value with the request, its response or its earlier effects.
+fn has_related_effect(subject: &Subject, observation: &Observation, first_index: usize) -> bool {
+    let (earlier, later) = observation.effects.split_at(first_index);
+    let (mut known_values, mut new_values) = (subject.request_values.clone(), Values::default());
+    known_values.add_response(observation.outcome.response(), Words::Identifiers);
+    earlier.iter().for_each(|effect| known_values.add_effect(effect));
+    later.iter().for_each(|effect| new_values.add_effect(effect));
+    let is_recorded = |effect: &Effect| {
+        effect.as_call().is_some_and(|call| matches!(call.answer, CallAnswer::Recording(index) if index < subject.production.calls.len()))
+    };
+    later.iter().any(is_recorded) || known_values.intersects(&new_values)
+}

@@ -1,0 +1,435 @@
+//! Executes a request on production's rows as they were at its time.
+//!
+//! A lane's two overlays follow the change log, forward and back. After each round they are undone.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use shadowtee_capture::{GenerationId, RowChange, Timestamp};
+use shadowtee_cluster::Generation;
+use shadowtee_database::{ChangeLogDescription, ChangeLogReader, SequenceValues};
+use shadowtee_diff::{
+    Caveat, Measuring, Reexecution, Round, RoundLimits, RowPatch, SessionIdentifiers,
+    is_safe_method,
+};
+use shadowtee_verdict::InconclusiveReason;
+
+use super::Subject;
+use super::change_window::{ChangeWindow, State};
+use super::executor::{Execution, Executor, MAX_WRITE_ATTEMPT_COUNT, RoundOptions, UndoableSide};
+use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
+use crate::ReplayError;
+use crate::context::RunContext;
+
+const MAX_ROUND_COUNT: usize = 64;
+/// A change log that has not advanced for this long is not waited for.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How many transactions are applied at once.
+const MAX_STEP_COUNT: usize = 4096;
+/// How many of production's transactions are compared with one of the control's.
+const MAX_COUNTERPART_COUNT: usize = 1024;
+
+pub(crate) struct LaneResult {
+    pub reexecution: Reexecution,
+    /// What the candidate wrote differently, or `None` if patches cannot express that.
+    pub patches: Option<Vec<RowPatch>>,
+}
+
+/// The best attempt of a search.
+struct ChosenState {
+    state: State,
+    time: Timestamp,
+    execution: Execution,
+    is_exact: bool,
+}
+
+pub(crate) struct Lane {
+    context: Rc<RunContext>,
+    pub generation: (GenerationId, Timestamp),
+    executor: Executor,
+    reader: ChangeLogReader,
+    window: ChangeWindow,
+    /// When `window` last grew, or was long enough.
+    advanced_at: Instant,
+    /// Indexed by side.
+    states: [State; 2],
+    input_id: u64,
+}
+
+impl Lane {
+    pub async fn start(
+        context: &Rc<RunContext>,
+        generation: &Generation,
+        time: Timestamp,
+    ) -> Result<Self, ReplayError> {
+        let executor = Executor::start(context, Some(generation), time, "-lane").await?;
+        let reader = context.host.snapshots.open_change_log_reader(generation);
+        Ok(Self {
+            context: context.clone(),
+            generation: (generation.id, generation.timestamp),
+            reader: reader.map_err(|error| executor.sides[0].instance.to_error(&error))?,
+            executor,
+            window: ChangeWindow::new(generation.timestamp),
+            advanced_at: Instant::now(),
+            states: [0; 2],
+            input_id: 0,
+        })
+    }
+
+    pub fn has_change_log(&self) -> bool {
+        self.get_change_log().is_some()
+    }
+
+    fn get_change_log(&self) -> Option<&ChangeLogDescription> {
+        self.executor.sides[0].instance.database.as_ref()?.change_log.as_deref()
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        let mut databases = self.executor.sides.iter().flat_map(|side| &side.instance.database);
+        databases.any(|database| database.is_over_quota())
+    }
+
+    pub async fn collect_statistics(&mut self) -> Result<(), ReplayError> {
+        self.executor.collect_statistics().await
+    }
+
+    /// Executes `subject` until its verdict is decided, with the session's earlier `patches`. Returns
+    /// `None` if the change log does not cover it. After an error the lane is unusable.
+    pub async fn execute(
+        &mut self,
+        subject: &Subject,
+        patches: &[RowPatch],
+    ) -> Result<Option<LaneResult>, ReplayError> {
+        if !self.has_change_log() {
+            return Ok(None);
+        }
+        let Some(range) = self.load_states(subject).await? else { return Ok(None) };
+        if self.executor.take_unexplained_strays()
+            && self.context.routes.borrow_mut().background_probes.try_acquire()
+        {
+            self.executor.probe_background_jobs(None).await?;
+        }
+        let mut measuring = Measuring::IfDue;
+        loop {
+            let job_version = self.get_job_version();
+            let profile_version = self.context.comparator.profile_version();
+            let Some(chosen) = self.search_state(subject, patches, range).await? else {
+                return Ok(None);
+            };
+            let (state, is_exact) = (chosen.state, chosen.is_exact);
+            let reexecution = self.repeat_rounds(subject, patches, chosen, measuring).await?;
+            // The rounds may have had the effects of a background job that has just been found.
+            if self.get_job_version() != job_version {
+                continue;
+            }
+            // What has just been found to be noise may have hidden the right state.
+            if !is_exact
+                && measuring == Measuring::IfDue
+                && self.context.comparator.profile_version() != profile_version
+            {
+                measuring = Measuring::Never;
+                continue;
+            }
+            let round = reexecution.get_deciding_round();
+            let (_, keys) = self.find_own_transactions(subject, round, state);
+            let patches = self.context.comparator.list_row_patches(round, &keys);
+            return Ok(Some(LaneResult { reexecution, patches }));
+        }
+    }
+
+    fn get_job_version(&self) -> usize {
+        self.context.routes.borrow().background_jobs.version()
+    }
+
+    /// Reads the change log past the request, and applies what lies well before it.
+    async fn load_states(&mut self, subject: &Subject) -> Result<Option<StateRange>, ReplayError> {
+        let (start, end) = (subject.get_start(), subject.get_end());
+        loop {
+            let oldest = self.window.find_oldest_needed(start);
+            if self.states[0] < oldest {
+                self.move_to_state(oldest).await?;
+            }
+            self.window.remove_before(oldest);
+            if !self.window.needs_batch(end + self.context.run.spec.replay.call_window) {
+                self.advanced_at = Instant::now();
+                break;
+            }
+            let complete_through = self.window.complete_through();
+            let batch = self.reader.read_batch().await;
+            let has_transactions = batch.as_ref().is_ok_and(|batch| !batch.transactions.is_empty());
+            batch.into_iter().for_each(|batch| self.window.add_batch(batch));
+            if has_transactions || self.window.complete_through() > complete_through {
+                self.advanced_at = Instant::now();
+            } else if self.advanced_at.elapsed() < STALL_TIMEOUT {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            } else {
+                break;
+            }
+        }
+        let clock_error =
+            Duration::from_micros(subject.production.capture.header.clock_error_us.into());
+        Ok(self.window.find_states(start..end, clock_error, self.states[0]))
+    }
+
+    async fn move_to_state(&mut self, target: State) -> Result<(), ReplayError> {
+        let has_jobs = !self.context.routes.borrow().background_jobs.is_empty();
+        let window = &self.window;
+        let moves =
+            self.executor.sides.iter_mut().zip(&mut self.states).map(async |(side, state)| {
+                let origin = *state;
+                side.has_stray_writes().await?;
+                for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
+                    side.undo_writes().await?;
+                    apply_transition(side, window, state, target).await?;
+                    if origin == target || !has_jobs || !side.has_stray_writes().await? {
+                        return Ok(());
+                    }
+                    // Undoing a write that preceded production's would also undo production's.
+                    apply_transition(side, window, state, origin).await?;
+                }
+                side.undo_writes().await?;
+                apply_transition(side, window, state, target).await
+            });
+        try_join_all(moves).await.map(drop)
+    }
+
+    async fn execute_round(
+        &mut self,
+        subject: &Subject,
+        patches: &[RowPatch],
+        (state, time): (State, Timestamp),
+        min_wait: Duration,
+    ) -> Result<Option<Execution>, ReplayError> {
+        self.move_to_state(state).await?;
+        self.executor.apply_patches(patches).await?;
+        let options = RoundOptions {
+            time,
+            input_id: self.input_id,
+            min_wait: min_wait.max(subject.next_wait.take()),
+        };
+        let execution =
+            self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;
+        self.executor.undo_writes().await?;
+        Ok(execution)
+    }
+
+    async fn search_state(
+        &mut self,
+        subject: &Subject,
+        patches: &[RowPatch],
+        range: StateRange,
+    ) -> Result<Option<ChosenState>, ReplayError> {
+        let exchange = &subject.production.capture.exchange;
+        let may_write = !is_safe_method(&exchange.request.method)
+            && exchange.outcome.response().is_some_and(|response| response.status < 400);
+        let (mut search, mut best) = (StateSearch::new(range, may_write), None);
+        let (start, end) = (subject.get_start(), subject.get_end());
+        while let Some(state) = search.take_next_state() {
+            if search.is_narrow_search_over()
+                && !self
+                    .context
+                    .routes
+                    .borrow_mut()
+                    .get_mut(subject.route)
+                    .wide_searches
+                    .try_acquire()
+            {
+                break;
+            }
+            // The clock is never behind a row that the request sees.
+            let time = match best.is_some() && state == range.latest {
+                true => end,
+                false => self.window.get_timestamp(state).clamp(start, end),
+            };
+            self.input_id += 1;
+            let Some(execution) =
+                self.execute_round(subject, patches, (state, time), Duration::ZERO).await?
+            else {
+                return Ok(None);
+            };
+            let distance = self.context.comparator.measure_distance(&execution.round);
+            let (rows, _) = self.find_own_transactions(subject, &execution.round, state);
+            tracing::debug!("state {state} of {range:?} has distance {distance} and {rows:?}");
+            if search.add_attempt(state, Attempt { distance, rows }) {
+                best = Some(ChosenState { state, time, execution, is_exact: false });
+            }
+        }
+        if let Some(was_useful) = search.was_wide_search_useful() {
+            self.context
+                .routes
+                .borrow_mut()
+                .get_mut(subject.route)
+                .wide_searches
+                .record_attempt(was_useful);
+        }
+        Ok(best.map(|mut best| {
+            let caveats = &mut best.execution.caveats;
+            caveats.push(Caveat::Shared(InconclusiveReason::State));
+            caveats.extend(
+                (!search.are_writes_verified())
+                    .then_some(Caveat::Unverified(InconclusiveReason::State)),
+            );
+            ChosenState { is_exact: search.is_exact(), ..best }
+        }))
+    }
+
+    /// Finds the reference side's transactions in `round` among those that production committed after
+    /// `state`. Also returns the keys that both generated.
+    fn find_own_transactions(
+        &self,
+        subject: &Subject,
+        round: &Round,
+        state: State,
+    ) -> (RowEvidence, Vec<(String, String)>) {
+        let logged_tables = self.get_change_log().map_or(&[][..], |log| &log.tables);
+        let is_logged = |row: &&RowChange| {
+            logged_tables
+                .iter()
+                .any(|(schema, name)| (schema, name) == (&row.table.schema, &row.table.name))
+        };
+        let last_state = self
+            .window
+            .find_state(subject.get_end() + self.context.run.spec.replay.call_window)
+            .max(state);
+        let (mut evidence, mut keys) = (RowEvidence::NoWrites, Vec::new());
+        for effect in &round.get_reference().1.effects {
+            let rows = || effect.as_rows().iter().filter(is_logged);
+            let Some(first_row) = rows().next() else { continue };
+            let counterparts =
+                self.window.list_transactions(state..last_state).filter(|(_, logged)| {
+                    logged
+                        .changes
+                        .iter()
+                        .any(|change| change.row.table.name == first_row.table.name)
+                });
+            let mut best: Option<(usize, State, _)> = None;
+            for (next_state, logged) in counterparts.take(MAX_COUNTERPART_COUNT) {
+                let logged_rows = logged.changes.iter().map(|change| &change.row);
+                let agreement = self.context.comparator.compare_with_logged_rows(
+                    round,
+                    logged_rows,
+                    rows(),
+                    &keys,
+                );
+                let Some(agreement) = agreement else { continue };
+                let difference_count = agreement.difference_count;
+                if best.as_ref().is_none_or(|(least_count, ..)| difference_count < *least_count) {
+                    best = Some((difference_count, next_state, agreement.keys));
+                }
+                if difference_count == 0 {
+                    break;
+                }
+            }
+            let Some((new_count, state, new_keys)) = best else {
+                return (RowEvidence::NotFound, keys);
+            };
+            keys.extend(new_keys);
+            evidence = match evidence {
+                RowEvidence::Found { difference_count, next_state } => RowEvidence::Found {
+                    difference_count: difference_count + new_count,
+                    next_state,
+                },
+                _ => RowEvidence::Found { difference_count: new_count, next_state: state },
+            };
+        }
+        (evidence, keys)
+    }
+
+    /// Repeats the chosen attempt until the verdict is decided. Each two further rounds have equal inputs.
+    async fn repeat_rounds(
+        &mut self,
+        subject: &Subject,
+        patches: &[RowPatch],
+        chosen: ChosenState,
+        measuring: Measuring,
+    ) -> Result<Reexecution, ReplayError> {
+        let context = self.context.clone();
+        let ChosenState { state, mut time, execution: Execution { round, caveats }, .. } = chosen;
+        let has_rows = |round: &Round| round.get_reference().1.list_rows().next().is_some();
+        let (had_rows, limits) =
+            (has_rows(&round), RoundLimits { max_round_count: MAX_ROUND_COUNT, measuring });
+        let mut reexecution = Reexecution::new(&context.comparator, round, caveats, limits);
+        let (mut sequences, mut round_count) = (SequenceValues::new(), 1);
+        let (mut needs_restart, mut restart_guard, job_version) =
+            (false, None, self.get_job_version());
+        while let Some(repetition) =
+            reexecution.get_repetition().filter(|_| self.get_job_version() == job_version)
+        {
+            if repetition.needs_new_processes && restart_guard.is_none() {
+                let lock = context.routes.borrow_mut().get_mut(subject.route).restart_lock.clone();
+                restart_guard = Some(lock.lock_owned().await);
+                reexecution.update_decision(&context.comparator);
+                if reexecution.get_repetition().is_some()
+                    && reexecution.has_effect_deviation()
+                    && self.get_job_version() == job_version
+                {
+                    self.executor
+                        .probe_background_jobs(Some(reexecution.get_deciding_round()))
+                        .await?;
+                }
+                continue;
+            }
+            if round_count % 2 == 1 {
+                sequences = self.executor.read_sequences().await?;
+                self.input_id += 1;
+            }
+            // A value that follows from the time shows that only at another time.
+            if round_count == 5 && !reexecution.is_reproduced() {
+                time =
+                    if time == subject.get_end() { subject.get_start() } else { subject.get_end() };
+            }
+            let is_restarted = repetition.needs_new_processes || needs_restart;
+            if is_restarted {
+                self.executor.restart_services().await?;
+            }
+            self.executor.set_sequences(&sequences, 0).await?;
+            let wait = if repetition.needs_full_wait {
+                context.run.spec.replay.call_window
+            } else {
+                Duration::ZERO
+            };
+            let Some(execution) = self.execute_round(subject, patches, (state, time), wait).await?
+            else {
+                break;
+            };
+            // The service remembers the request in memory, and has skipped its logic.
+            if had_rows && !has_rows(&execution.round) && !is_restarted {
+                needs_restart = true;
+                continue;
+            }
+            reexecution.add_round(&context.comparator, execution.round);
+            round_count += 1;
+        }
+        Ok(reexecution)
+    }
+}
+
+/// Applies production's transactions to `side`, or reverses them, until its `state` is `target`.
+async fn apply_transition(
+    side: &mut UndoableSide,
+    window: &ChangeWindow,
+    state: &mut State,
+    target: State,
+) -> Result<(), ReplayError> {
+    let mut failure_count = 0;
+    while *state != target {
+        let next = target.clamp(state.saturating_sub(MAX_STEP_COUNT), *state + MAX_STEP_COUNT);
+        let (writer, _) = side.writers.as_mut().expect("a lane has a database");
+        match writer.apply_logged(&window.plan_transition(*state, next)).await {
+            Ok(()) => *state = next,
+            Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
+                return Err(side
+                    .instance
+                    .to_error(&format_args!("cannot apply production's changes: {error}")));
+            }
+            Err(_) => {
+                failure_count += 1;
+                side.has_stray_writes().await?;
+                side.undo_writes().await?;
+            }
+        }
+    }
+    Ok(())
+}

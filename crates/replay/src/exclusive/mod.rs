@@ -1,0 +1,16 @@
+//! The second stage: a request is executed alone, so that every effect is its own.
+//!
+//! The `executor` runs one round on both sides and undoes it. The state comes from a `lane`, which
+//! follows production's changes, or from a `session_replay`, which executes the session's earlier
+//! requests.
+
+mod change_window;
+mod executor;
+mod lane;
+mod session_replay;
+mod state_search;
+mod subject;
+
+pub(crate) use self::lane::{Lane, LaneResult};
+pub(crate) use self::session_replay::{SessionJob, SessionTarget, replay_sessions};
+pub(crate) use self::subject::Subject;

@@ -1,0 +1,217 @@
+//! Chooses which of production's states to try for a request, and which attempt to accept.
+//!
+//! An equal response does not prove a state. Once a request's own commit is applied, an idempotent
+//! service returns the stored response and skips its logic. So the control's transactions must also
+//! be production's next ones. The search does no I/O.
+
+use std::collections::VecDeque;
+
+use super::change_window::State;
+
+/// The most attempts of a narrow search and of a wide one.
+const NARROW_ATTEMPT_COUNT: usize = 3;
+const WIDE_ATTEMPT_COUNT: usize = 32;
+/// How many states before the earliest are tried.
+const MAX_OLD_STATE_COUNT: usize = 8;
+
+/// The states that production went through while a request was in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct StateRange {
+    /// The request saw this one only if commits became visible late.
+    pub oldest: State,
+    pub earliest: State,
+    pub latest: State,
+}
+
+/// How the control's transactions relate to those that production had yet to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RowEvidence {
+    /// Each has a counterpart. `next_state` precedes that of the first.
+    Found {
+        difference_count: usize,
+        next_state: State,
+    },
+    NoWrites,
+    NotFound,
+}
+
+/// The result of executing the request on one state. A lesser one is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Attempt {
+    /// How far the response and the calls are from production's.
+    pub distance: usize,
+    pub rows: RowEvidence,
+}
+
+pub(super) struct StateSearch {
+    range: StateRange,
+    /// Whether production's response says that it may have written.
+    may_write: bool,
+    untried: VecDeque<State>,
+    attempts: Vec<(State, Attempt)>,
+    /// Whether a state just before the request's own commit has been tried.
+    has_tried_own_commit: bool,
+}
+
+impl StateSearch {
+    pub fn new(range: StateRange, may_write: bool) -> Self {
+        let StateRange { oldest, earliest, latest } = range;
+        // The second attempt is at the request's end, even in the same state.
+        let mut untried = VecDeque::from([earliest, latest]);
+        let mut old_states = (oldest..earliest).rev().take(MAX_OLD_STATE_COUNT);
+        let mut intervals = VecDeque::from([(earliest, latest)]);
+        while untried.len() < WIDE_ATTEMPT_COUNT - MAX_OLD_STATE_COUNT
+            && let Some((start, end)) = intervals.pop_front()
+        {
+            if end - start > 1 {
+                let middle = start.midpoint(end);
+                untried.push_back(middle);
+                intervals.extend([(start, middle), (middle, end)]);
+            }
+        }
+        untried.extend(&mut old_states);
+        Self { range, may_write, untried, attempts: Vec::new(), has_tried_own_commit: false }
+    }
+
+    /// Whether the likeliest states have been tried.
+    pub fn is_narrow_search_over(&self) -> bool {
+        self.attempts.len() == NARROW_ATTEMPT_COUNT
+    }
+
+    /// Returns the next state to try, or `None` if none can be better than the best so far.
+    pub fn take_next_state(&mut self) -> Option<State> {
+        if self.is_exact() || self.attempts.len() >= WIDE_ATTEMPT_COUNT {
+            None
+        } else {
+            self.untried.pop_front()
+        }
+    }
+
+    /// Returns whether `attempt` is the best so far.
+    pub fn add_attempt(&mut self, state: State, attempt: Attempt) -> bool {
+        let is_best = self.get_best().is_none_or(|(_, best)| attempt.rank() < best.rank());
+        self.attempts.push((state, attempt));
+        match attempt.rows {
+            RowEvidence::Found { next_state, .. } if next_state <= self.range.latest => {
+                if next_state == state {
+                    self.has_tried_own_commit = true;
+                    // What still differs then is masked or generated.
+                    self.untried.retain(|_| attempt.distance > 0);
+                } else if self.attempts.iter().all(|tried| tried.0 != next_state) {
+                    self.untried.retain(|&other| other != next_state);
+                    self.untried.push_front(next_state);
+                }
+            }
+            // Only an earlier state can show that this one has the request's own commit.
+            RowEvidence::NoWrites if attempt.distance == 0 => {
+                self.untried.retain(|&other| other < state)
+            }
+            _ => {}
+        }
+        is_best
+    }
+
+    fn get_best(&self) -> Option<(State, Attempt)> {
+        self.attempts.iter().copied().min_by_key(|(_, attempt)| attempt.rank())
+    }
+
+    /// Whether the best attempt reproduces all that production did.
+    pub fn is_exact(&self) -> bool {
+        self.get_best().is_some_and(|(state, attempt)| {
+            attempt.distance == 0
+                && match attempt.rows {
+                    RowEvidence::Found { difference_count, .. } => difference_count == 0,
+                    RowEvidence::NoWrites => !self.may_write || state <= self.range.earliest,
+                    RowEvidence::NotFound => false,
+                }
+        })
+    }
+
+    /// Whether the best attempt took production's path through the service's writes.
+    pub fn are_writes_verified(&self) -> bool {
+        self.get_best().is_some_and(|(state, attempt)| match attempt.rows {
+            RowEvidence::Found { .. } => true,
+            RowEvidence::NoWrites => {
+                let is_tried = |earlier| self.attempts.iter().any(|tried| tried.0 == earlier);
+                !self.may_write
+                    || self.has_tried_own_commit
+                    || (self.range.earliest..state).all(is_tried)
+            }
+            RowEvidence::NotFound => false,
+        })
+    }
+
+    /// Whether an attempt after the likeliest ones reproduced the request. `None` if there was none.
+    pub fn was_wide_search_useful(&self) -> Option<bool> {
+        let (best, wide_attempts) = (self.get_best()?, self.attempts.get(NARROW_ATTEMPT_COUNT..)?);
+        (!wide_attempts.is_empty()).then(|| {
+            best.1.distance == 0
+                && (wide_attempts.contains(&best) || best.1.rows == RowEvidence::NoWrites)
+        })
+    }
+}
+
+impl Attempt {
+    fn rank(self) -> (usize, usize) {
+        let rows = match self.rows {
+            RowEvidence::Found { difference_count, .. } => difference_count,
+            RowEvidence::NoWrites => usize::MAX - 1,
+            RowEvidence::NotFound => usize::MAX,
+        };
+        (self.distance, rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the accepted state, whether its writes are verified, and the number of attempts.
+    fn run_search(
+        latest: State,
+        may_write: bool,
+        execute: impl Fn(State) -> Attempt,
+    ) -> (State, bool, usize) {
+        let mut search =
+            StateSearch::new(StateRange { oldest: 8, earliest: 10, latest }, may_write);
+        while let Some(state) = search.take_next_state() {
+            search.add_attempt(state, execute(state));
+        }
+        (search.get_best().unwrap().0, search.are_writes_verified(), search.attempts.len())
+    }
+
+    fn build_read(is_reproduced: bool) -> Attempt {
+        Attempt { distance: usize::from(!is_reproduced), rows: RowEvidence::NoWrites }
+    }
+
+    #[test]
+    fn a_read_takes_the_first_state_that_reproduces_it() {
+        assert_eq!(run_search(300, false, |_| build_read(true)), (10, true, 1));
+        assert_eq!(run_search(300, false, |state| build_read(state > 200)), (300, true, 2));
+        assert_eq!(run_search(20, false, |state| build_read(state == 13)).0, 13);
+        assert_eq!(run_search(20, false, |state| build_read(state == 8)).0, 8);
+    }
+
+    #[test]
+    fn an_idempotent_write_is_executed_just_before_its_own_commit() {
+        // Production's transaction leads from state 217 to 218, and a counter changes with each state.
+        let execute = |state| match state {
+            ..=217 => {
+                let rows = RowEvidence::Found {
+                    difference_count: usize::from(state != 217),
+                    next_state: 217,
+                };
+                Attempt { distance: 0, rows }
+            }
+            _ => build_read(true),
+        };
+        assert_eq!(run_search(300, true, execute), (217, true, 2));
+    }
+
+    #[test]
+    fn a_stored_response_is_accepted_only_if_every_earlier_state_failed() {
+        let execute = |state| build_read(state > 12);
+        assert_eq!(run_search(14, true, execute).1, true);
+        assert_eq!(run_search(300, true, execute).1, false);
+    }
+}

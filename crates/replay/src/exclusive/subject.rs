@@ -1,0 +1,102 @@
+//! A request with all that production recorded for it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use shadowtee_capture::{CaptureKind, Failure, Outcome, Timestamp};
+use shadowtee_diff::{Caveat, Production};
+use shadowtee_log::TimeRange;
+use shadowtee_verdict::InconclusiveReason;
+
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::intake::RecordedRequest;
+use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
+use crate::routes::{RouteKey, get_route_key};
+use crate::run_log::RunLog;
+use crate::values::{Values, Words};
+
+pub(crate) struct Subject {
+    pub production: Production,
+    pub route: RouteKey,
+    pub caveats: Vec<Caveat>,
+    /// The identifiers in the request.
+    pub request_values: Values,
+    /// The calls without context of its time, if the run has such calls.
+    pub uncorrelated: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
+    /// Its next execution waits at least this long after the response.
+    pub next_wait: Cell<Duration>,
+}
+
+impl Subject {
+    /// Returns `None` if the request cannot be decoded.
+    pub async fn load(
+        context: &RunContext,
+        log: &RunLog,
+        request: &RecordedRequest,
+    ) -> Result<Option<Self>, ReplayError> {
+        let Ok(production) = context.decode_request(request) else { return Ok(None) };
+        let capture = &production.capture;
+        // Production may have used bytes before a reset that masking could not keep.
+        let is_incomplete = production.calls.len() < request.calls.len()
+            || request.purged_through > request.timestamp() - capture.latency
+            || production.calls.iter().any(|call| {
+                matches!(&call.exchange.outcome, Outcome::Partial(partial) if partial.failure == Failure::Reset)
+            });
+        let caveat =
+            is_incomplete.then_some(Caveat::Shared(InconclusiveReason::IncompleteRecording));
+        let mut uncorrelated = None;
+        if context.has_uncorrelated_calls.get() {
+            let tokenize = |word: &str| context.masker.tokenize_text(word);
+            let search = RecordingSearch::for_request(
+                capture,
+                log.call_window,
+                Words::WithTokens(&tokenize),
+            );
+            context.decode_uncorrelated_recordings(request.timestamp());
+            let mut recordings = context.uncorrelated_recordings.clone();
+            if *search.window.start() <= recordings.borrow().removed_through() {
+                recordings = Rc::default();
+                let range = TimeRange {
+                    after: *search.window.start(),
+                    through: request.timestamp() + log.call_window,
+                };
+                let records = log.fetch_shared_calls(request.record.header.slot, range).await?;
+                let records = records
+                    .iter()
+                    .filter(|record| record.header.kind == CaptureKind::UncorrelatedCall);
+                for recording in records.filter_map(|record| context.decode_record(record).ok()) {
+                    recordings.borrow_mut().add_recording(recording);
+                }
+            }
+            uncorrelated = Some((recordings, search));
+        }
+        let mut request_values = Values::default();
+        request_values.add_request(&capture.exchange.request, Words::Identifiers);
+        let (route, caveats) = (get_route_key(capture), Vec::from_iter(caveat));
+        Ok(Some(Self {
+            production,
+            route,
+            caveats,
+            request_values,
+            uncorrelated,
+            next_wait: Cell::default(),
+        }))
+    }
+
+    /// When production received it.
+    pub fn get_start(&self) -> Timestamp {
+        self.get_end() - self.production.capture.latency
+    }
+
+    /// When production answered it.
+    pub fn get_end(&self) -> Timestamp {
+        self.production.capture.header.timestamp
+    }
+
+    /// Whether production made a call for it after the response.
+    pub fn has_late_call(&self) -> bool {
+        self.production.calls.iter().any(|call| call.header.timestamp > self.get_end())
+    }
+}

@@ -1,0 +1,395 @@
+//! Answers the outbound calls of one side, and records its effects with the request that has them.
+//!
+//! An effect belongs to a request if it names that request, or if the request is executed alone.
+//! Any other is unowned.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Instant;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{CallContext, Capture, CaptureId, Outcome, Request, Timestamp};
+use shadowtee_diff::{
+    CallAnswer, Effect, ObservedCall, SessionState, echo_generated_values, get_idempotency_key,
+};
+use shadowtee_interceptor::{
+    InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
+};
+use shadowtee_verdict::Side;
+
+use crate::content_coding::decode_body;
+use crate::context::RunContext;
+use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
+use crate::values::{Values, Words};
+
+/// A request's effects beyond this count and its recordings are not kept. It already differs.
+const MAX_EXTRA_EFFECT_COUNT: usize = 1024;
+/// The same for the bodies of its calls that have no recording.
+const MAX_EXTRA_CALL_BYTES: usize = 32 << 20;
+/// How many unowned effects wait to be taken, and how many of their recordings are remembered.
+const MAX_UNOWNED_COUNT: usize = 1 << 16;
+/// The kernel records no more destinations.
+const MAX_DESTINATION_COUNT: usize = 8192;
+
+/// One side's part of a request, from just before it is sent until its effects are complete.
+#[derive(Default)]
+pub(crate) struct OpenRequest {
+    /// When production answered it.
+    timestamp: Timestamp,
+    /// Production's calls with the request's context, then those without that the side has used.
+    pub recordings: Vec<Capture>,
+    is_used: Vec<bool>,
+    identifiers: Rc<RefCell<SessionState>>,
+    /// Where calls that none of `recordings` answers may find another.
+    pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
+    /// The identifiers of production's request, if it is executed alone.
+    pub request_values: Values,
+    pub effects: Vec<Effect>,
+    /// The destinations of refused attempts that were not HTTP, which production does not record.
+    pub refused_connections: Vec<String>,
+    extra_call_bytes: usize,
+    /// Whether the side waited for a part of a response body that is not recorded.
+    pub has_awaited_body: bool,
+}
+
+impl OpenRequest {
+    pub fn new(
+        capture: &Capture,
+        recordings: Vec<Capture>,
+        identifiers: Rc<RefCell<SessionState>>,
+    ) -> Self {
+        Self {
+            timestamp: capture.header.timestamp,
+            is_used: vec![false; recordings.len()],
+            recordings,
+            identifiers,
+            ..Self::default()
+        }
+    }
+
+    /// Iterates over the recordings that the side has not used.
+    pub fn list_unused(&self) -> impl Iterator<Item = &Capture> {
+        self.recordings.iter().zip(&self.is_used).filter(|entry| !entry.1).map(|entry| entry.0)
+    }
+
+    fn add_effect(&mut self, effect: Effect) {
+        if self.effects.len() < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
+            && self.extra_call_bytes < MAX_EXTRA_CALL_BYTES
+        {
+            let extra_call = effect.as_call().filter(|call| call.answer == CallAnswer::Unanswered);
+            self.extra_call_bytes += extra_call.map_or(0, |call| call.request.body.len());
+            self.effects.push(effect);
+        }
+    }
+
+    /// Whether `call` shares a value with production's request.
+    fn is_related(&self, call: &Request) -> bool {
+        let mut values = Values::default();
+        values.add_request(call, Words::Identifiers);
+        self.request_values.intersects(&values)
+    }
+
+    fn find_unused_index(&self, call: &Request) -> Option<usize> {
+        // A side usually makes production's calls in production's order.
+        let next_index = self.is_used.iter().position(|is_used| !is_used)?;
+        if has_same_content(&self.recordings[next_index].exchange.request, call) {
+            return Some(next_index);
+        }
+        find_recording(call, self.recordings.iter().zip(self.is_used.iter().copied()))
+    }
+
+    /// Returns the recording that answered the last earlier call that `is_same` accepts.
+    fn find_earlier_index(&self, is_same: impl Fn(&Request) -> bool) -> Option<usize> {
+        self.effects.iter().rev().filter_map(Effect::as_call).find_map(|call| match call.answer {
+            CallAnswer::Recording(index) if is_same(&call.request) => Some(index),
+            _ => None,
+        })
+    }
+
+    /// A retry with the same idempotency key gets the same answer again, as it would from the provider.
+    fn find_retried_index(&self, call: &Request) -> Option<usize> {
+        let key = get_idempotency_key(call)?;
+        self.find_earlier_index(|earlier| {
+            get_idempotency_key(earlier) == Some(key) && earlier.target == call.target
+        })
+    }
+
+    fn add_uncorrelated_recording(&mut self, call: &Request, words: Words) -> Option<usize> {
+        let (recordings, search) = self.search.as_ref()?;
+        // A repeated call can only be one that production repeated.
+        let original = self.find_earlier_index(|earlier| has_same_content(earlier, call));
+        let original = original.map(|index| &self.recordings[index].exchange.request);
+        let recording = recordings.borrow().select_recording(call, search, words, |recording| {
+            self.recordings.iter().all(|known| known.header.id != recording.header.id)
+                && original
+                    .is_none_or(|original| has_same_content(original, &recording.exchange.request))
+        })?;
+        self.recordings.push((*recording).clone());
+        self.is_used.push(false);
+        Some(self.recordings.len() - 1)
+    }
+}
+
+fn has_same_content(left: &Request, right: &Request) -> bool {
+    (&left.target, &left.method, &left.authority, &left.body)
+        == (&right.target, &right.method, &right.authority, &right.body)
+}
+
+/// An effect that names no open request.
+pub(crate) struct UnownedEffect {
+    pub effect: Effect,
+    /// The recording that answered it, if it is a call.
+    pub recording: Option<Rc<Capture>>,
+    /// When it happened.
+    pub interval: std::ops::Range<Instant>,
+}
+
+#[derive(Default)]
+struct RecorderState {
+    open_requests: HashMap<CaptureId, OpenRequest>,
+    /// The request that is executed alone.
+    exclusive_request: Option<CaptureId>,
+    unowned_effects: Vec<UnownedEffect>,
+    /// The recordings that have answered unowned calls, as a set and oldest first.
+    used_recordings: (HashSet<CaptureId>, VecDeque<CaptureId>),
+    /// The destinations of refused HTTP calls.
+    undeclared_origins: HashSet<String>,
+    /// By destination, the kernel's refusals that have become effects.
+    recorded_packet_counts: HashMap<String, u64>,
+}
+
+impl RecorderState {
+    fn get_owner(&mut self, context: Option<CallContext>) -> Option<&mut OpenRequest> {
+        let id = context.map(|context| context.parent).or(self.exclusive_request)?;
+        self.open_requests.get_mut(&id)
+    }
+
+    fn add_unowned_effect(&mut self, effect: Effect, recording: Option<Rc<Capture>>) {
+        if self.unowned_effects.len() < MAX_UNOWNED_COUNT {
+            let now = Instant::now();
+            self.unowned_effects.push(UnownedEffect { effect, recording, interval: now..now });
+        }
+    }
+
+    fn add_refused_connection(&mut self, destination: String) {
+        match self.get_owner(None) {
+            Some(owner) if owner.refused_connections.len() < MAX_EXTRA_EFFECT_COUNT => {
+                owner.refused_connections.push(destination);
+            }
+            Some(_) => {}
+            None => self.add_unowned_effect(Effect::Refusal(destination), None),
+        }
+    }
+}
+
+pub(crate) struct EffectRecorder {
+    side: Side,
+    context: Rc<RunContext>,
+    /// Whether the summary counts what no request has.
+    is_counted: bool,
+    state: RefCell<RecorderState>,
+}
+
+impl EffectRecorder {
+    pub(super) fn new(context: Rc<RunContext>, side: Side, is_counted: bool) -> Self {
+        Self { side, context, is_counted, state: RefCell::default() }
+    }
+
+    pub fn open_request(&self, id: CaptureId, request: OpenRequest, is_exclusive: bool) {
+        let mut state = self.state.borrow_mut();
+        state.open_requests.insert(id, request);
+        state.exclusive_request = is_exclusive.then_some(id);
+    }
+
+    /// Calls `action` with the open request `id`.
+    pub fn use_request<T>(&self, id: CaptureId, action: impl FnOnce(&mut OpenRequest) -> T) -> T {
+        action(self.state.borrow_mut().open_requests.entry(id).or_default())
+    }
+
+    pub fn close_request(&self, id: CaptureId) -> OpenRequest {
+        let mut state = self.state.borrow_mut();
+        state.exclusive_request = None;
+        state.open_requests.remove(&id).unwrap_or_default()
+    }
+
+    pub fn take_unowned_effects(&self) -> Vec<UnownedEffect> {
+        std::mem::take(&mut self.state.borrow_mut().unowned_effects)
+    }
+
+    /// Returns how many of the kernel's `packet_count` refusals of `destination` are no effect yet.
+    pub(super) fn discount_packets(&self, destination: &str, packet_count: u64) -> u64 {
+        let mut state = self.state.borrow_mut();
+        let Some(count) = state.recorded_packet_counts.get_mut(destination) else {
+            return packet_count;
+        };
+        let recorded_count = packet_count.min(*count);
+        *count -= recorded_count;
+        packet_count - recorded_count
+    }
+
+    pub(super) fn handle_event(&self, event: InterceptorEvent) {
+        let state = &mut *self.state.borrow_mut();
+        match event {
+            InterceptorEvent::Call(call) => self.answer_call(state, call),
+            InterceptorEvent::Refused(refusal) => self.record_refusal(state, refusal),
+            InterceptorEvent::PacketRefused(destination) => {
+                state.add_refused_connection(self.context.scrub_text(&destination));
+                let counts = &mut state.recorded_packet_counts;
+                if counts.len() < MAX_DESTINATION_COUNT || counts.contains_key(&destination) {
+                    *counts.entry(destination).or_default() += 1;
+                }
+            }
+            InterceptorEvent::BodyAwaited { context, .. } => {
+                state
+                    .get_owner(context)
+                    .into_iter()
+                    .for_each(|owner| owner.has_awaited_body = true);
+            }
+            InterceptorEvent::Stubbed { .. } => {}
+        }
+    }
+
+    fn answer_call(&self, state: &mut RecorderState, call: PendingCall) {
+        let PendingCall { mut request, context, responder } = call;
+        decode_body(&mut request.headers, &mut request.body);
+        let tokenize = |word: &str| self.context.masker.tokenize_text(word);
+        let words = Words::WithTokens(&tokenize);
+        // Where production propagates a context, a recording without one is another request's.
+        let may_be_uncorrelated = self.context.has_uncorrelated_calls.get()
+            && (context.is_none() || !self.context.has_correlated_calls.get());
+        let is_exclusive = state.exclusive_request.is_some();
+        let is_background =
+            context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
+        let owner =
+            state.get_owner(context).filter(|owner| !is_background || owner.is_related(&request));
+        let index = owner.as_ref().and_then(|owner| owner.find_unused_index(&request));
+        if index.is_none() {
+            let time =
+                owner.as_ref().map_or(self.context.replay_position.get(), |owner| owner.timestamp);
+            if let Some(recording) =
+                self.context.context_free_recordings.borrow().find(&request, time)
+            {
+                return self.send_shared_recording(&recording, &request, responder);
+            }
+        }
+        let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)
+        else {
+            let recording = may_be_uncorrelated
+                .then(|| self.select_recording(state, &request, words))
+                .flatten();
+            if let Some(recording) = &recording {
+                self.send_shared_recording(recording, &request, responder);
+            }
+            let answer =
+                recording.as_ref().map_or(CallAnswer::Unanswered, |_| CallAnswer::Recording(0));
+            return state
+                .add_unowned_effect(Effect::Call(ObservedCall { request, answer }), recording);
+        };
+        let index = index
+            .or_else(|| {
+                may_be_uncorrelated.then(|| owner.add_uncorrelated_recording(&request, words))?
+            })
+            .or_else(|| owner.find_retried_index(&request));
+        match index {
+            Some(index) => {
+                owner.is_used[index] = true;
+                let (recording, identifiers) =
+                    (&owner.recordings[index], owner.identifiers.borrow());
+                let comparator = &self.context.comparator;
+                let outcome = comparator.rewrite_answer(
+                    &identifiers,
+                    self.side,
+                    &recording.exchange,
+                    &request,
+                );
+                self.send_answer(recording, outcome, responder);
+            }
+            None => responder.refuse(RefusalReason::NoRecording),
+        }
+        let answer = index.map_or(CallAnswer::Unanswered, CallAnswer::Recording);
+        owner.add_effect(Effect::Call(ObservedCall { request, answer }));
+    }
+
+    /// Chooses and consumes a recording for a call that any request in progress may have made.
+    fn select_recording(
+        &self,
+        state: &mut RecorderState,
+        call: &Request,
+        words: Words,
+    ) -> Option<Rc<Capture>> {
+        let (position, call_window) =
+            (self.context.replay_position.get(), self.context.run.spec.replay.call_window);
+        let search = RecordingSearch {
+            window: position - call_window..=position + call_window,
+            in_flight: position - self.context.run.spec.replay.reorder_window..=position,
+            request_values: Default::default(),
+        };
+        let (used, order) = &mut state.used_recordings;
+        let recordings = self.context.uncorrelated_recordings.borrow();
+        let recording = recordings
+            .select_recording(call, &search, words, |found| !used.contains(&found.header.id))?;
+        used.insert(recording.header.id);
+        order.push_back(recording.header.id);
+        if order.len() > MAX_UNOWNED_COUNT {
+            order.pop_front().inspect(|id| _ = used.remove(id));
+        }
+        Some(recording)
+    }
+
+    fn send_shared_recording(&self, recording: &Capture, call: &Request, responder: Responder) {
+        let mut outcome = recording.exchange.outcome.clone();
+        if let Some(response) = outcome.received_response_mut() {
+            echo_generated_values(&recording.exchange.request, call, response);
+        }
+        self.send_answer(recording, outcome, responder);
+    }
+
+    fn send_answer(&self, recording: &Capture, mut outcome: Outcome, responder: Responder) {
+        if let Some(response) = outcome.received_response_mut() {
+            self.context.signer.sign_response(response, self.context.get_replay_time(recording));
+        }
+        responder.answer(recording.header.id, &outcome, recording.latency);
+    }
+
+    fn record_refusal(&self, state: &mut RecorderState, refusal: Refusal) {
+        let destination = self.context.scrub_text(&refusal.destination);
+        if refusal.reason != RefusalReason::UndeclaredDestination {
+            let cause = refusal.reason.description();
+            self.context.summary.borrow_mut().add_refusal_cause(self.side, &destination, cause);
+        }
+        if refusal.request.is_none() {
+            // A connection pool opens spare connections. Any call on one is refused with its own request.
+            return match state.undeclared_origins.contains(&destination) {
+                true => {
+                    self.context.count_refusals(self.side, &destination, self.is_counted.into())
+                }
+                false => state.add_refused_connection(destination),
+            };
+        }
+        if state.undeclared_origins.len() < MAX_DESTINATION_COUNT {
+            state.undeclared_origins.insert(destination.clone());
+        }
+        match state.get_owner(refusal.context) {
+            Some(owner) => owner.add_effect(Effect::Refusal(destination)),
+            None => state.add_unowned_effect(Effect::Refusal(destination), None),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loop_of_large_calls_is_kept_only_up_to_the_byte_limit() {
+        let request =
+            Request { body: vec![0; MAX_EXTRA_CALL_BYTES / 4].into(), ..Request::default() };
+        let mut open_request = OpenRequest::default();
+        for _ in 0..10 {
+            let call = ObservedCall { request: request.clone(), answer: CallAnswer::Unanswered };
+            open_request.add_effect(Effect::Call(call));
+        }
+        assert_eq!(open_request.effects.len(), 4);
+    }
+}

@@ -1,0 +1,117 @@
+//! Finds a request that makes shadowtee's own parts fail, such as one that crashes PostgreSQL, so
+//! that it cannot stall the run.
+//!
+//! A request that ran just before two failures is a suspect. The next attempt at the partition runs
+//! each suspect alone and checks the environment after it. One that causes a failure then is a
+//! poison request, and is skipped.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shadowtee_capture::CaptureId;
+
+/// How long a failure that a request has caused usually takes to be noticed, at most.
+const USUAL_DETECTION_TIME: Duration = Duration::from_millis(250);
+/// The same on a host that is slow to end a process, as when its disk is busy.
+const SLOW_DETECTION_TIME: Duration = Duration::from_secs(2);
+/// By this attempt at one cursor, a failure that is noticed in the usual time has a suspect.
+const FIRST_ISOLATING_ATTEMPT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct PoisonDetector {
+    /// The requests that no health check has followed yet, each with the time of its end.
+    unchecked: HashMap<CaptureId, Option<Instant>>,
+    /// How long after its end a request stays unchecked.
+    check_delay: Duration,
+    /// The requests that were unchecked at the last failure.
+    previously_unchecked: BTreeSet<CaptureId>,
+    suspects: BTreeSet<CaptureId>,
+    pub running_alone: Option<CaptureId>,
+    poison_requests: BTreeSet<CaptureId>,
+}
+
+impl PoisonDetector {
+    /// `attempt_count` counts the attempts at one cursor. If their failures had no request in
+    /// common, they were noticed too late, so requests now stay unchecked for longer.
+    pub fn begin_attempt(&mut self, attempt_count: u32) {
+        if attempt_count < FIRST_ISOLATING_ATTEMPT {
+            self.check_delay = Duration::ZERO;
+        } else if self.suspects.is_empty() {
+            self.check_delay = SLOW_DETECTION_TIME;
+        }
+    }
+
+    /// Returns how long to wait for a failure after a suspect has run alone.
+    pub fn get_detection_time(&self) -> Duration {
+        self.check_delay.max(USUAL_DETECTION_TIME)
+    }
+
+    pub fn record_start(&mut self, id: CaptureId) {
+        self.unchecked.insert(id, None);
+    }
+
+    pub fn record_end(&mut self, id: CaptureId) {
+        self.unchecked.insert(id, Some(Instant::now()));
+        self.suspects.remove(&id);
+    }
+
+    /// Returns the requests that a later successful health check clears.
+    pub fn get_ended(&self, now: Instant) -> Vec<CaptureId> {
+        let is_due = |ended_at: Instant| ended_at + self.check_delay <= now;
+        self.unchecked
+            .iter()
+            .filter(|entry| entry.1.is_some_and(is_due))
+            .map(|entry| *entry.0)
+            .collect()
+    }
+
+    pub fn clear(&mut self, ids: &[CaptureId]) {
+        for id in ids {
+            self.unchecked.remove(id);
+        }
+    }
+
+    /// Ends an attempt. Returns whether it has identified a poison request.
+    pub fn end_attempt(&mut self, has_environment_failed: bool) -> bool {
+        let (unchecked, running_alone) =
+            (std::mem::take(&mut self.unchecked), self.running_alone.take());
+        if !has_environment_failed {
+            return false;
+        }
+        self.poison_requests.extend(running_alone);
+        let unchecked: BTreeSet<_> = unchecked.into_keys().collect();
+        self.suspects.extend(unchecked.intersection(&self.previously_unchecked));
+        self.previously_unchecked = unchecked;
+        running_alone.is_some()
+    }
+
+    pub fn is_suspect(&self, id: CaptureId) -> bool {
+        self.suspects.contains(&id)
+    }
+
+    pub fn is_poison(&self, id: CaptureId) -> bool {
+        self.poison_requests.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_a_request_whose_failure_is_noticed_after_a_health_check() {
+        let (mut detector, id) = (PoisonDetector::default(), CaptureId([1; 16]));
+        for attempt_count in 1..=4 {
+            detector.begin_attempt(attempt_count);
+            detector.record_start(id);
+            detector.record_end(id);
+            let checked = detector.get_ended(Instant::now() + Duration::from_millis(600));
+            detector.clear(&checked);
+            detector.end_attempt(true);
+        }
+        detector.begin_attempt(5);
+        assert!(detector.is_suspect(id));
+        assert_eq!(detector.get_detection_time(), SLOW_DETECTION_TIME);
+    }
+}

@@ -1,0 +1,42 @@
+//! What becomes of one inbound capture.
+
+use shadowtee_capture::DropReason;
+use shadowtee_verdict::{Comparison, RunSummary, Side};
+
+/// Estimates of the memory of a short string in a list, and of a request's evidence.
+const ITEM_SIZE: usize = 80;
+const EVIDENCE_SIZE: usize = 16 << 10;
+
+pub(super) enum Settlement {
+    Compared(Box<ComparedRequest>),
+    Dropped(DropReason),
+}
+
+impl Settlement {
+    pub fn estimate_size(&self) -> usize {
+        let Self::Compared(request) = self else { return 0 };
+        let comparison = &request.comparison;
+        let item_count = comparison.verdict.differences.len() * 4
+            + comparison.noise.len()
+            + request.refusals.len()
+            + 1;
+        size_of::<ComparedRequest>()
+            + item_count * ITEM_SIZE
+            + comparison.evidence.as_ref().map_or(0, |_| EVIDENCE_SIZE)
+    }
+}
+
+pub(super) struct ComparedRequest {
+    pub comparison: Comparison,
+    pub refusals: Vec<(Side, String)>,
+}
+
+impl ComparedRequest {
+    pub fn add_to_summary(&self, summary: &mut RunSummary) {
+        summary.add(&self.comparison);
+        let verdict = &self.comparison.verdict;
+        for (side, destination) in &self.refusals {
+            summary.add_refusal(*side, destination, Some(&verdict.route), verdict.timestamp);
+        }
+    }
+}

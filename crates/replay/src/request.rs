@@ -1,0 +1,44 @@
+//! Turns a capture into the request that each side gets.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use shadowtee_capture::{CallContext, Capture, Request};
+use shadowtee_diff::{SessionState, Sides};
+
+use crate::context::RunContext;
+use crate::credentials::{AssumedSignature, restore_expired_tokens};
+use crate::http_client::WireRequest;
+
+pub(crate) struct PreparedRequest {
+    /// The candidate's, then the control's if the run has one.
+    pub sides: Vec<(Request, WireRequest)>,
+    /// What was assumed about a token that production refused.
+    pub assumed_signature: Option<AssumedSignature>,
+}
+
+impl RunContext {
+    /// Gives the request each side's `identifiers` and new signatures. Returns `None` if it cannot be sent.
+    pub fn prepare_request(
+        &self,
+        capture: &Capture,
+        identifiers: &mut SessionState,
+    ) -> Option<PreparedRequest> {
+        let prepare = || {
+            let Sides { candidate, control } =
+                self.comparator.rewrite_request(identifiers, capture);
+            let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
+            let time = self.get_replay_time(capture);
+            let mut assumed_signature = None;
+            let sign_request = |mut request: Request| {
+                restore_expired_tokens(&mut request, capture, &self.run.spec.replay.jwt);
+                assumed_signature = self.signer.sign_request(&mut request, capture, time);
+                WireRequest::new(&request, call_context).map(|encoded| (request, encoded)).ok()
+            };
+            let requests =
+                [candidate].into_iter().chain(self.run.spec.control.as_ref().map(|_| control));
+            let sides = requests.map(sign_request).collect::<Option<_>>()?;
+            Some(PreparedRequest { sides, assumed_signature })
+        };
+        catch_unwind(AssertUnwindSafe(prepare)).ok().flatten()
+    }
+}

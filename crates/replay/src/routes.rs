@@ -1,0 +1,160 @@
+//! What executing requests alone has shown about each route. It decides only what time is spent on.
+
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{Capture, CaptureId};
+use shadowtee_diff::{Effect, format_table_name};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::background::BackgroundJobs;
+
+/// Further routes share one entry.
+const MAX_ROUTE_COUNT: usize = 1 << 14;
+const MAX_TARGET_COUNT: usize = 256;
+/// After this many executions, a route is not expected to have effects on any other target.
+const MIN_KNOWN_EXECUTION_COUNT: u64 = 32;
+/// One in this many matches is executed again, after a route's first ones.
+const VERIFICATION_INTERVAL: u64 = 100;
+/// A route's settle time exceeds its latest effect by a quarter and by this much.
+const SETTLE_MARGIN: Duration = Duration::from_millis(20);
+
+/// A hash of a method and a route template.
+pub(crate) type RouteKey = u64;
+
+pub(crate) fn get_route_key(capture: &Capture) -> RouteKey {
+    xxh3_64_with_seed(capture.route.as_bytes(), xxh3_64(capture.exchange.request.method.as_bytes()))
+}
+
+/// Returns the tables, the provider or the refused destination of `effect`.
+pub(crate) fn list_targets(effect: &Effect) -> Vec<String> {
+    let mut targets: Vec<_> = match effect {
+        Effect::Transaction(rows) => rows.iter().map(|row| format_table_name(&row.table)).collect(),
+        Effect::Call(call) => {
+            return vec![format!("{} {}", call.request.method, call.request.authority)];
+        }
+        Effect::Refusal(destination) => return vec![destination.clone()],
+    };
+    targets.sort_unstable();
+    targets.dedup();
+    targets.into_iter().map(String::from).collect()
+}
+
+/// Skips ever more attempts once several in a row were useless.
+#[derive(Debug, Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+    skipped_count: u64,
+}
+
+impl Backoff {
+    const MAX_FREE_COUNT: u32 = 4;
+    const MAX_EXPONENT: u32 = 12;
+
+    /// Returns whether to make the next attempt.
+    pub fn try_acquire(&mut self) -> bool {
+        let exponent =
+            self.failure_count.saturating_sub(Self::MAX_FREE_COUNT).min(Self::MAX_EXPONENT);
+        self.skipped_count = (self.skipped_count + 1) % (1 << exponent);
+        self.skipped_count == 0
+    }
+
+    pub fn record_attempt(&mut self, was_useful: bool) {
+        self.failure_count = if was_useful { 0 } else { self.failure_count.saturating_add(1) };
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RouteHistory {
+    /// How many of its requests have been executed alone.
+    pub execution_count: u64,
+    /// How many of its matches have been chosen for that.
+    verification_count: u64,
+    targets: HashSet<String>,
+    /// How long after its response a request is awaited.
+    pub settle_time: Duration,
+    /// Whether the concurrent replay has missed one of its mismatches.
+    pub is_always_verified: bool,
+    /// Waiting longer than `settle_time`, because the request may own a late effect.
+    pub long_waits: Backoff,
+    /// Trying more than the likeliest states.
+    pub wide_searches: Backoff,
+    /// Executing it in a lane, which it has made unusable before.
+    pub lane_executions: Backoff,
+    /// Replaying its session after no state of production reproduced it.
+    pub session_replays: Backoff,
+    /// Held by the lane that restarts services for it. What that shows usually serves the others too.
+    pub restart_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
+}
+
+impl RouteHistory {
+    pub fn add_effect(&mut self, effect: &Effect) {
+        if self.targets.len() < MAX_TARGET_COUNT {
+            self.targets.extend(list_targets(effect));
+        }
+    }
+
+    pub fn add_late_effect(&mut self, delay: Duration, call_window: Duration) {
+        self.settle_time =
+            self.settle_time.max((delay + delay / 4 + SETTLE_MARGIN).min(call_window));
+        self.long_waits.record_attempt(true);
+    }
+
+    /// Whether to execute the match `id` again. That is done for the first `first_count` of a route.
+    pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> bool {
+        let is_selected = self.is_always_verified
+            || self.verification_count < first_count
+            || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL);
+        self.verification_count += u64::from(is_selected);
+        is_selected
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Routes {
+    histories: HashMap<RouteKey, RouteHistory>,
+    pub background_jobs: BackgroundJobs,
+    /// Looking for a background job, because a sandbox had an effect between two requests.
+    pub background_probes: Backoff,
+}
+
+impl Routes {
+    fn limit_key(&self, route: RouteKey) -> RouteKey {
+        if self.histories.len() < MAX_ROUTE_COUNT || self.histories.contains_key(&route) {
+            route
+        } else {
+            0
+        }
+    }
+
+    pub fn get_mut(&mut self, route: RouteKey) -> &mut RouteHistory {
+        self.histories.entry(self.limit_key(route)).or_default()
+    }
+
+    fn get(&self, route: RouteKey) -> Option<&RouteHistory> {
+        self.histories.get(&self.limit_key(route))
+    }
+
+    /// Forgets the settle times, which may be those of a background job that has just been found.
+    pub fn reset_settle_times(&mut self) {
+        for history in self.histories.values_mut().filter(|history| !history.settle_time.is_zero())
+        {
+            (history.settle_time, history.execution_count) = (Duration::ZERO, 0);
+        }
+    }
+
+    pub fn get_settle_time(&self, route: RouteKey) -> Duration {
+        self.get(route).map_or(Duration::ZERO, |history| history.settle_time)
+    }
+
+    /// Whether requests of `route` have had effects on all of `targets`.
+    pub fn has_targets(&self, route: RouteKey, targets: &[String]) -> bool {
+        self.get(route)
+            .is_some_and(|history| targets.iter().all(|target| history.targets.contains(target)))
+    }
+
+    /// Whether enough of its requests have been executed alone to know its usual targets.
+    pub fn is_known(&self, route: RouteKey) -> bool {
+        self.get(route).is_some_and(|history| history.execution_count >= MIN_KNOWN_EXECUTION_COUNT)
+    }
+}
