@@ -1,31 +1,33 @@
 //! The keys that two databases generated for the same rows.
 
-use foldhash::HashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use foldhash::HashSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Between this many and twice as many of the newest keys are remembered.
-const GENERATION_LENGTH: usize = 1 << 16;
+/// Between this many and twice as many of the newest hashes are remembered, two for each key.
+const GENERATION_LENGTH: usize = 1 << 17;
 
-/// Maps the control's generated keys to the candidate's, by their hashes.
+/// Maps the control's generated keys to the candidate's. The sequences of two tables can yield equal
+/// values, so a key can have several counterparts. It holds the hash of each key and of each pair.
 #[derive(Clone, Debug, Default)]
-pub struct KeyMap([HashMap<u64, u64>; 2]);
+pub struct KeyMap([HashSet<u64>; 2]);
 
 impl KeyMap {
     pub(crate) fn insert(&mut self, reference: &str, actual: &str) {
         if self.0[0].len() >= GENERATION_LENGTH {
-            self.0 = [HashMap::default(), std::mem::take(&mut self.0[0])];
+            self.0 = [HashSet::default(), std::mem::take(&mut self.0[0])];
         }
-        self.0[0].insert(xxh3_64(reference.as_bytes()), xxh3_64(actual.as_bytes()));
+        let hash = xxh3_64(reference.as_bytes());
+        self.0[0].extend([hash, xxh3_64_with_seed(actual.as_bytes(), hash)]);
     }
 
-    /// Whether the counterpart of `reference` is `actual`, or `None` if it has no counterpart.
+    /// Whether `actual` is a counterpart of `reference`, or `None` if that has no counterpart.
     pub(crate) fn check_counterpart(&self, reference: &str, actual: &str) -> Option<bool> {
         if self.0[0].is_empty() {
             return None;
         }
+        let contains = |hash| self.0.iter().any(|hashes| hashes.contains(&hash));
         let hash = xxh3_64(reference.as_bytes());
-        let counterpart = self.0.iter().find_map(|keys| keys.get(&hash))?;
-        Some(*counterpart == xxh3_64(actual.as_bytes()))
+        contains(hash).then(|| contains(xxh3_64_with_seed(actual.as_bytes(), hash)))
     }
 
     pub(crate) fn extend(&mut self, keys: &[(String, String)]) {
