@@ -1,6 +1,6 @@
 //! The comparison of a request that ran among others. It can show a match, and nothing else.
 
-use shadowtee_capture::{Capture, Request};
+use shadowtee_capture::{Capture, Request, RowOperation};
 use shadowtee_verdict::{
     Channel, Comparison, InconclusiveReason, Measurement, Side, Suspect, VerdictKind,
 };
@@ -288,6 +288,10 @@ impl Comparator {
         (pair.known_keys, pair.time_tolerance) = (Some(&*keys), TimeTolerance::Everywhere);
         match (control, candidate, recording) {
             (Effect::Transaction(left), Effect::Transaction(right), _) => {
+                // The changes past the size limit are unknown, so they may differ.
+                if left.iter().chain(right).any(|row| row.operation == RowOperation::Omitted) {
+                    return None;
+                }
                 pair.compare_rows(left.iter(), right.iter());
             }
             (Effect::Call(left), Effect::Call(right), Some(recording)) => {
