@@ -294,7 +294,13 @@ impl<'a> Pair<'a> {
                 _ => mask(term.actual) == term.reference,
             }
         };
-        let terms = align_terms(reference, actual, &mut is_equivalent);
+        // The control's value decides, so that it has the same terms in both of its pairs.
+        let is_token = |reference: &str, actual: &str| match self.relation {
+            Relation::Sides => looks_random(reference) && is_opaque(actual),
+            _ => looks_random(actual) && is_opaque(reference),
+        };
+        let is_token_term = |term: &Term| is_token(term.reference, term.actual);
+        let terms = align_terms(reference, actual, is_token_term, &mut is_equivalent);
         if terms.as_ref().is_some_and(Vec::is_empty) {
             return (Vec::new(), has_time);
         }
@@ -307,8 +313,7 @@ impl<'a> Pair<'a> {
             return (Vec::new(), false);
         }
         // The separators in a random value fall anywhere.
-        let is_token = is_opaque(reference) && looks_random(actual);
-        let terms = terms.filter(|_| !is_token);
+        let terms = terms.filter(|_| !is_token(reference, actual));
         (terms.unwrap_or_else(|| vec![Term::from_whole(reference, actual)]), has_time)
     }
 

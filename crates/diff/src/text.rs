@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use shadowtee_masking::is_symbol;
 
-use crate::identifier::looks_random;
 use crate::timestamp::Time;
 
 /// A term of the reference, and the different term that the actual side has there.
@@ -76,10 +75,11 @@ fn get_time_length(reference: &str, actual_time: &str) -> usize {
 }
 
 /// Returns the terms that differ and that `is_equivalent` rejects, or `None` if the two strings do
-/// not have the same separators.
+/// not have the same separators. A term that `is_token` accepts is not split into words.
 pub(crate) fn align_terms<'t>(
     reference: &'t str,
     actual: &'t str,
+    is_token: impl Fn(&Term) -> bool,
     is_equivalent: &mut impl FnMut(&Term<'t>) -> bool,
 ) -> Option<Vec<Term<'t>>> {
     let mut terms = Vec::new();
@@ -113,9 +113,7 @@ pub(crate) fn align_terms<'t>(
         }
         if term.reference != term.actual && !is_equivalent(&term) {
             match time.is_none().then(|| align_words(&term, is_equivalent)).flatten() {
-                Some(words) if words.is_empty() || !looks_random(term.actual) => {
-                    terms.extend(words)
-                }
+                Some(words) if words.is_empty() || !is_token(&term) => terms.extend(words),
                 _ => terms.push(term),
             }
         }

@@ -11,7 +11,7 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_headers};
 use crate::body::{Format, decode, decode_message_body, elide_json_bodies, parse_form};
-use crate::identifier::FieldName;
+use crate::identifier::{FieldName, looks_random};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
 use crate::pair::Pair;
 use crate::pairing::pair_elements;
@@ -277,7 +277,8 @@ pub(crate) fn list_changed_terms(
     walker.compare(&trees.0, &trees.1);
     for delta in &walker.finish() {
         let Some((reference, actual)) = delta.as_texts() else { continue };
-        for term in align_terms(reference, actual, &mut |_| false).unwrap_or_default() {
+        let is_token = |term: &Term| looks_random(term.actual);
+        for term in align_terms(reference, actual, is_token, &mut |_| false).unwrap_or_default() {
             let is_whole = term.range.len() == reference.len();
             visit(FieldName::from_term(&delta.field, term.previous_word, is_whole), &term);
         }
