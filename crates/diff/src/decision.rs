@@ -14,6 +14,8 @@ const FIRST_MISMATCH_PROCESS_COUNT: usize = 5;
 /// Where the control's own path varies, it must reproduce production this often while the candidate
 /// never does. That happens by chance once in a million times.
 const UNSTABLE_MISMATCH_ROUND_COUNT: usize = 20;
+/// The first reuse of a value is shown in this many rounds, in each of which the control has a new one.
+const REUSE_ROUND_COUNT: usize = 8;
 /// How many new processes may show that a field which the control does not reproduce is noise.
 const MEASUREMENT_PROCESS_COUNT: usize = 5;
 /// A candidate that differs in another way each time is given up after this many rounds.
@@ -100,12 +102,16 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         // Each of these rounds lasts for `request_timeout`, and ends with a restart.
         let is_timeout =
             regressions.iter().any(|found| found.actual.as_deref() == Some("\"timeout\""));
+        // A restart hides a value that each process of the candidate draws only once.
+        let is_reused = regressions.iter().all(|found| is_reused_in_all(found, rounds()));
         let min_round_count = match regressions.iter().all(|found| is_unstable(found)) {
             true => UNSTABLE_MISMATCH_ROUND_COUNT,
+            false if is_reused && !is_known => REUSE_ROUND_COUNT,
             false => MIN_MISMATCH_ROUND_COUNT,
         };
         let needs_new_processes = !is_known
             && !is_timeout
+            && !is_reused
             && rounds().filter(|round| round.has_new_processes).count()
                 < FIRST_MISMATCH_PROCESS_COUNT;
         let needs_full_wait = !is_known
@@ -141,6 +147,19 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         return repeat(false, false);
     }
     Decision::Unreproduced(last_index)
+}
+
+/// Whether the candidate reuses a value at `deviation`, while the control has another in each of `rounds`.
+fn is_reused_in_all<'a>(
+    deviation: &Deviation,
+    mut rounds: impl Iterator<Item = &'a RoundResult>,
+) -> bool {
+    let mut control_values = foldhash::HashSet::default();
+    deviation.kind == DifferenceKind::Reused
+        && rounds.all(|round| {
+            let found = round.candidate.iter().find(|found| found.is_at(deviation));
+            control_values.insert(found.map(|found| &found.reference))
+        })
 }
 
 /// Whether `deviation` may only mean that an effect had not happened yet.
