@@ -15,24 +15,24 @@ use shadowtee_verdict::VerdictKind::{self, Match, Mismatch};
 use support::{Benchmark, build_capture, create_masker};
 
 const BODY_SIZES: [usize; 6] = [100, 1 << 10, 10 << 10, 100 << 10, 800 << 10, 8 << 20];
-const ROUND_DURATION: Duration = Duration::from_millis(50);
+const BATCH_DURATION: Duration = Duration::from_millis(50);
 const POLICY: &str = r#"[inbound."GET /orders/{order_id}"]
 keep = ["path.order_id", "body.**.id", "body.**.price", "body.**.at", "body.**.@id"]"#;
 const UNORDERED_RULE: &str = "rule = [{ action = 'unordered', field = 'body' }]";
-const CANDIDATE: usize = 2;
 
 /// One element of a body.
 #[derive(Clone, Copy)]
 struct Element {
-    /// 0 for production, 1 for the control and 2 for the candidate.
+    /// Selects the serials and times: 0 for production's, 1 for the control's and 2 for the candidate's.
     side: usize,
+    is_candidate: bool,
     index: usize,
     count: usize,
 }
 
 impl Element {
     fn is_planted(self) -> bool {
-        self.side == CANDIDATE && self.index == self.count / 2
+        self.is_candidate && self.index == self.count / 2
     }
 
     /// The index in a side's own permutation of the elements.
@@ -83,17 +83,15 @@ const CASES: &[Case] = &[
     },
     Case {
         name: "JSON, all values wrong",
-        format_element: |element, name| {
-            format_product(element.index, name, element.side == CANDIDATE)
-        },
+        format_element: |element, name| format_product(element.index, name, element.is_candidate),
         expected: Mismatch,
         ..JSON_ARRAY
     },
     Case {
         name: "JSON, other key order",
-        format_element: |element, name| match element.side {
-            CANDIDATE => format!(r#"{{"name":"{name}","id":{}}}"#, element.index),
-            _ => format!(r#"{{"id":{},"name":"{name}"}}"#, element.index),
+        format_element: |element, name| match element.is_candidate {
+            true => format!(r#"{{"name":"{name}","id":{}}}"#, element.index),
+            false => format!(r#"{{"id":{},"name":"{name}"}}"#, element.index),
         },
         ..JSON_ARRAY
     },
@@ -122,7 +120,7 @@ const CASES: &[Case] = &[
         name: "JSON, one element missing",
         format_element: |element, name| {
             let product = format_product(element.index, name, false);
-            match element.index == element.count / 2 && element.side != CANDIDATE {
+            match element.index == element.count / 2 && !element.is_candidate {
                 true => format!("{product},null"),
                 false => product,
             }
@@ -196,13 +194,16 @@ const CASES: &[Case] = &[
 fn measure_case(case: &Case, body_size: usize) -> f64 {
     let mut masker = create_masker(POLICY);
     let token = masker.tokenize_text("Okafor");
-    let sample =
-        (case.format_element)(Element { side: 0, index: body_size / 64, count: body_size }, &token);
+    let sample = (case.format_element)(
+        Element { side: 0, is_candidate: false, index: body_size / 64, count: body_size },
+        &token,
+    );
     let count = body_size.div_ceil(sample.len() + 1);
-    let [production, control, candidate] = [0, 1, 2].map(|side| {
+    let sides = [(0, false), (1, false), (2, false), (2, true)];
+    let [production, control, repetition, candidate] = sides.map(|(side, is_candidate)| {
         let name = if side == 0 { "Okafor" } else { &token };
-        let elements =
-            (0..count).map(|index| (case.format_element)(Element { side, index, count }, name));
+        let elements = (0..count)
+            .map(|index| (case.format_element)(Element { side, is_candidate, index, count }, name));
         let [start, separator, end] = case.frame;
         let body = [start, &Vec::from_iter(elements).join(separator), end].concat().into();
         let headers = Headers::from_iter([("content-type", case.content_type)]);
@@ -211,9 +212,9 @@ fn measure_case(case: &Case, body_size: usize) -> f64 {
     let mut capture = build_capture(production);
     capture.exchange = masker.mask_exchange(Direction::Inbound, &capture.exchange).unwrap();
     let byte_count = capture.exchange.outcome.response().unwrap().body.len();
-    let benchmark = Benchmark { capture, control, candidate, expected: case.expected };
-    let rounds = benchmark.measure_rounds(masker, case.rules, ROUND_DURATION, 3);
-    rounds[0].as_nanos() as f64 / byte_count as f64
+    let benchmark = Benchmark { capture, control, candidate, repetition, expected: case.expected };
+    let times = benchmark.measure_batches(masker, case.rules, BATCH_DURATION, 3);
+    times[0].as_nanos() as f64 / byte_count as f64
 }
 
 fn main() {

@@ -10,8 +10,8 @@ use shadowtee_capture::{Headers, Outcome, Response};
 use shadowtee_verdict::VerdictKind;
 use support::{Benchmark, build_capture, create_masker};
 
-const ROUND_DURATION: Duration = Duration::from_millis(150);
-const ROUND_COUNT: usize = 7;
+const BATCH_DURATION: Duration = Duration::from_millis(150);
+const BATCH_COUNT: usize = 7;
 /// An order's identifier in production, the control and the candidate.
 const ORDER_IDS: [u64; 3] = [1001, 1_000_000_001, 1_000_000_002];
 
@@ -33,20 +33,26 @@ fn build_outcome(order_id: u64, second: usize, total: u64) -> Outcome {
     Outcome::Response(Response { status: 200, headers, body: body.into(), ..Response::default() })
 }
 
-/// Prints the least and the greatest time per request over the rounds.
-fn measure(name: &str, [production, control, candidate]: [Outcome; 3], expected: VerdictKind) {
-    let benchmark = Benchmark { capture: build_capture(production), control, candidate, expected };
-    let rounds = benchmark.measure_rounds(create_masker(""), "", ROUND_DURATION, ROUND_COUNT);
-    println!("{name:32} {:.2?} to {:.2?}", rounds[0], rounds[ROUND_COUNT - 1]);
+/// Prints the least and the greatest time per request over the batches.
+fn measure(
+    name: &str,
+    [production, control, repetition, candidate]: [Outcome; 4],
+    expected: VerdictKind,
+) {
+    let benchmark =
+        Benchmark { capture: build_capture(production), control, candidate, repetition, expected };
+    let times = benchmark.measure_batches(create_masker(""), "", BATCH_DURATION, BATCH_COUNT);
+    println!("{name:32} {:.2?} to {:.2?}", times[0], times[BATCH_COUNT - 1]);
 }
 
 fn main() {
-    measure("equal bodies", [0; 3].map(|_| build_outcome(1001, 0, 9000)), VerdictKind::Match);
-    let build_sides = |totals: [u64; 3]| {
-        [0, 1, 2].map(|side| build_outcome(ORDER_IDS[side], 10 * side, totals[side]))
+    measure("equal bodies", [0; 4].map(|_| build_outcome(1001, 0, 9000)), VerdictKind::Match);
+    let build_sides = |candidate_total| {
+        [(0, 9000), (1, 9000), (2, 9000), (2, candidate_total)]
+            .map(|(side, total)| build_outcome(ORDER_IDS[side], 10 * side, total))
     };
-    let sides = ORDER_IDS.map(|order_id| build_outcome(order_id, 0, 9000));
+    let sides = [0, 1, 2, 2].map(|side| build_outcome(ORDER_IDS[side], 0, 9000));
     measure("known identifier", sides, VerdictKind::Match);
-    measure("generated identifier and time", build_sides([9000; 3]), VerdictKind::Match);
-    measure("wrong total", build_sides([9000, 9000, 8750]), VerdictKind::Mismatch);
+    measure("generated identifier and time", build_sides(9000), VerdictKind::Match);
+    measure("wrong total", build_sides(8750), VerdictKind::Mismatch);
 }

@@ -246,7 +246,7 @@ impl Comparator {
             let mut findings = pair.findings;
             scope.remove_production_noise(&mut findings);
             let is_whole_row = |deviation: &Deviation| deviation.field.contains(' ');
-            (!findings.deviations.iter().any(is_whole_row)).then(|| RowAgreement {
+            (!findings.deviations.iter().any(is_whole_row)).then_some(RowAgreement {
                 difference_count: findings.deviations.len(),
                 keys: findings.new_keys,
             })

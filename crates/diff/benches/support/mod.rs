@@ -1,4 +1,6 @@
-//! Times the rewriting, comparison and summary of one request.
+//! Times the rewriting, comparison and summary of one request, once the noise profile is learned.
+//!
+//! A request that its screening does not match is compared in further rounds, as on a worker.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -8,6 +10,8 @@ use shadowtee_capture::*;
 use shadowtee_diff::*;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_verdict::{RunSummary, VerdictKind};
+
+const LIMITS: RoundLimits = RoundLimits { max_round_count: 64, measuring: Measuring::IfDue };
 
 pub fn create_masker(policy: &str) -> Masker {
     Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap())
@@ -24,7 +28,7 @@ pub fn build_capture(outcome: Outcome) -> Capture {
     };
     let kind = CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
     let header = RecordHeader {
-        timestamp: Timestamp(1),
+        timestamp: "2027-01-07T12:00:00Z".parse().unwrap(),
         clock_error_us: 0,
         id: CaptureId::default(),
         slot: Slot::default(),
@@ -38,37 +42,79 @@ pub fn build_capture(outcome: Outcome) -> Capture {
     }
 }
 
+fn observe(outcome: &Outcome) -> Observation {
+    Observation { outcome: outcome.clone(), latency: Duration::ZERO, effects: Vec::new() }
+}
+
 /// One request on all three sides.
 pub struct Benchmark {
     pub capture: Capture,
     pub control: Outcome,
     pub candidate: Outcome,
+    /// What the control responds with the candidate's serials and times.
+    pub repetition: Outcome,
     pub expected: VerdictKind,
 }
 
 impl Benchmark {
-    /// Returns the time per request of each round, least first. `rules` is the content of
+    /// Returns the time per request of each batch, least first. `rules` is the content of
     /// `[compare]`. All requests are of one session.
-    pub fn measure_rounds(
+    pub fn measure_batches(
         &self,
         masker: Masker,
         rules: &str,
-        round_duration: Duration,
-        round_count: usize,
+        batch_duration: Duration,
+        batch_count: usize,
     ) -> Vec<Duration> {
-        let comparator = Comparator::new(&toml::from_str(rules).unwrap(), Arc::new(masker));
+        let traits = RunTraits { has_database: true, has_virtual_clock: true };
+        let comparator = Comparator::new(&toml::from_str(rules).unwrap(), Arc::new(masker), traits);
         let (mut session, mut summary) = (SessionState::default(), RunSummary::default());
-        let measure_round = |_| {
+        self.learn_noise(&comparator);
+        self.compare_request(&comparator, &mut session, &mut summary);
+        let measure_batch = |_| {
             let (started_at, mut request_count) = (Instant::now(), 0);
-            while started_at.elapsed() < round_duration {
+            while started_at.elapsed() < batch_duration {
                 self.compare_request(&comparator, &mut session, &mut summary);
                 request_count += 1;
             }
             started_at.elapsed() / request_count
         };
-        let mut rounds: Vec<_> = (0..round_count).map(measure_round).collect();
-        rounds.sort();
-        rounds
+        let mut times: Vec<_> = (0..batch_count).map(measure_batch).collect();
+        times.sort();
+        times
+    }
+
+    fn build_production(&self) -> Production {
+        Production { capture: self.capture.clone(), calls: Vec::new() }
+    }
+
+    fn build_round(&self, [control, candidate]: [&Outcome; 2], input_id: u64) -> Round {
+        Round {
+            production: self.build_production(),
+            identifiers: SessionIdentifiers::default(),
+            candidate: observe(candidate),
+            control: Some(observe(control)),
+            input_id,
+            has_new_processes: true,
+            is_clock_exact: true,
+            has_full_wait: true,
+        }
+    }
+
+    /// Shows `comparator` two executions of the control with different inputs.
+    fn learn_noise(&self, comparator: &Comparator) {
+        let round = self.build_round([&self.control; 2], 0);
+        Reexecution::new(comparator, round, Vec::new(), LIMITS)
+            .add_round(comparator, self.build_round([&self.repetition; 2], 1));
+    }
+
+    fn repeat_rounds(&self, comparator: &Comparator) -> Reexecution {
+        let build_round = || self.build_round([&self.repetition, &self.candidate], 1);
+        let mut reexecution = Reexecution::new(comparator, build_round(), Vec::new(), LIMITS);
+        while reexecution.get_repetition().is_some() {
+            reexecution.add_round(comparator, build_round());
+        }
+        reexecution
     }
 
     fn compare_request(
@@ -78,22 +124,13 @@ impl Benchmark {
         summary: &mut RunSummary,
     ) {
         black_box(comparator.rewrite_request(session, &self.capture));
-        let production = Production { capture: self.capture.clone(), calls: Vec::new() };
-        let [candidate, control] = [&self.candidate, &self.control].map(|outcome| Reply {
-            outcome: outcome.clone(),
-            latency: Duration::ZERO,
-            calls: &[],
-        });
-        let pending = comparator.compare_responses(session, production, candidate, Some(control));
-        let effects = Effects::default();
-        let comparison = comparator.finish(
-            session,
-            pending,
-            &effects,
-            Some(&effects),
-            [].iter(),
-            Caveats::default(),
-        );
+        let [candidate, control] = [&self.candidate, &self.control].map(observe);
+        let mut screening =
+            comparator.screen_request(session, self.build_production(), &candidate, Some(&control));
+        let comparison = match comparator.is_screened_match(&mut screening) {
+            true => comparator.conclude_screening(screening, None),
+            false => self.repeat_rounds(comparator).finish(comparator, session),
+        };
         assert_eq!(comparison.verdict.kind, self.expected, "{:?}", comparison.verdict.differences);
         summary.add(&comparison);
     }

@@ -1,5 +1,8 @@
 //! The channel of outbound calls.
 
+use shadowtee_diff::Caveat;
+use shadowtee_verdict::InconclusiveReason;
+
 use crate::support::*;
 
 const CHARGE: &str = "POST /charges";
@@ -69,7 +72,7 @@ fn the_fields_of_a_call_are_compared_but_not_the_order_of_calls() {
 #[test]
 fn a_call_that_was_not_recorded_is_not_blamed_on_the_candidate() {
     let mut session = Session::new();
-    session.caveats.incomplete_recording = true;
+    session.caveats.push(Caveat::Shared(InconclusiveReason::IncompleteRecording));
     assert_eq!(
         session.describe("POST /a", [&[][..], &[("", 0)], &[("", 0)]].map(charge)),
         "incomplete_recording; POST pay.test/charges extra (unattributed)"
@@ -83,7 +86,7 @@ fn a_refusal_is_a_mismatch_unless_the_control_is_refused_too() {
     assert_eq!(describe([quiet(), quiet(), refused()]), "mismatch; a.test:443 refused");
     assert_eq!(
         describe([quiet(), refused(), refused()]),
-        "control_differs; a.test:443 refused (unattributed)"
+        "state; a.test:443 refused (unattributed)"
     );
 }
 

@@ -8,20 +8,20 @@ use shadowtee_verdict::Side;
 
 use crate::support::*;
 
+/// The serials of a session's first request.
 const CART_IDS: [&str; 3] = ["7", "1000000001", "1000000002"];
-const UUIDS: [&str; 3] = [
-    "0b9f7e0c-52a1-4c5e-9d55-0f6f3f7f1a01",
-    "6c1d2a9e-7b34-4f0a-8a11-5d2e9c4b7e02",
-    "f3a85b17-90cd-4e62-b7f3-1c8a6d0e5f03",
-];
 
 fn fill(template: &str, values: [&str; 3]) -> [Behavior; 3] {
     values.map(|value| respond_ok(&template.replace('$', value)))
 }
 
+fn respond_with_serial(execution: Execution) -> Behavior {
+    respond_with_field("id", execution.serial)
+}
+
 fn create_cart() -> Session {
     let mut session = Session::new();
-    assert_eq!(session.describe("POST /carts", fill(r#"{"id":$}"#, CART_IDS)), "match");
+    assert_eq!(session.describe_service("POST /carts", respond_with_serial), "match");
     session
 }
 
@@ -41,8 +41,12 @@ fn each_side_gets_its_own_serial_and_equal_numbers_of_other_kinds_stay() {
 #[test]
 fn equal_serials_of_two_entities_are_told_apart() {
     let mut session = create_cart();
-    let sides = fill(r#"{"order_id":$}"#, ["7", "1000000002", "1000000001"]);
-    assert_eq!(session.describe("POST /carts/7/checkout", sides), "match");
+    let description = session.describe_service("POST /carts/7/checkout", |execution| {
+        let concurrent_id = [7, 1_000_000_002, 1_000_000_001][execution.role as usize];
+        let id = if execution.is_alone { execution.serial } else { concurrent_id };
+        respond_with_field("order_id", id)
+    });
+    assert_eq!(description, "match");
     let requests = session.rewrite(build_request("GET /orders/7?cart_id=7", ""));
     assert_eq!(requests.candidate.target, "/orders/1000000001?cart_id=1000000002");
 }
@@ -66,7 +70,7 @@ fn a_value_that_preceded_an_equal_serial_never_makes_its_name_an_alias() {
     // The namespace of the second route's serial is inferred.
     for line in ["POST /carts", "POST /checkout"] {
         let mut session = Session::new();
-        session.compare_request(build_customer_request(line), fill(r#"{"id":$}"#, CART_IDS));
+        session.compare_request(build_customer_request(line), &respond_with_serial);
         let requests =
             [(); 8].map(|()| session.rewrite(build_customer_request("GET /baskets/7")).candidate);
         for request in &requests {
@@ -88,10 +92,11 @@ fn a_known_identifier_must_come_back_unchanged() {
 #[test]
 fn a_known_identifier_excuses_only_a_whole_term_of_its_own_side() {
     for (values, expected) in [
-        (["[7,7]", "[1000000001,7]", "[1000000002,1000000002]"], "match"),
+        (["[7,7]", "[1000000001,7]", "[1000000002,7]"], "match"),
+        (["[7,7]", "[1000000001,7]", "[1000000002,1000000002]"], "mismatch; body[] changed"),
         (["[7,5]", "[1000000001,5]", "[1000000002,6]"], "mismatch; body[] changed"),
         (["[7]", "[1000000001]", "[1000000002,123]"], "mismatch; body[] extra"),
-        (["[7]", "[1000000001]", "[1000000001]"], "mismatch; body[] changed"),
+        (["[7]", "[1000000001]", "[1000000003]"], "mismatch; body[] changed"),
         (["[7.5]", "[7.5]", "[1000000002.5]"], "mismatch; body[] changed"),
         (["[0.7]", "[0.7]", "[0.1000000002]"], "mismatch; body[] changed"),
         (["[57]", "[57]", "[51000000002]"], "mismatch; body[] changed"),
@@ -103,8 +108,10 @@ fn a_known_identifier_excuses_only_a_whole_term_of_its_own_side() {
 
 #[test]
 fn a_reused_identifier_is_a_mismatch() {
-    let sides = fill(r#"{"id":$}"#, ["8", "1000000005", "1000000002"]);
-    assert_eq!(create_cart().describe("POST /carts", sides), "mismatch; body.id changed");
+    let description = create_cart().describe_service("POST /carts", |execution| {
+        respond_with_field("id", execution.select(execution.serial, 1_000_000_002))
+    });
+    assert_eq!(description, "mismatch; body.id changed");
 }
 
 #[test]
@@ -120,26 +127,29 @@ fn an_amount_is_never_learned() {
 #[test]
 fn a_uuid_is_rewritten_wherever_it_reappears() {
     let mut session = Session::new();
-    assert_eq!(session.describe("POST /a", fill(r#"{"ref":"$"}"#, UUIDS)), "match");
+    let draw_uuid = |execution: Execution| execution.random.draw_uuid();
+    let service = |execution| respond_with_text("ref", &draw_uuid(execution));
+    assert_eq!(session.describe_service("POST /a", service), "match");
+    let uuids = session.get_screened_executions().map(draw_uuid);
     let template = "next=%2Fa%2F$&key=retry-$-2";
-    let requests = session.rewrite(build_request("POST /b", &template.replace('$', UUIDS[0])));
-    assert_eq!(requests.candidate.body, template.replace('$', UUIDS[2]));
-    assert_eq!(
-        session.describe("GET /a", fill(r#"{"$":{"url":"https://a.test/$"}}"#, UUIDS)),
-        "match"
-    );
+    let requests = session.rewrite(build_request("POST /b", &template.replace('$', &uuids[0])));
+    assert_eq!(requests.candidate.body, template.replace('$', &uuids[2]));
+    let sides = fill(r#"{"$":{"url":"https://a.test/$"}}"#, uuids.each_ref().map(String::as_str));
+    assert_eq!(session.describe("GET /a", sides), "match");
 }
 
 #[test]
 fn a_session_cookie_outlives_any_number_of_other_identifiers() {
     let mut session = Session::new();
-    let cookies = ["aGVsbG8+d29y/bGQx==", "Zm9v/YmFy+YmF6cQ2==", "cXV4cXV1eHF1dXoz9=="];
-    let sides = cookies
-        .map(|value| respond_ok("{}").with_header("set-cookie", &format!("sid={value}; Path=/")));
-    assert_eq!(session.describe("POST /login", sides), "match");
-    for index in 0..3000 {
-        let ids = [index, 1_000_000_000 + index, 1_000_000_001 + index].map(|id| id.to_string());
-        session.compare("POST /carts", fill(r#"{"id":$}"#, ids.each_ref().map(String::as_str)));
+    let draw_cookie = |execution: Execution| execution.random.draw_text(BASE64, 22) + "==";
+    let description = session.describe_service("POST /login", |execution| {
+        respond_ok("{}")
+            .with_header("set-cookie", &format!("sid={}; Path=/", draw_cookie(execution)))
+    });
+    assert_eq!(description, "match");
+    let cookies = session.get_screened_executions().map(draw_cookie);
+    for _ in 0..3000 {
+        session.compare_service("POST /carts", respond_with_serial);
         let headers = Headers::from_iter([("cookie", format!("a=1; sid={}", cookies[0]))]);
         let requests = session.rewrite(Request { headers, ..build_request("GET /a", "") });
         assert_eq!(
@@ -153,25 +163,30 @@ fn a_session_cookie_outlives_any_number_of_other_identifiers() {
 #[test]
 fn a_code_sent_by_text_message_is_rewritten() {
     let mut session = Session::new();
-    let sides = ["481516", "902734", "135798"]
-        .map(|code| respond_ok("{}").with_call("POST /sms", &format!("text=Your+code+is+{code}")));
-    assert_eq!(session.describe("POST /signup", sides), "match");
+    let draw_code = |execution: Execution| execution.random.draw_text(DIGITS, 6);
+    let description = session.describe_service("POST /signup", |execution| {
+        respond_ok("{}")
+            .with_call("POST /sms", &format!("text=Your+code+is+{}", draw_code(execution)))
+    });
+    assert_eq!(description, "match");
+    let bodies = session.get_screened_executions().map(|found| format!("otp={}", draw_code(found)));
     assert_eq!(
-        session.rewrite(build_request("POST /verify", "otp=481516")).candidate.body,
-        "otp=135798"
+        session.rewrite(build_request("POST /verify", &bodies[0])).candidate.body,
+        bodies[2]
     );
 }
 
 #[test]
 fn a_token_in_an_html_form_is_rewritten() {
     let mut session = Session::new();
-    let tokens = ["x8Kq2LmZ0pWv7RtY", "B4nH9sDf1GjU6cEa", "q7Tz3XoP5wLi0MbV"];
-    assert_eq!(
-        session.describe("GET /form", fill(r#"<p>Hi</p><input name="csrf" value="$">"#, tokens)),
-        "match"
-    );
-    let requests = session.rewrite(build_request("POST /form", "csrf=x8Kq2LmZ0pWv7RtY"));
-    assert_eq!(requests.control.body, "csrf=B4nH9sDf1GjU6cEa");
+    let draw_token = |execution: Execution| execution.random.draw_text(ALPHANUMERIC, 16);
+    let description = session.describe_service("GET /form", |execution| {
+        respond_ok(&format!(r#"<p>Hi</p><input name="csrf" value="{}">"#, draw_token(execution)))
+    });
+    assert_eq!(description, "match");
+    let bodies =
+        session.get_screened_executions().map(|found| format!("csrf={}", draw_token(found)));
+    assert_eq!(session.rewrite(build_request("POST /form", &bodies[0])).control.body, bodies[1]);
 }
 
 #[test]
@@ -203,37 +218,40 @@ fn an_echoed_token_that_equals_an_earlier_serial_is_not_mapped_to_that_serial() 
 
 #[test]
 fn tokens_with_the_same_joiners_by_chance_are_whole_tokens() {
-    let tokens = ["YgByOU2U19P6TtI7kd_eZA", "teTiFfJpS-JmT8g0fwT99Q", "cgppcAxgw_TKTxMEFIlrhA"];
-    let sides = fill(r#"{"url":"https://a.test/t/$"}"#, tokens);
-    assert_eq!(Session::new().describe("POST /a", sides), "match");
+    let description = Session::new().describe_service("POST /a", |execution| {
+        let mut token = execution.random.draw_text(ALPHANUMERIC, 21);
+        token.insert(1 + execution.random.fork(1).draw_below(19), '_');
+        respond_with_text("url", &format!("https://a.test/t/{token}"))
+    });
+    assert_eq!(description, "match");
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn random_tokens_match_and_are_rewritten(
-        tokens in prop_oneof![
-            ["[0-9a-f]{32}"; 3],
-            ["[A-Za-z0-9_-]{22}"; 3],
-            ["[A-Za-z0-9+/]{43}="; 3],
-            ["tok_[A-Za-z0-9]{24}"; 3],
-            ["[A-Za-z0-9_-]{30}\\.[A-Za-z0-9_-]{27}"; 3],
-        ],
-    ) {
-        let mut session = Session::new();
-        let sides = fill(r#"{"handle":"$"}"#, tokens.each_ref().map(String::as_str));
-        prop_assert_eq!(session.describe("POST /a", sides), "match");
-        let requests = session.rewrite(build_request("POST /b", &format!(r#"{{"a":"{}"}}"#, tokens[0])));
-        prop_assert_eq!(requests.candidate.body, format!(r#"{{"a":"{}"}}"#, tokens[2]));
+    fn random_tokens_match_and_are_rewritten(seed: u64, format_index in 0..5_usize) {
+        let draw_token = |Execution { random, .. }| match format_index {
+            0 => random.draw_text(HEX, 32),
+            1 => random.draw_text(BASE64_URL, 22),
+            2 => random.draw_text(BASE64, 43) + "=",
+            3 => format!("tok_{}", random.draw_text(ALPHANUMERIC, 24)),
+            _ => random.draw_text(BASE64_URL, 30) + "." + &random.fork(1).draw_text(BASE64_URL, 27),
+        };
+        let mut session = Session { seed, ..Session::new() };
+        let service = |execution| respond_with_text("handle", &draw_token(execution));
+        prop_assert_eq!(session.describe_service("POST /a", service), "match");
+        let bodies = session.get_screened_executions().map(|found| format!(r#"{{"a":"{}"}}"#, draw_token(found)));
+        prop_assert_eq!(session.rewrite(build_request("POST /b", &bodies[0])).candidate.body, &bodies[2]);
     }
 
     #[test]
-    fn random_tokens_in_a_url_and_a_row_match(tokens in ["[A-Za-z0-9_-]{22}"; 3]) {
-        let sides = tokens.map(|token| {
+    fn random_tokens_in_a_url_and_a_row_match(seed: u64) {
+        let description = Session { seed, ..Session::new() }.describe_service("POST /a", |execution| {
+            let token = execution.random.draw_text(BASE64_URL, 22);
             respond_ok(&format!(r#"["https://a.test/t/{token}"]"#)).with_row("links", "", &format!("handle={token}"))
         });
-        prop_assert_eq!(Session::new().describe("POST /a", sides), "match");
+        prop_assert_eq!(description, "match");
     }
 
     #[test]
@@ -252,21 +270,18 @@ proptest! {
     }
 }
 
-/// Compares 12 requests in as many sessions. `get_seeds` gives the seeds of the tokens of
-/// production, the control and the candidate.
+/// Compares 12 requests in as many sessions. `get_random` gives the source of an execution's token,
+/// for the request with an index.
 fn describe_sessions(
     build_behavior: fn(&str) -> Behavior,
-    get_seeds: fn(u64) -> [u64; 3],
+    get_random: fn(Execution, u64) -> Random,
 ) -> Vec<String> {
     let mut session = Session::new();
     let describe_session = |index| {
         session.state = Default::default();
-        let seeds = get_seeds(index);
-        let sides = [0, 1, 2].map(|side| {
-            let hash = xxhash_rust::xxh3::xxh3_128_with_seed(&[side as u8], seeds[side]);
-            build_behavior(&format!("{hash:032x}"))
-        });
-        session.describe("POST /login", sides)
+        session.describe_service("POST /login", |execution| {
+            build_behavior(&get_random(execution, index).draw_text(HEX, 32))
+        })
     };
     (0..12).map(describe_session).collect()
 }
@@ -274,8 +289,8 @@ fn describe_sessions(
 #[test]
 fn a_token_that_only_the_candidate_gives_to_many_sessions_is_a_mismatch() {
     type BuildBehavior = fn(&str) -> Behavior;
-    let cases: [(BuildBehavior, &str); 3] = [
-        (|token| respond_ok(&format!(r#"{{"token":"{token}"}}"#)), "body.token"),
+    let cases: [(BuildBehavior, &str); 4] = [
+        (|token| respond_with_text("token", token), "body.token"),
         (
             |token| respond_ok("").with_header("set-cookie", &format!("sid={token}")),
             "cookies.sid.value",
@@ -284,29 +299,30 @@ fn a_token_that_only_the_candidate_gives_to_many_sessions_is_a_mismatch() {
             |token| respond_ok("").with_attempt("POST /charges", "{}", token, 200),
             "POST pay.test/charges headers.idempotency-key",
         ),
+        (|token| respond_ok("").with_row("users", "", &format!("id=1,salt={token}")), "users.salt"),
     ];
     for (build_behavior, field) in cases {
-        let mismatch = format!("mismatch; {field} reused");
-        let expected = [vec!["match"; 4], vec![&mismatch; 8]].concat();
-        assert_eq!(describe_sessions(build_behavior, |index| [index, index, 0]), expected);
-        let cached_tokens: [fn(u64) -> [u64; 3]; 4] = [
-            |index| [index; 3],
-            // Each side refreshes at its own time, or has several processes.
-            |index| [index, (index + 2) / 5, index / 5],
-            |index| [index, index % 4, 0],
-            |index| [0, index, 0],
+        let reused_tokens: [fn(Execution, u64) -> Random; 2] = [
+            |execution, _| execution.select(execution.random, Random(0)),
+            |execution, _| execution.select(execution.random, execution.process),
         ];
-        for get_seeds in cached_tokens {
-            assert_eq!(describe_sessions(build_behavior, get_seeds), ["match"; 12], "{field}");
+        for (index, get_random) in reused_tokens.into_iter().enumerate() {
+            assert_eq!(
+                describe_sessions(build_behavior, get_random)[4..],
+                vec![format!("mismatch; {field} reused"); 8],
+                "case {index}"
+            );
+        }
+        let cached_tokens: [fn(Execution, u64) -> Random; 4] = [
+            |execution, _| execution.random,
+            |execution, _| execution.process,
+            // Each side refreshes at its own time, or has several processes.
+            |execution, index| execution.process.fork((index + execution.select(2, 0)) / 5),
+            |execution, index| execution.process.fork(execution.select(index % 4, 0)),
+        ];
+        for (index, get_random) in cached_tokens.into_iter().enumerate() {
+            let descriptions = describe_sessions(build_behavior, get_random);
+            assert_eq!(descriptions, ["match"; 12], "{field}, case {index}");
         }
     }
-}
-
-#[test]
-fn a_token_that_only_the_candidate_writes_to_many_rows_is_a_mismatch() {
-    let insert_row =
-        |token: &str| respond_ok("").with_row("users", "", &format!("id=1,salt={token}"));
-    let descriptions = describe_sessions(insert_row, |index| [index, index, 0]);
-    assert_eq!(descriptions, [vec!["match"; 4], vec!["mismatch; users.salt reused"; 8]].concat());
-    assert_eq!(describe_sessions(insert_row, |index| [index; 3]), ["match"; 12]);
 }

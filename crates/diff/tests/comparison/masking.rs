@@ -20,34 +20,30 @@ fn literals_masked_data_and_generated_identifiers_match_in_one_sentence() {
     {
         let mut session = Session::with_policy(POLICY);
         let token = session.masker.as_ref().unwrap().tokenize_text("Ada");
-        let sides = [
-            ("Ada", 1001, "confirmed"),
-            (&token, 1_000_000_001, "confirmed"),
-            (&token, 1_000_000_002, verb),
-        ];
-        let sides = sides.map(|(name, id, verb)| {
+        let description = session.describe_service("POST /orders", |execution| {
+            let name = if execution.role == Role::Production { "Ada" } else { &token };
+            let (id, verb) = (execution.serial + 994, execution.select("confirmed", verb));
             let text = format!(
                 "Thanks {name}, order {id} {verb}. Ask help@gullane.test or +44 7700 900123."
             );
             respond_ok(&format!(r#"{{"order_id":{id},"status":"paid","fee":250,"ratio":0.25}}"#))
                 .with_call("POST /sms", &format!(r#"{{"text":"{text}"}}"#))
         });
-        assert_eq!(session.describe("POST /orders", sides), expected);
+        assert_eq!(description, expected);
     }
 }
 
 #[test]
 fn a_masked_credential_and_time_are_generated_and_the_credential_is_rewritten() {
     let mut session = Session::with_policy(POLICY);
-    let tokens = ["ses_x8Kq2LmZ0pWv7RtY", "ses_B4nH9sDf1GjU6cEa", "ses_q7Tz3XoP5wLi0MbV"];
-    let times = ["12:00:00.25", "12:00:15", "12:00:15.125"];
-    let sides = [0, 1, 2].map(|index| {
-        respond_ok(&format!(
-            r#"{{"session":"{}","at":"2027-01-07T{}Z"}}"#,
-            tokens[index], times[index]
-        ))
+    let draw_token =
+        |execution: Execution| format!("ses_{}", execution.random.draw_text(ALPHANUMERIC, 16));
+    let description = session.describe_service("POST /login", |execution| {
+        let (token, time) = (draw_token(execution), execution.format_time());
+        respond_ok(&format!(r#"{{"session":"{token}","at":"{time}"}}"#))
     });
-    assert_eq!(session.describe("POST /login", sides), "match");
+    assert_eq!(description, "match");
+    let tokens = session.get_screened_executions().map(draw_token);
     let mut request = build_request("GET /me", "");
     request.headers.push("authorization", format!("Bearer {}", tokens[0]).as_bytes());
     let headers = session.rewrite(request).candidate.headers;
@@ -143,8 +139,7 @@ fn without_a_control_only_a_tokenized_field_is_compared_by_its_token() {
     ];
     for (index, build_behavior) in behaviors.into_iter().enumerate() {
         let describe = |policy, production_total: &str| {
-            let mut session = Session::with_policy(policy);
-            session.has_control = false;
+            let mut session = Session::with_policy(policy).without_control();
             session.describe("GET /me", [production_total, "", "9445"].map(build_behavior))
         };
         let token = Session::with_policy("").masker.unwrap().tokenize_text("9445");
@@ -156,37 +151,40 @@ fn without_a_control_only_a_tokenized_field_is_compared_by_its_token() {
 }
 
 #[test]
-fn a_wrong_amount_that_is_the_token_of_the_right_amount_is_no_match() {
+fn a_wrong_amount_that_is_the_token_of_the_right_amount_is_a_mismatch() {
     let mut session = Session::with_policy(POLICY);
     let token = session.masker.as_ref().unwrap().tokenize_text("9445");
     let sides =
         ["9445", "9445", &token].map(|total| respond_ok(&format!(r#"{{"total":{total}}}"#)));
-    let expected = "control_differs; body.total changed (unattributed)";
+    let expected = "mismatch; body.total changed";
     assert_eq!(session.describe("GET /me", sides), expected);
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 500, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn masked_random_values_match_in_every_channel_and_are_rewritten(
-        cookies in ["[A-Za-z0-9_-]{32}"; 3],
-        tokens in ["[A-Za-z0-9_-]{22}"; 3],
-        codes in ["[1-9][0-9]{5}"; 3],
-        digests in ["[0-9a-f]{64}"; 3],
-    ) {
-        let mut session = Session::with_policy(POLICY);
-        let sides = [0, 1, 2].map(|side| {
-            let (token, code) = (&tokens[side], &codes[side]);
+    fn masked_random_values_match_in_every_channel_and_are_rewritten(seed: u64) {
+        let mut session = Session { seed, ..Session::with_policy(POLICY) };
+        let draw_values = |Execution { random, .. }| [
+            random.fork(0).draw_text(BASE64_URL, 32),
+            random.fork(1).draw_text(BASE64_URL, 22),
+            (100_000 + random.fork(2).draw_below(900_000)).to_string(),
+        ];
+        let description = session.describe_service("POST /login", |execution| {
+            let ([cookie, token, code], digest) = (draw_values(execution), execution.random.draw_text(HEX, 64));
             let text = format!("Your code is {code}. Track it at https://a.test/t/{token}");
             respond_ok(&format!(r#"{{"url":"https://a.test/t/{token}"}}"#))
-                .with_header("set-cookie", &format!("sid={}; Path=/", cookies[side]))
+                .with_header("set-cookie", &format!("sid={cookie}; Path=/"))
                 .with_call("POST /sms", &format!(r#"{{"text":"{text}"}}"#))
-                .with_row("logins", "", &format!("hash={},code={code},token={token}", digests[side]))
+                .with_row("logins", "", &format!("hash={digest},code={code},token={token}"))
         });
-        prop_assert_eq!(session.describe("POST /login", sides), "match");
-        let build_body = |side: usize| format!("otp={}&t={}&c={}", codes[side], tokens[side], cookies[side]);
-        let requests = session.rewrite(build_request("POST /login", &build_body(0)));
-        prop_assert_eq!([requests.control.body, requests.candidate.body], [1, 2].map(build_body));
+        prop_assert_eq!(description, "match");
+        let [production, control, candidate] = session.get_screened_executions().map(|execution| {
+            let [cookie, token, code] = draw_values(execution);
+            format!("otp={code}&t={token}&c={cookie}")
+        });
+        let requests = session.rewrite(build_request("POST /login", &production));
+        prop_assert_eq!([requests.control.body, requests.candidate.body], [control, candidate]);
     }
 }

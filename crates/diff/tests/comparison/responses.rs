@@ -1,17 +1,18 @@
 //! The response channel, the control and the rules.
 
 use shadowtee_capture::Failure;
-use shadowtee_diff::Caveats;
+use shadowtee_diff::Caveat;
+use shadowtee_verdict::InconclusiveReason;
 
 use crate::support::*;
 
 #[test]
-fn a_difference_is_a_mismatch_only_where_the_control_agrees_with_production() {
+fn the_candidate_must_equal_production_or_a_deterministic_control() {
     assert_field("total", ["10", "10", "10"], "match");
     assert_field("total", ["10", "10", "11"], "mismatch; body.total changed");
     assert_field("total", ["10", "12", "10"], "match");
-    assert_field("total", ["10", "12", "12"], "control_differs; body.total changed (unattributed)");
-    assert_field("total", ["10", "12", "11"], "control_differs; body.total changed (unattributed)");
+    assert_field("total", ["10", "12", "12"], "state; body.total changed (unattributed)");
+    assert_field("total", ["10", "12", "11"], "mismatch; body.total changed");
 }
 
 #[test]
@@ -23,50 +24,55 @@ fn a_stale_field_does_not_hide_a_regression_in_another() {
 }
 
 #[test]
-fn a_generated_time_keeps_its_type_notation_and_approximate_value() {
-    let (production, control) = (r#""2027-01-07T12:00:00.5Z""#, r#""2027-01-07T12:00:20.25Z""#);
-    for (candidate, expected) in [
-        (r#""2027-01-07T12:00:21Z""#, "match"),
-        (r#""2027-01-07T13:00:20.25Z""#, "mismatch; body.at changed"),
-        (r#""2027-01-07 12:00:20""#, "mismatch; body.at changed"),
-        ("1799323220", "mismatch; body.at type_changed"),
-        ("null", "mismatch; body.at type_changed"),
-    ] {
-        assert_field("at", [production, control, candidate], expected);
+fn a_generated_time_keeps_its_type_notation_and_value() {
+    type FormatTime = fn(Execution) -> String;
+    let describe = |reference: FormatTime, candidate: FormatTime| {
+        Session::new().describe_service("GET /a", |execution| {
+            respond_with_field("at", execution.select(reference, candidate)(execution))
+        })
+    };
+    let format_text: FormatTime = |execution| format!(r#""{}""#, execution.format_time());
+    assert_eq!(describe(format_text, format_text), "match");
+    let cases: [(FormatTime, &str); 4] = [
+        (|execution| format!(r#""{}""#, execution.format_time().replace("T12", "T13")), "changed"),
+        (
+            |execution| format!(r#""{}""#, execution.format_time()[..19].replace('T', " ")),
+            "changed",
+        ),
+        (|execution| (execution.unix_ms / 1000).to_string(), "type_changed"),
+        (|_| "null".into(), "type_changed"),
+    ];
+    for (candidate, kind) in cases {
+        assert_eq!(describe(format_text, candidate), format!("mismatch; body.at {kind}"));
     }
-    assert_field("created", ["1799323200", "1799323220", "1799323221"], "match");
-    assert_field(
-        "created",
-        ["1799323200", "1799323220", "1799323220000"],
-        "mismatch; body.created changed",
+    let format_seconds: FormatTime = |execution| (execution.unix_ms / 1000).to_string();
+    assert_eq!(describe(format_seconds, format_seconds), "match");
+    assert_eq!(
+        describe(format_seconds, |execution| execution.unix_ms.to_string()),
+        "mismatch; body.at changed"
     );
 }
 
 #[test]
 fn noise_in_a_sentence_does_not_hide_the_words_around_it() {
-    let (production, control) = (r#""Due 12:30, pay 9.50""#, r#""Due 12:31, pay 9.50""#);
-    assert_field("text", [production, control, r#""Due 12:31, pay 9.50""#], "match");
-    assert_field(
-        "text",
-        [production, control, r#""Due 12:31, pay 9.75""#],
-        "mismatch; body.text changed",
-    );
-    assert_field(
-        "text",
-        [production, control, r#""Due at 12:31, pay 9.50""#],
-        "mismatch; body.text changed",
-    );
+    for (candidate, expected) in [
+        ("Due $, pay 9.50", "match"),
+        ("Due $, pay 9.75", "mismatch; body.text changed"),
+        ("Due at $, pay 9.50", "mismatch; body.text changed"),
+    ] {
+        let description = Session::new().describe_service("GET /a", |execution| {
+            let template = execution.select("Due $, pay 9.50", candidate);
+            respond_with_text("text", &template.replace('$', &execution.format_time()[11..19]))
+        });
+        assert_eq!(description, expected, "{candidate}");
+    }
 }
 
 #[test]
 fn an_array_of_another_length_is_reported_once() {
     assert_field("items", ["[1,2,3,4]", "[1,2,3,4]", "[1,3,4]"], "mismatch; body.items[] missing");
     assert_field("items", ["[1,2]", "[1,2]", "[0,1,2]"], "mismatch; body.items[] extra");
-    assert_field(
-        "items",
-        ["[1,2]", "[1,2,3]", "[1,5,3]"],
-        "control_differs; body.items[] extra (unattributed); body.items[] changed (unattributed)",
-    );
+    assert_field("items", ["[1,2]", "[1,2,3]", "[1,5,3]"], "mismatch; body.items[] changed");
 }
 
 #[test]
@@ -101,41 +107,43 @@ fn headers_and_cookie_attributes_are_compared_but_transport_headers_are_not() {
         describe("cache-control", ["no-store", "no-store", "public"]),
         "mismatch; headers.cache-control changed"
     );
-    assert_eq!(
-        describe(
-            "set-cookie",
-            ["s=aaaaaaaaaaaaaaaa; HttpOnly", "s=bbbbbbbbbbbbbbbb; HttpOnly", "s=cccccccccccccccc"]
-        ),
-        "mismatch; cookies.s.httponly missing"
-    );
+    let description = Session::new().describe_service("GET /a", |execution| {
+        let (value, attributes) =
+            (execution.random.draw_text(HEX, 16), execution.select("; HttpOnly", ""));
+        respond_ok("{}").with_header("set-cookie", &format!("s={value}{attributes}"))
+    });
+    assert_eq!(description, "mismatch; cookies.s.httponly missing");
 }
 
 #[test]
-fn a_caveat_names_the_reason_but_excuses_nothing_that_the_control_confirms() {
-    let mut session = Session::new();
-    session.caveats.session_gap = true;
-    let sides = [200, 404, 404].map(|status| respond(status, "{}"));
-    assert_eq!(session.describe("GET /a", sides), "session_gap; status changed (unattributed)");
-    (session.caveats.session_gap, session.caveats.uncertain_order) = (false, true);
-    let sides = [200, 404, 404].map(|status| respond(status, "{}"));
-    assert_eq!(session.describe("GET /a", sides), "uncertain_order; status changed (unattributed)");
-    assert_eq!(
-        session.describe("GET /a", ["[1]", "[1]", "[2]"].map(respond_ok)),
-        "mismatch; body[] changed"
-    );
-    assert_eq!(session.describe("GET /a", ["[1]", "[1]", "[1]"].map(respond_ok)), "match");
+fn a_shared_caveat_names_the_reason_but_excuses_nothing_that_the_control_confirms() {
+    for reason in [InconclusiveReason::SessionGap, InconclusiveReason::UncertainOrder] {
+        let mut session = Session { caveats: vec![Caveat::Shared(reason)], ..Session::new() };
+        let sides = [200, 404, 404].map(|status| respond(status, "{}"));
+        assert_eq!(
+            session.describe("GET /a", sides),
+            format!("{reason}; status changed (unattributed)")
+        );
+        assert_eq!(
+            session.describe("GET /a", ["[1]", "[1]", "[2]"].map(respond_ok)),
+            "mismatch; body[] changed"
+        );
+        assert_eq!(session.describe("GET /a", ["[1]", "[1]", "[1]"].map(respond_ok)), "match");
+    }
 }
 
 #[test]
-fn without_a_control_only_the_shape_of_a_value_makes_it_noise() {
-    let mut session = Session::new();
-    session.has_control = false;
-    let production = r#"{"id":7,"at":"2027-01-07T12:00:00Z","total":5}"#;
-    let mut describe =
-        |candidate| session.describe("GET /a", [production, "", candidate].map(respond_ok));
-    assert_eq!(describe(r#"{"id":1000000007,"at":"2027-01-07T12:00:30Z","total":5}"#), "match");
+fn without_a_control_the_candidates_own_variation_is_noise() {
+    let mut session = Session::new().without_control();
+    let description = session.describe_service("GET /a", |execution| {
+        let (id, time) = (execution.serial, execution.format_time());
+        respond_ok(&format!(r#"{{"id":{id},"at":"{time}","total":5}}"#))
+    });
+    assert_eq!(description, "match");
+    let production = r#"{"id":9,"at":"2027-01-07T12:00:00Z","total":5}"#;
+    let candidate = r#"{"id":8,"at":"2020-01-01T00:00:00Z","total":5000000000}"#;
     assert_eq!(
-        describe(r#"{"id":8,"at":"2020-01-01T00:00:00Z","total":5000000000}"#),
+        session.describe("GET /b", [production, "", candidate].map(respond_ok)),
         "mismatch; body.id changed; body.at changed; body.total changed"
     );
 }
@@ -207,7 +215,7 @@ fn evidence_is_built_only_for_the_first_examples_of_a_group() {
 }
 
 #[test]
-fn a_request_in_its_call_window_holds_no_body_and_its_evidence_is_still_complete() {
+fn a_screening_holds_no_body_and_the_evidence_is_still_complete() {
     let build_response = |total: u32| {
         let text = "word ".repeat(300);
         respond_ok(&format!(r#"{{"first":"{text}","total":{total},"last":"{text}"}}"#))
@@ -221,22 +229,17 @@ fn a_request_in_its_call_window_holds_no_body_and_its_evidence_is_still_complete
         let (mut session, mut reference) = (Session::new(), Session::new());
         reference.comparator = Session::new().comparator.with_full_evidence();
         let evidence = session.compare("GET /a", build_sides()).evidence;
-        assert!(evidence.is_some());
+        assert!(evidence.as_ref().unwrap().production.response.body.contains("word word"));
         assert_eq!(evidence, reference.compare("GET /a", build_sides()).evidence);
-        assert!(session.pending_byte_count < 1500, "{}", session.pending_byte_count);
-        assert!(reference.pending_byte_count > 9000, "{}", reference.pending_byte_count);
+        let byte_count = session.screening_byte_count - size_of::<shadowtee_diff::Screening>();
+        assert!(byte_count < 500, "{byte_count}");
     }
 }
 
 #[test]
-fn a_timing_caveat_excuses_what_the_control_confirms_and_keeps_the_difference() {
-    let none = Caveats::default();
-    for (caveats, reason) in [
-        (Caveats { sandbox_stall: true, ..none }, "sandbox_failed"),
-        (Caveats { replay_race: true, ..none }, "replay_race"),
-        (Caveats { live_table_race: true, ..none }, "stale_state"),
-    ] {
-        let mut session = Session { caveats, ..Session::new() };
+fn an_unequal_caveat_excuses_what_the_control_confirms_and_keeps_the_difference() {
+    for reason in [InconclusiveReason::SandboxFailed, InconclusiveReason::AmbiguousCall] {
+        let mut session = Session { caveats: vec![Caveat::Unequal(reason)], ..Session::new() };
         let mut describe = |statuses: [u16; 3]| {
             session.describe("GET /a", statuses.map(|status| respond(status, "{}")))
         };

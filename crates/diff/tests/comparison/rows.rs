@@ -1,5 +1,8 @@
 //! The channel of rows.
 
+use shadowtee_diff::Caveat;
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
+
 use crate::support::*;
 
 /// `(table, old row, new row)`
@@ -34,7 +37,12 @@ fn generated_keys_times_and_statement_order_are_not_differences() {
         ("locks", "", "id=1"),
         ("locks", "id=1", ""),
     ];
-    assert_eq!(describe(&control, &candidate), "match");
+    // The sides' clocks differ only in the concurrent replay.
+    let mut session = Session::new();
+    let sides = [&[][..], &control, &candidate].map(write);
+    assert_eq!(session.describe("POST /a", sides.clone()), "match");
+    session.is_verified = true;
+    assert_eq!(session.describe("POST /a", sides), "mismatch; orders.made_at changed");
 }
 
 #[test]
@@ -88,7 +96,7 @@ fn an_added_column_is_a_note_and_no_mismatch() {
 fn nothing_is_blamed_on_the_candidate_after_the_sides_got_different_answers() {
     let sides = |payment| ["id=1,payment=pi_a", payment].map(|row| write(&[("orders", "", row)]));
     let mut session = Session::new();
-    session.caveats.unequal_answers = true;
+    session.caveats.push(Caveat::Unequal(InconclusiveReason::AmbiguousCall));
     for (payment, expected) in
         [("id=1,payment=pi_a", "match"), ("id=1,payment=pi_b", "inconclusive")]
     {
@@ -106,58 +114,44 @@ fn nothing_is_blamed_on_the_candidate_after_the_sides_got_different_answers() {
 }
 
 #[test]
-fn rows_are_not_blamed_on_the_candidate_if_they_are_ambiguous_or_the_control_failed() {
-    let row = || write(&[("orders", "", "id=1")]);
-    let mut session = Session::new();
-    assert_eq!(
-        session.describe("POST /a", [write(&[]), row(), row().with_ambiguous_row()]),
-        "match"
-    );
-    assert_eq!(
-        session.describe("POST /a", [write(&[]), write(&[]), row().with_ambiguous_row()]),
-        "ambiguous_rows; orders insert extra (unattributed)"
-    );
-    assert_eq!(
-        Session::new().describe("POST /a", [write(&[]), respond(500, "{}"), row()]),
-        "control_differs; orders insert extra (unattributed)"
-    );
+fn rows_are_not_blamed_on_the_candidate_if_the_control_failed() {
+    let sides = [write(&[]), respond(500, "{}"), write(&[("orders", "", "id=1")])];
+    let verdict = Session::new().compare("POST /a", sides).verdict;
+    assert_eq!(verdict.kind, VerdictKind::Inconclusive(InconclusiveReason::UnverifiedRows));
 }
 
 #[test]
-fn an_ambiguous_row_excuses_only_its_table_and_references() {
+fn an_extra_row_excuses_neither_its_table_nor_references_to_it() {
     let describe = |order| {
-        let control = write(&[("orders", "", "id=1,login_id=7,total=5")]);
-        let candidate =
-            write(&[("orders", "", order), ("logins", "", "id=8")]).with_ambiguous_row();
-        Session::new().describe("POST /a", [write(&[]), control, candidate])
+        describe(
+            &[("orders", "", "id=1,login_id=7,total=5")],
+            &[("orders", "", order), ("logins", "", "id=8")],
+        )
     };
     assert_eq!(
         describe("id=1,login_id=7,total=6"),
-        "mismatch; orders.total changed; logins insert extra (unattributed)"
+        "mismatch; logins insert extra; orders.total changed"
     );
     assert_eq!(
         describe("id=1,login_id=8,total=5"),
-        "ambiguous_rows; logins insert extra (unattributed); orders.login_id changed (unattributed)"
+        "mismatch; logins insert extra; orders.login_id changed"
     );
 }
 
 #[test]
 fn password_hashes_with_different_salts_are_generated() {
-    let control = [(
-        "users",
-        "",
-        "id=1,password=pbkdf2_sha256$1000$x8Kq2LmZ0pWv$7RtYB4nH9sDf1GjU6cEa+q7T/z3XoP5w=",
-    )];
-    let candidate = [(
-        "users",
-        "",
-        "id=1,password=pbkdf2_sha256$1000$Li0MbVq7Tz3X$oP5wx8K/q2LmZ0pWv7RtYB4nH9sDf1Gj=",
-    )];
-    assert_eq!(describe(&control, &candidate), "match");
-    assert_eq!(
-        describe(&control, &[("users", "", "id=1,password=Redacted-0000")]),
-        "mismatch; users.password changed"
-    );
+    for (candidate, expected) in
+        [(None, "match"), (Some("Redacted-0000"), "mismatch; users.password changed")]
+    {
+        let description = Session::new().describe_service("POST /a", |execution| {
+            let salt = execution.random.draw_text(ALPHANUMERIC, 12);
+            let hash = execution.random.fork(1).draw_text(BASE64, 43);
+            let password = format!("pbkdf2_sha256$1000${salt}${hash}=");
+            let password = execution.select(None, candidate).unwrap_or(&password);
+            write(&[("users", "", &format!("id=1,password={password}"))])
+        });
+        assert_eq!(description, expected);
+    }
 }
 
 #[test]
@@ -194,36 +188,24 @@ fn equal_children_are_paired_through_their_generated_parents() {
 }
 
 #[test]
-fn a_value_that_a_concurrent_write_explains_is_no_mismatch() {
-    let describe = |concurrent: &[Change], control: Behavior, candidate: Behavior| {
-        let mut session = Session::new();
-        session.concurrent_rows = write(concurrent).rows;
-        let description = session.describe("POST /a", [control.clone(), control, candidate]);
-        description.split(';').next().unwrap().to_owned()
-    };
-    let sales = [("items", "id=1,n=10", "id=1,n=9"), ("items", "id=1,n=9", "id=1,n=8")];
-    let two_items = [sales[0], ("items", "id=2,n=9", "id=2,n=8")];
-    let sellout = [("items", "id=1,is_left=true", "id=1,is_left=false")];
-    for (concurrent, values, expected) in [
-        (&sales[..], ["10", "8"], "replay_race"),
-        (&sales, ["\"9 left\"", "\"8 left\""], "replay_race"),
-        (&sellout, ["true", "false"], "replay_race"),
-        (&sales, ["8", "7"], "mismatch"),
-        (&two_items, ["10", "8"], "mismatch"),
-        (&[], ["10", "8"], "mismatch"),
+fn a_difference_that_appears_only_among_other_requests_is_no_mismatch() {
+    let sale = |count| write(&[("items", "id=1,n=10", count)]);
+    for (reference, deviating) in [
+        (respond_with_field("n", 10), respond_with_field("n", 8)),
+        (respond_with_text("n", "9 left"), respond_with_text("n", "8 left")),
+        (respond_with_field("n", true), respond_with_field("n", false)),
+        (sale("id=1,n=9"), sale("id=1,n=8")),
+        (sale("id=1,n=9"), respond(409, "{}")),
     ] {
-        let [control, candidate] = values.map(|value| respond_ok(&format!("{{\"n\":{value}}}")));
-        assert_eq!(describe(concurrent, control, candidate), expected, "{values:?}");
-    }
-    let [control, candidate] =
-        ["id=1,n=9", "id=1,n=8"].map(|row| write(&[("items", "id=1,n=10", row)]));
-    assert_eq!(describe(&sales, control, candidate), "mismatch");
-    // A status, or a value in a row, is excused only if the request updated the same row.
-    for (own_sale, expected) in [(sales[1], "replay_race"), (two_items[1], "mismatch")] {
-        assert_eq!(describe(&sales[..1], write(&[own_sale]), respond(409, "{}")), expected);
-        let [control, candidate] =
-            ["id=7,n=9", "id=7,n=10"].map(|entry| write(&[own_sale, ("ledger", "", entry)]));
-        assert_eq!(describe(&sales[..1], control, candidate), expected);
+        for (is_persistent, expected) in [(false, "match"), (true, "mismatch")] {
+            let comparison = Session::new().compare_service("POST /a", |execution| {
+                let is_deviating = is_persistent || !execution.is_alone;
+                execution
+                    .select(&reference, if is_deviating { &deviating } else { &reference })
+                    .clone()
+            });
+            assert_eq!(comparison.verdict.kind.as_str(), expected);
+        }
     }
 }
 
@@ -242,22 +224,24 @@ fn a_transaction_past_the_size_limit_never_matches_and_its_cut_is_no_difference(
 
 #[test]
 fn another_existing_row_is_not_noise_because_its_key_is_random() {
-    let uuids = ["0b1f6f0e-5c1a-4d0b-9a53-0c6a1d2e3f41", "7d9e2a44-8b3c-4f6e-b1d7-5e4f3a2b1c90"];
-    for keys in [uuids, ["01J9ZK3V7Q8M2X5T4B6N1C0D9E", "01HB7W2R5Y3P8K6F9G4S1A0ZXM"]] {
-        // Each side writes `changes` with its own key.
-        let describe = |changes: &[Change]| {
-            let [control, candidate] = keys.map(|key| {
+    let generators: [fn(Random) -> String; 2] =
+        [Random::draw_uuid, |random| random.draw_text(CROCKFORD, 26)];
+    for draw_key in generators {
+        // Each side writes `changes` with a new key, or with its own existing one.
+        let describe = |changes: &[Change], is_new: bool| {
+            Session::new().describe_service("POST /a", |execution| {
+                let existing = Random(execution.select(1, 2));
+                let key = draw_key(if is_new { execution.random } else { existing });
                 changes.iter().fold(respond_ok("{}"), |side, (table, old_row, new_row)| {
-                    side.with_row(table, &old_row.replace('?', key), &new_row.replace('?', key))
+                    side.with_row(table, &old_row.replace('?', &key), &new_row.replace('?', &key))
                 })
-            });
-            Session::new().describe("POST /a", [write(&[]), control, candidate])
+            })
         };
         let line = ("lines", "", "id=1000000001,item_id=?");
-        assert_eq!(describe(&[("items", "", "id=?"), line]), "match");
-        assert_eq!(describe(&[line]), "control_differs; lines.item_id changed (unattributed)");
+        assert_eq!(describe(&[("items", "", "id=?"), line], true), "match");
+        assert_eq!(describe(&[line], false), "mismatch; lines.item_id changed");
         for change in [("items", "id=?,n=0", "id=?,n=1"), ("items", "id=?", "")] {
-            assert_eq!(describe(&[change]), "control_differs; items.id changed (unattributed)");
+            assert_eq!(describe(&[change], false), "mismatch; items.id changed");
         }
     }
 }
