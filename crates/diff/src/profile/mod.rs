@@ -123,7 +123,9 @@ impl Profile {
     }
 
     pub fn record_regression(&mut self, route: &str, field: &str) {
-        self.update_field(route, field, |field| field.is_regression = true);
+        for route in [route, ""] {
+            self.update_field(route, field, |field| field.is_regression = true);
+        }
     }
 
     pub fn record_failure(&mut self, route: &str, field: &str) {

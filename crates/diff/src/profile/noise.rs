@@ -57,7 +57,9 @@ impl Scope<'_> {
             let hash = hash_field(self.route, &deviation.field);
             let Some(field) = profile.fields.get_mut(&hash) else { return true };
             let is_random = field.variation == Some(Variation::Random);
-            if deviation.terms.is_empty() || (!is_random && inputs == Inputs::Equal) {
+            // Once the candidate has derived a wrong value here, only equal inputs show a right one.
+            let is_exact = !is_random && (inputs == Inputs::Equal || field.is_regression);
+            if deviation.terms.is_empty() || is_exact {
                 return true;
             }
             for term in &deviation.terms {
