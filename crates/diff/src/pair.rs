@@ -56,7 +56,7 @@ pub(crate) struct Findings {
     pub(crate) deviations: Vec<Deviation>,
     /// The fields whose different values are accepted as generated.
     pub(crate) generated_fields: Vec<(Channel, String)>,
-    /// Hashes of the terms that were accepted as measured noise, or of the field for a whole value.
+    /// Hashes of the terms that were accepted as measured noise, and of their whole values.
     pub(crate) generated_terms: HashSet<u64>,
     /// The keys of corresponding inserted rows, as the reference and the actual execution have them.
     pub(crate) new_keys: Vec<(String, String)>,

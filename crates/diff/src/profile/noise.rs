@@ -1,23 +1,30 @@
 //! Applies the profile to the findings of a pair, and extends it from repeated executions.
 
 use shadowtee_verdict::{Channel, DifferenceKind};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{FieldProfile, Inputs, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::identifier::{Generated, are_independent, names_new_resource};
 use crate::input::Production;
 use crate::pair::{Findings, MIN_DISTINCTIVE_LENGTH, contains_field, is_cookie_value};
-use crate::scope::{Scope, insert_field};
+use crate::scope::Scope;
 use crate::value::is_digits;
 
 /// Two draws of a shorter value are equal too often to show that the candidate reuses one.
 const MIN_UNIQUE_LENGTH: usize = 8;
 
+/// Hashes a `term` of the control's `value`. One pair may split a value that the other takes whole,
+/// so the second hash is of the value together with `is_whole`.
+fn hash_control_value(value: &Option<String>, term: &str, is_whole: bool) -> [u64; 2] {
+    let value = value.as_deref().unwrap_or_default();
+    [xxh3_64(term.as_bytes()), xxh3_64_with_seed(value.as_bytes(), 1 + u64::from(is_whole))]
+}
+
 impl Scope<'_> {
     /// Removes the deviations from production in which the control is known to vary.
     pub(crate) fn remove_production_noise(&self, findings: &mut Findings) {
-        let Findings { deviations, generated_fields, generated_terms, .. } = findings;
+        let Findings { deviations, generated_terms, .. } = findings;
         let profile = self.profile();
         deviations.retain(|deviation| {
             let Some(field) = profile.get_field(self.route, &deviation.field) else { return true };
@@ -29,10 +36,10 @@ impl Scope<'_> {
             if deviation.terms.is_empty() || !deviation.terms.iter().all(is_described) {
                 return true;
             }
-            insert_field(generated_fields, deviation.channel, &deviation.field);
-            generated_terms.extend(deviation.terms.iter().map(|term| {
-                xxh3_64(if term.is_whole { &deviation.field } else { &term.actual }.as_bytes())
-            }));
+            for term in &deviation.terms {
+                let hashes = hash_control_value(&deviation.actual, &term.actual, term.is_whole);
+                generated_terms.extend(hashes);
+            }
             self.add_noise(deviation.channel, &deviation.field);
             if field.variation == Some(Variation::Digest) {
                 self.add_unconfirmed_field(deviation.channel, &deviation.field);
@@ -99,11 +106,9 @@ impl Scope<'_> {
     ) -> bool {
         // A control that has production's very value did not draw it, except from a small set.
         let has_varied = reference.is_none_or(|reference| {
-            let has_term =
-                |text: &str| reference.generated_terms.contains(&xxh3_64(text.as_bytes()));
+            let hashes = hash_control_value(&deviation.reference, &term.reference, !term.is_whole);
             deviation.channel == Channel::Rows
-                || has_term(&term.reference)
-                || has_term(&deviation.field)
+                || hashes.iter().any(|hash| reference.generated_terms.contains(hash))
                 || ((term.is_whole || self.compare_times("", &term.reference).is_some())
                     && contains_field(
                         &reference.generated_fields,
