@@ -152,7 +152,7 @@ class Soak:
         score.add_service(
             "checkout", self.service.regressions, truth, [*self.verdict_lines.values()]
         )
-        stale_count = score.outcomes["stale_state"] + score.outcomes["control_differs"]
+        stale_count = score.outcomes["stale_state"] + score.outcomes["state"]
         retained_count = len(self.cluster.run_command("report --format jsonl").splitlines())
         rss_growth = compute_growth(usages[0].rss_kib, usages[-1].rss_kib)
         # The first day has one generation and no purged captures, so it is no steady state.

@@ -1,21 +1,17 @@
 //! The worker's end of the connection to the server.
 
 use std::io;
-use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request};
 
 use crate::channel::{Inbox, Receiver, Sender, open_channel};
-use crate::protocol::{Reply, ServerMessage, WireContext, WireDelay, read_monotonic_clock};
+use crate::protocol::{Reply, ServerMessage, WireContext};
 use crate::{Refusal, RefusalReason, UndeclaredNames};
-
-/// The delays beyond this count are merged until they are taken.
-const MAX_DELAY_COUNT: usize = 1024;
 
 /// Something that a sandboxed process tried. The event is written to the worker's socket before the
 /// process gets any answer.
@@ -125,53 +121,6 @@ impl EventBacklog {
     }
 }
 
-/// A time in which the server or the worker kept a client waiting, long enough for it to time out.
-#[derive(Clone, Debug)]
-pub struct Delay {
-    /// When the client waited.
-    pub interval: Range<Instant>,
-    /// The request that caused the call, if the client got as far as to name it.
-    pub parent: Option<CaptureId>,
-    /// Whether the client disconnected before it got its answer.
-    pub is_abandoned: bool,
-}
-
-/// The delays that the server has reported.
-#[derive(Debug)]
-pub struct DelayLog {
-    delays: Vec<Delay>,
-    complete_through: Instant,
-}
-
-impl DelayLog {
-    /// Returns the new delays, and the time before which there are no others. That time stands still
-    /// while the server does.
-    pub fn take_delays(&mut self) -> (Vec<Delay>, Instant) {
-        (std::mem::take(&mut self.delays), self.complete_through)
-    }
-
-    fn record_progress(&mut self, running_at: Option<Duration>, delays: Vec<WireDelay>) {
-        let (now, clock_reading) = (Instant::now(), read_monotonic_clock());
-        let to_instant = |time| now - clock_reading.saturating_sub(time);
-        self.complete_through = running_at.map_or(self.complete_through, to_instant);
-        for (start, end, context, is_abandoned) in delays {
-            let interval = to_instant(start)..to_instant(end);
-            match self.delays.get_mut(MAX_DELAY_COUNT) {
-                Some(merged) => {
-                    let start = merged.interval.start.min(interval.start);
-                    *merged =
-                        Delay { interval: start..interval.end, parent: None, is_abandoned: true };
-                }
-                None => self.delays.push(Delay {
-                    interval,
-                    parent: context.map(|(id, _)| id),
-                    is_abandoned,
-                }),
-            }
-        }
-    }
-}
-
 /// The events of one sandbox, in order.
 ///
 /// Calls stall while nothing polls it. Once it is dropped, the server refuses every call that no
@@ -180,7 +129,6 @@ pub struct InterceptorEvents {
     replies: Arc<Replies>,
     receiver: Receiver<ServerMessage>,
     undeclared_names: Arc<Mutex<UndeclaredNames>>,
-    delay_log: Arc<Mutex<DelayLog>>,
 }
 
 impl InterceptorEvents {
@@ -191,14 +139,8 @@ impl InterceptorEvents {
         undeclared_names: Arc<Mutex<UndeclaredNames>>,
     ) -> io::Result<Self> {
         let (sender, receiver) = open_channel(stream)?;
-        let delay_log = DelayLog { delays: Vec::new(), complete_through: Instant::now() };
         let replies = Arc::new(Replies { sender, unanswered_count: AtomicUsize::new(0) });
-        Ok(Self { replies, receiver, undeclared_names, delay_log: Arc::new(Mutex::new(delay_log)) })
-    }
-
-    /// Returns the log that [`receive`](Self::receive) keeps current.
-    pub fn get_delay_log(&self) -> Arc<Mutex<DelayLog>> {
-        self.delay_log.clone()
+        Ok(Self { replies, receiver, undeclared_names })
     }
 
     /// Returns a view of the unhandled events and unanswered calls.
@@ -231,10 +173,6 @@ impl InterceptorEvents {
                 }
                 ServerMessage::PacketRefused(destination) => {
                     InterceptorEvent::PacketRefused(destination)
-                }
-                ServerMessage::Progress { running_at, delays } => {
-                    self.delay_log.lock().record_progress(running_at, delays);
-                    continue;
                 }
                 ServerMessage::NameAssigned(name) => {
                     self.undeclared_names.lock().assign_address(name);

@@ -41,42 +41,15 @@ pub fn format_packet_destination(endpoint: &Endpoint, is_udp: bool) -> String {
 }
 
 pub(crate) type WireContext = Option<(CaptureId, Slot)>;
-/// The start and the end on the monotonic clock, the request, and whether the client left.
-pub(crate) type WireDelay = (Duration, Duration, WireContext, bool);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Call {
-        call_id: u64,
-        request: Request,
-        context: WireContext,
-    },
-    Stubbed {
-        request: Request,
-        context: WireContext,
-    },
-    Refused {
-        destination: String,
-        reason: RefusalReason,
-        call: Option<(Request, WireContext)>,
-    },
-    BodyAwaited {
-        recording_id: CaptureId,
-        context: WireContext,
-    },
+    Call { call_id: u64, request: Request, context: WireContext },
+    Stubbed { request: Request, context: WireContext },
+    Refused { destination: String, reason: RefusalReason, call: Option<(Request, WireContext)> },
+    BodyAwaited { recording_id: CaptureId, context: WireContext },
     PacketRefused(String),
     NameAssigned(String),
-    /// Every delay that ended before `running_at` has been sent.
-    Progress {
-        running_at: Option<Duration>,
-        delays: Vec<WireDelay>,
-    },
-}
-
-/// The server and the worker share this clock.
-pub(crate) fn read_monotonic_clock() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-    Duration::try_from(time).expect("the monotonic clock is not negative")
 }
 
 /// `O` is a reference when encoding and an [`Outcome`] when decoding.

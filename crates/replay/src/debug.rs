@@ -151,7 +151,7 @@ async fn compare_requests(
         let mut result = result.ok().map(|result| (result, Stage::Session));
         if let Some((lane, subject)) =
             lane.as_mut().zip(Subject::load(context, log, request).await?)
-            && let patches = session.patches.borrow().clone()
+            && let patches = session.get_patches()
             && let Some(found) = lane.execute(&subject, &patches).await?
         {
             session.add_patches(found.patches.unwrap_or_default());

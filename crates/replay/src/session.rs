@@ -68,6 +68,10 @@ impl Session {
         reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
     }
 
+    pub fn get_patches(&self) -> Vec<RowPatch> {
+        self.patches.borrow().clone()
+    }
+
     /// Adds `new_patches`, each of which replaces an earlier one of the same value.
     pub fn add_patches(&self, new_patches: Vec<RowPatch>) {
         let mut patches = self.patches.borrow_mut();

@@ -171,11 +171,9 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
             "The control is refused too. Add the destination to `egress.origins` and record production's calls to it, or declare an `[[egress.stub]]`.",
             String::new(),
         ),
-        (Some(Suspect::Replay), _) => (
-            Suspect::Replay,
-            "See the inconclusive reasons and the ledger's drops. `run start --serial` settles ambiguous rows and calls.",
-            String::new(),
-        ),
+        (Some(Suspect::Replay), _) => {
+            (Suspect::Replay, "See the inconclusive reasons and the ledger's drops.", String::new())
+        }
         (_, DifferenceKind::Extra) if is_whole_call => (
             Suspect::Replay,
             "Production's call was not recorded for these requests. Send it through the egress tee with the request's `baggage` header, or list it in `capture.context_free_routes` if its answer is cached.",

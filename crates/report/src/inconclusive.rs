@@ -53,10 +53,8 @@ pub fn get_advice(reason: InconclusiveReason) -> &'static str {
         SessionGap | IncompleteRecording => {
             "Remove the cause of the drops that `shadowtee ledger` shows, and check that a recorder sees every call."
         }
-        AmbiguousCall => {
-            "Propagate the `baggage` header to outbound calls, or use `shadowtee run start --serial`."
-        }
-        AmbiguousRows => "Replay the range again with `shadowtee run start --serial`.",
+        AmbiguousCall => "Propagate the `baggage` header to outbound calls.",
+        AmbiguousRows => "Replay the range again with `shadowtee run start --range-of`.",
         UnverifiedRows => "Resolve the other inconclusive verdicts of these sessions first.",
         UnknownSignature => {
             "List in `replay.jwt.rejection_statuses` only the statuses of an invalid signature."

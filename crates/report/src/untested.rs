@@ -45,8 +45,12 @@ pub(crate) fn list_untested(
 
 /// Describes the requests to `route` in which the control did not do what production did.
 fn describe_divergence(route: &str, summary: &RouteSummary) -> Vec<String> {
+    const OTHER_PATH: &str = "the path that production took did not run";
     let consequences = [
-        (InconclusiveReason::ControlDiffers, "the path that production took did not run"),
+        (InconclusiveReason::ControlDiffers, OTHER_PATH),
+        (InconclusiveReason::Masking, OTHER_PATH),
+        (InconclusiveReason::State, OTHER_PATH),
+        (InconclusiveReason::Clock, OTHER_PATH),
         (InconclusiveReason::UnverifiedRows, "the rows were not verified"),
     ];
     let inconclusive = consequences.into_iter().filter_map(|(reason, consequence)| {

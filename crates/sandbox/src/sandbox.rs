@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use parking_lot::Mutex;
+use rustix::net::RecvFlags;
 use shadowtee_interceptor::server::Settings;
-use shadowtee_interceptor::{Delay, DelayLog, EventBacklog, InterceptorEvents, ServerCertificate};
+use shadowtee_interceptor::{EventBacklog, InterceptorEvents, ServerCertificate};
 use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::sync::watch;
@@ -34,7 +34,6 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Sandbox {
     pub(crate) namespace: Arc<Namespace>,
     failure: watch::Receiver<Option<String>>,
-    delay_log: Arc<Mutex<DelayLog>>,
     event_backlog: EventBacklog,
     _monitor: Arc<AbortOnDropHandle<()>>,
 }
@@ -48,8 +47,10 @@ impl Sandbox {
         let _ = crate::prepare_cgroups();
         let (namespace, holder, listeners) = Namespace::create(spec).await?;
         let namespace = Arc::new(namespace);
-        let ((), (interceptor, control, events)) =
-            tokio::try_join!(run_self_check(&namespace), start_interceptor(&namespace, listeners))?;
+        run_self_check(&namespace).await?;
+        // The first descriptor is the log of refused packets, and the probe's are not the service's.
+        while rustix::net::recv(&listeners[0], &mut [0; 1], RecvFlags::DONTWAIT).is_ok() {}
+        let (interceptor, control, events) = start_interceptor(&namespace, listeners).await?;
         let mut services = Vec::new();
         for (name, config) in &namespace.spec.egress.services {
             let service = Service::start_in(namespace.clone(), config, Vec::new()).await;
@@ -71,7 +72,6 @@ impl Sandbox {
         let sandbox = Self {
             namespace,
             failure,
-            delay_log: events.get_delay_log(),
             event_backlog: events.get_backlog(),
             _monitor: Arc::new(AbortOnDropHandle::new(monitor)),
         };
@@ -146,12 +146,6 @@ impl Sandbox {
             .idle_monitor
             .wait_until_idle(timeout, || !self.event_backlog.is_empty())
             .await
-    }
-
-    /// Returns the times at which a client had to wait for the interceptor or for its events to be
-    /// handled, and the time before which there are no others.
-    pub fn take_delays(&self) -> (Vec<Delay>, Instant) {
-        self.delay_log.lock().take_delays()
     }
 
     /// Waits until the holder, the interceptor or a sandbox service has ended, or the interceptor has

@@ -15,7 +15,6 @@ use shadowtee_codec::route::match_template;
 use shadowtee_config::{Origin, Stub};
 
 use super::connection::Connection;
-use super::delays::{MIN_ABANDONED_DELAY, Wait};
 use super::response::{ResponseBody, build_refusal, convert_response};
 use super::worker_link::{BytePermit, WorkerLink};
 use crate::RefusalReason;
@@ -25,6 +24,8 @@ const MAX_REQUEST_BODY_BYTES: usize = 64 << 20;
 /// A recorded timeout stalls this much longer than in production, so that the client's own timeout
 /// expires first.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+/// How long a client has the head of a partial response before its body fails.
+const HEAD_DELAY: Duration = Duration::from_millis(20);
 /// An RPC client that leaves its request open for this long is waiting for a streamed response.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -63,19 +64,15 @@ pub(super) async fn handle_call(
     connection: &Connection,
     scheme: Scheme,
     request: http::Request<Incoming>,
-    mut wait: Wait,
 ) -> io::Result<http::Response<ResponseBody>> {
     let (head, body) = request.into_parts();
     let (server, is_head) = (&connection.server, head.method == http::Method::HEAD);
     let (mut request, context) = convert_head(&head, scheme, connection);
     let origin = Origin::from_authority(request.scheme, &request.authority);
-    wait.context = context;
     let content_type = request.headers.get("content-type").unwrap_or_default();
     let is_grpc = content_type.starts_with(b"application/grpc");
     let can_stream = is_grpc || content_type.starts_with(b"application/connect+");
-    let body = read_body(body, can_stream, &server.worker).await;
-    wait.restart();
-    let body = body?;
+    let body = read_body(body, can_stream, &server.worker).await?;
 
     // A proxy's client names the destination in the request. Any other client dialed it.
     let endpoint = match &origin {
@@ -102,17 +99,13 @@ pub(super) async fn handle_call(
             .worker
             .report(ServerMessage::Refused { destination, reason, call }, body_permit)
             .await;
-        wait.finish();
         return Ok(build_refusal(reason, endpoint, is_grpc));
     }
     if let Some(stub) = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request)) {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
-        wait.finish();
         return convert_response(stub.response.clone(), is_head, None);
     }
-    let reply = server.worker.forward_call(request, context, body_permit).await;
-    wait.finish();
-    match reply {
+    match server.worker.forward_call(request, context, body_permit).await {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc)),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
             convert_response(response, is_head, None)
@@ -122,7 +115,7 @@ pub(super) async fn handle_call(
             let worker = server.worker.clone();
             let stall = async move {
                 // The client gets to see the head, and to close the call if it needs no more.
-                tokio::time::sleep(MIN_ABANDONED_DELAY).await;
+                tokio::time::sleep(HEAD_DELAY).await;
                 if failure == Failure::Timeout {
                     worker.report(ServerMessage::BodyAwaited { recording_id, context }, None).await;
                     tokio::time::sleep(body_duration.saturating_add(TIMEOUT_MARGIN)).await;

@@ -15,7 +15,6 @@ use shadowtee_config::Endpoint;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 
-use super::delays::Wait;
 use super::response::ResponseBody;
 use super::{Server, calls};
 use crate::RefusalReason;
@@ -62,13 +61,8 @@ fn serve_stream(
         let is_origin = server.destinations.is_origin(&dialed);
         let has_request = AtomicBool::new(false);
         let connection = Arc::new(Connection { server, dialed, is_origin, is_proxy, has_request });
-        Wait::start(&connection.server).finish();
         // Reads larger than the buffer bypass it.
         let result = connection.serve_protocol(BufReader::with_capacity(PEEK_BYTES, stream)).await;
-        if !connection.has_request.load(Ordering::Relaxed) {
-            // The client may have left because its handshake was not answered in time.
-            drop(Wait::start(&connection.server));
-        }
         let reason = if connection.is_declared() {
             result.err()
         } else {
@@ -140,14 +134,11 @@ impl Connection {
         let service = service_fn(|request: http::Request<Incoming>| {
             let connection = self.clone();
             connection.has_request.store(true, Ordering::Relaxed);
-            // hyper drops the future unpolled if the client has already left.
-            let wait = Wait::start(&self.server);
             async move {
                 if request.method() == http::Method::CONNECT {
-                    wait.finish();
                     return connection.open_tunnel(request);
                 }
-                calls::handle_call(&connection, scheme, request, wait).await
+                calls::handle_call(&connection, scheme, request).await
             }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());

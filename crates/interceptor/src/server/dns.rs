@@ -11,7 +11,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
 use super::Server;
-use super::delays::Wait;
 use crate::RefusalReason;
 use crate::protocol::ServerMessage;
 
@@ -43,7 +42,6 @@ pub(super) async fn serve_tcp(server: Arc<Server>, mut stream: TcpStream) -> io:
 /// A name that resolves has one A record. Other types get an empty answer, which resolvers treat
 /// differently from a missing name.
 async fn answer_query(server: &Arc<Server>, query: &[u8]) -> Option<Vec<u8>> {
-    let wait = Wait::start(server);
     let query = Packet::parse(query).ok()?;
     let question = query.questions.first()?.clone();
     let mut reply = Packet::new_reply(query.id());
@@ -69,7 +67,6 @@ async fn answer_query(server: &Arc<Server>, query: &[u8]) -> Option<Vec<u8>> {
             }
         }
     }
-    wait.finish();
     reply.questions.push(question);
     reply.build_bytes_vec_compressed().ok()
 }

@@ -2,7 +2,6 @@
 
 mod calls;
 mod connection;
-mod delays;
 mod dns;
 mod packet_log;
 mod response;
@@ -23,7 +22,6 @@ use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
-use self::delays::DelayMonitor;
 use self::tls::TlsConfigs;
 use self::worker_link::WorkerLink;
 use crate::{CertificateAuthority, Destinations, UndeclaredNames};
@@ -67,7 +65,6 @@ struct Server {
     /// The declared endpoints to which a client has sent data over TLS.
     trusted_endpoints: Mutex<HashSet<Endpoint>>,
     worker: Arc<WorkerLink>,
-    delays: DelayMonitor,
 }
 
 /// Serves until the DNS socket fails.
@@ -80,10 +77,7 @@ pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallibl
         tls_configs: TlsConfigs::new(settings.authority),
         trusted_endpoints: Mutex::default(),
         worker: WorkerLink::start(sockets.worker)?,
-        delays: DelayMonitor::new(),
     });
-    tokio::spawn(delays::record_ticks(server.clone()));
-    tokio::spawn(delays::report_progress(server.clone()));
     tokio::spawn(packet_log::report_refused_packets(server.clone(), sockets.packet_log));
     for listener in sockets.call_listeners {
         tokio::spawn(accept_connections(server.clone(), listener, connection::serve_connection));

@@ -44,6 +44,8 @@ pub(super) struct RoundOptions {
     pub input_id: u64,
     /// Effects are awaited at least this long after the response.
     pub min_wait: Duration,
+    /// Whether production's late calls are awaited for all of `call_window`, however early they were.
+    pub awaits_late_calls: bool,
 }
 
 pub(super) struct Execution {
@@ -229,6 +231,7 @@ impl Executor {
             return Ok(None);
         };
         let wait = options.min_wait.max(context.routes.borrow().get_settle_time(subject.route));
+        let options = RoundOptions { min_wait: wait, ..options };
         let shared_identifiers = Rc::new(RefCell::new(identifiers.messages.clone()));
         let open_request = |recordings: &[Capture]| {
             let mut request =
@@ -238,7 +241,7 @@ impl Executor {
         };
         let execute = async |side: &mut UndoableSide, request| {
             let (_, encoded) = &prepared.sides[side.instance.side as usize];
-            side.execute(context, subject, encoded, request, options.time, wait).await
+            side.execute(context, subject, encoded, request, &options).await
         };
         let (candidate_side, control_side) =
             self.sides.split_first_mut().expect("a run has a candidate");
@@ -408,16 +411,16 @@ impl UndoableSide {
         Ok(calls.chain(transactions).collect())
     }
 
-    /// Sends `encoded` at `time`, and collects the effects until `wait` after the response.
+    /// Sends `encoded`, and collects its effects.
     async fn execute(
         &mut self,
         context: &RunContext,
         subject: &Subject,
         encoded: &WireRequest,
         request: OpenRequest,
-        time: Timestamp,
-        wait: Duration,
+        options: &RoundOptions,
     ) -> Result<SideResult, ReplayError> {
+        let &RoundOptions { time, min_wait: wait, awaits_late_calls, .. } = options;
         let Self { instance, written_rows, has_schema_change, .. } = self;
         let (instance, id) = (&*instance, subject.production.capture.header.id);
         instance.wait_until_ready().await?;
@@ -433,13 +436,9 @@ impl UndoableSide {
         let observe = async {
             let mut observation = instance.send_request(encoded).await?;
             let answered_at = Instant::now();
-            wait_for_late_calls(
-                instance,
-                subject,
-                answered_at,
-                context.run.spec.replay.call_window,
-            )
-            .await;
+            let call_window = context.run.spec.replay.call_window;
+            let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };
+            wait_for_late_calls(instance, subject, answered_at, margin, call_window).await;
             let mut collect_effects = async |effects: &mut Vec<Effect>,
                                              call_count: &mut usize,
                                              is_late: bool| {
@@ -475,7 +474,6 @@ impl UndoableSide {
                 if observation.effects.len() > old_count {
                     is_clock_exact &= is_frozen.get();
                     if has_related_effect(subject, &observation, old_count) {
-                        let call_window = context.run.spec.replay.call_window;
                         context
                             .routes
                             .borrow_mut()
@@ -517,6 +515,7 @@ async fn wait_for_late_calls(
     instance: &Instance,
     subject: &Subject,
     answered_at: Instant,
+    margin: Duration,
     call_window: Duration,
 ) {
     let (id, end) = (subject.production.capture.header.id, subject.get_end());
@@ -524,8 +523,7 @@ async fn wait_for_late_calls(
         |request: &mut OpenRequest| request.list_unused().map(|call| call.header.timestamp).max();
     while let Some(timestamp) =
         instance.recorder.use_request(id, get_last_call).filter(|&timestamp| timestamp > end)
-        && answered_at.elapsed()
-            < (timestamp.duration_since(end) * 3 / 2 + LATE_CALL_MARGIN).min(call_window)
+        && answered_at.elapsed() < (timestamp.duration_since(end) * 3 / 2 + margin).min(call_window)
     {
         sleep(CALL_POLL_INTERVAL).await;
     }

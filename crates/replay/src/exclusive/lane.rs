@@ -208,6 +208,7 @@ impl Lane {
             time,
             input_id: self.input_id,
             min_wait: min_wait.max(subject.next_wait.take()),
+            awaits_late_calls: false,
         };
         let execution =
             self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;

@@ -306,8 +306,13 @@ impl Pass<'_> {
                 if target_index.is_some() {
                     executor.set_sequences(&executor.read_sequences().await?, 0).await?;
                 }
-                let options =
-                    RoundOptions { time: step.started_at, input_id: self.index.into(), min_wait };
+                let options = RoundOptions {
+                    time: step.started_at,
+                    input_id: self.index.into(),
+                    min_wait,
+                    // A target may read what a slower side has yet to do.
+                    awaits_late_calls: is_before_target && self.index > 0,
+                };
                 executor.execute_round(&subject, identifiers.clone(), options).await
             };
             let executions = futures::try_join!(

@@ -211,7 +211,7 @@ mod tests {
     #[test]
     fn a_stored_response_is_accepted_only_if_every_earlier_state_failed() {
         let execute = |state| build_read(state > 12);
-        assert_eq!(run_search(14, true, execute).1, true);
-        assert_eq!(run_search(300, true, execute).1, false);
+        assert!(run_search(14, true, execute).1);
+        assert!(!run_search(300, true, execute).1);
     }
 }

@@ -2,6 +2,7 @@ use std::io::Write;
 
 use shadowtee_capture::{CallContext, CaptureId, Headers, Request, Slot};
 
+use super::request::InvalidRequest;
 use super::*;
 
 #[test]

@@ -24,6 +24,10 @@ use crate::scheduler::Sequence;
 
 /// Another lane starts when the oldest suspect has waited this long, and no lane is starting.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// This many lanes start whatever the host's load, because one may be waiting for a restart.
+const MIN_LANE_COUNT: usize = 2;
+/// The kernel's load averages have this many fractional bits.
+const LOAD_SHIFT: u32 = 16;
 /// How many suspects a lane looks at for one whose session no other lane has.
 const MAX_SCAN_COUNT: usize = 1024;
 /// After this many failures in a row, a generation gets no further lane.
@@ -68,11 +72,15 @@ impl Partition {
             return;
         };
         if has_lanes {
-            self.suspects.lane_queue.borrow_mut().insert(sequence, (suspect, Instant::now()));
-            self.suspects.lane_signal.notify_one();
+            self.queue_lane_suspect(sequence, suspect);
         } else {
             self.queue_session_replay(suspect);
         }
+    }
+
+    fn queue_lane_suspect(&self, sequence: Sequence, suspect: Box<Suspect>) {
+        self.suspects.lane_queue.borrow_mut().insert(sequence, (suspect, Instant::now()));
+        self.suspects.lane_signal.notify_one();
     }
 
     fn queue_session_replay(&self, suspect: Box<Suspect>) {
@@ -89,7 +97,11 @@ impl Partition {
             (lane_count == 0 || queued_at.elapsed() >= MAX_QUEUE_TIME)
                 && !suspects.busy_sessions.borrow().contains(&suspect.screened.request.session)
         };
+        // On a saturated host, a further lane only slows the others.
+        let has_processor =
+            || rustix::system::sysinfo().loads[0] >> LOAD_SHIFT < processor_count as u64;
         if lane_count < self.context.run.spec.replay.max_lanes.min(processor_count)
+            && (lane_count < MIN_LANE_COUNT || has_processor())
             && suspects.starting_lane_count.get() == 0
             && queue.values().take(MAX_SCAN_COUNT).any(is_waiting)
         {
@@ -147,7 +159,7 @@ impl Partition {
     async fn execute_in_lane(
         &self,
         lane: &mut Option<Lane>,
-        suspect: Box<Suspect>,
+        mut suspect: Box<Suspect>,
         need: Need,
         on_started: &mut dyn FnMut(),
     ) -> Result<(), ReplayError> {
@@ -160,7 +172,7 @@ impl Partition {
         let mut result = None;
         if let Some((subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
             subject.next_wait.set(self.plan_first_wait(&suspect));
-            let patches = screened.session.patches.borrow().clone();
+            let patches = screened.session.get_patches();
             let execution = async {
                 // A lane cannot go back to an older generation, but its window may still reach that far.
                 lane.take_if(|lane| lane.generation.1 < generation.timestamp);
@@ -199,6 +211,11 @@ impl Partition {
                     tracing::warn!("a lane failed: {}", format_error_chain(&error));
                     *failure_counts.entry(generation.id).or_default() += 1;
                     *lane = None;
+                    if let Some(sequence) = screened.sequence.filter(|_| !suspect.has_failed_lane) {
+                        suspect.has_failed_lane = true;
+                        self.queue_lane_suspect(sequence, suspect);
+                        return Ok(());
+                    }
                 }
                 Err(error) => return Err(error),
             }

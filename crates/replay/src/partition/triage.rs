@@ -28,6 +28,8 @@ pub(super) struct Suspect {
     awaited_lateness: Cell<Duration>,
     /// Its execution in a lane, if that leaves the verdict open.
     pub lane_result: Option<Reexecution>,
+    /// Whether a lane has failed while it executed the request.
+    pub has_failed_lane: bool,
 }
 
 /// Why a request is executed again.
@@ -40,7 +42,13 @@ pub(super) enum Need {
 
 impl Suspect {
     pub fn new(screened: ScreenedRequest) -> Self {
-        Self { screened, is_verified: false, awaited_lateness: Cell::default(), lane_result: None }
+        Self {
+            screened,
+            is_verified: false,
+            awaited_lateness: Cell::default(),
+            lane_result: None,
+            has_failed_lane: false,
+        }
     }
 }
 
@@ -99,9 +107,8 @@ impl Partition {
     ) -> bool {
         let run = &self.context.run;
         let divisor = if need == Need::Suspicion { 2 } else { 8 };
-        run.is_live
-            && self.get_lag(timestamp)
-                > run.spec.replay.call_window + run.spec.replay.max_lag / divisor
+        let max_lag = run.spec.replay.max_lag.min(self.context.host.retention_age / 2);
+        run.is_live && self.get_lag(timestamp) > run.spec.replay.call_window + max_lag / divisor
     }
 
     /// Counts an execution of `suspect`, and returns how long the first round waits for late effects.
@@ -312,7 +319,9 @@ impl Partition {
             }
             _ => {}
         }
-        let refusals = if refusals.is_empty() { screened.refusals } else { refusals };
+        // Each attempt is counted once, although both stages have seen it.
+        refusals.retain(|refusal| !screened.refusals.contains(refusal));
+        refusals.extend(screened.refusals);
         self.settle_request(
             screened.sequence,
             Settlement::Compared(Box::new(ComparedRequest { comparison, refusals })),

@@ -1,6 +1,6 @@
 //! The change stream reports exactly what a service commits.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shadowtee_capture::RowChange;
 use shadowtee_database::{ChangeStream, ConnectionCount, Programs};

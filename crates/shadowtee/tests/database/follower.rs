@@ -243,7 +243,7 @@ async fn never_becomes_a_synchronous_standby() {
     assert_contains(&error.to_string(), "synchronous_standby_names");
     // Without a configured method, the generation is copied.
     let snapshot = followed.generator.create_snapshot().await.unwrap();
-    assert!(!followed.fixture.open_image(&snapshot).await.has_change_log());
+    assert!(followed.fixture.open_image(&snapshot).await.change_log().is_none());
     assert_eq!(query_text(&followed.production, SLOTS_QUERY).await, "");
 }
 

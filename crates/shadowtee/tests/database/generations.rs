@@ -25,7 +25,7 @@ fn the_quota_cuts_a_generation_and_each_session_keeps_its_own_in_a_later_replay_
     fixture.post("old", &["/visit", "/total"]);
     fixture.post("new", &["/total"]);
     // Only generation 2 has the new price.
-    let expected = [["old match"; 4].as_slice(), &["old control_differs", "new match"]].concat();
+    let expected = [["old match"; 4].as_slice(), &["old state", "new match"]].concat();
     assert_eq!(fixture.wait_for_verdicts("1", 6), expected);
     fixture.replay_again("correct");
     assert_eq!(fixture.wait_for_verdicts("2", 6), expected);

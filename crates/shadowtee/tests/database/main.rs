@@ -2,7 +2,6 @@
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
 
-mod ambiguous_rows;
 mod change_log;
 mod changes;
 mod clock_and_idle;
@@ -19,6 +18,7 @@ mod overlays;
 mod policy;
 mod poolers;
 mod production;
+mod reexecution;
 mod replicas;
 mod row_writer;
 mod run_fixture;

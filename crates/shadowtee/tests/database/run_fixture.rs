@@ -23,8 +23,6 @@ const SCHEMA: &str = "SET ROLE app;
     CREATE TABLE blobs (id int PRIMARY KEY, content text);
     ALTER TABLE blobs ALTER content SET STORAGE EXTERNAL;
     INSERT INTO items (price) VALUES (100)";
-const CREATE_TRIGGER: &str = "CREATE TRIGGER skip BEFORE UPDATE ON items \
-    FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()";
 const POLICY: &str = "shared.keep = ['header.x-label', 'path.action', 'body.total']
     table.'*'.keep = ['id', 'price', 'label', 'content']
     [inbound.'POST /{action}']";
@@ -33,6 +31,7 @@ pub struct RunFixture {
     pub cluster: Cluster,
     pub production: Production,
     pub runtime: Runtime,
+    pub worker_id: u32,
 }
 
 impl RunFixture {
@@ -73,19 +72,14 @@ impl RunFixture {
         for (name, variables, migration) in [
             ("correct", &[("VARIANT", "correct")][..], ""),
             ("faulty", &[("VARIANT", "faulty")], ""),
-            ("slow", &[("HOLD_SECONDS", "1.5")], ""),
             ("slow_faulty", &[("VARIANT", "faulty"), ("HOLD_SECONDS", "1.5")], ""),
             ("lagging", &[("HOLD_SECONDS", "0.4")], ""),
             ("delayed", &[("HOLD_SECONDS", "0.6")], ""),
-            ("early_refresh", &[("CACHE_USE_COUNT", "1")], ""),
-            ("late_refresh", &[("CACHE_USE_COUNT", "3")], ""),
-            ("locking", &[("VARIANT", "locking")], ""),
             (
                 "constrained",
                 &[("VARIANT", "correct")],
                 "ALTER TABLE items ADD CHECK (price < 1000)",
             ),
-            ("triggered", &[("VARIANT", "correct")], CREATE_TRIGGER),
         ] {
             let database = [("DATABASE_URL", url.as_str()), ("PSQL", psql.to_str().unwrap())];
             settings +=
@@ -100,10 +94,10 @@ impl RunFixture {
         let config = std::fs::read_to_string(&path).unwrap();
         std::fs::write(path, format!("cluster.data_directory = 'worker-data'\n{config}")).unwrap();
 
-        let mut fixture = Self { cluster, production, runtime };
+        let mut fixture = Self { cluster, production, runtime, worker_id: 0 };
         fixture.start_snapshot_node();
         fixture.wait_for_generation(1);
-        fixture.cluster.start_worker("first");
+        fixture.worker_id = fixture.cluster.start_worker("first");
         fixture.cluster.read_output(&["run", "start"]);
         fixture
     }

@@ -1,7 +1,6 @@
 """A service whose state is in PostgreSQL, for the tests of whole runs.
 
-Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, HOLD_SECONDS, CACHE_USE_COUNT, and VARIANT
-(correct, faulty or locking).
+Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, HOLD_SECONDS, and VARIANT (correct or faulty).
 """
 
 import functools
@@ -12,15 +11,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 SURCHARGE = 1 if os.environ.get("VARIANT") == "faulty" else 0
 AUDIT_ID = 48213977
-# How many requests a cached total answers. Unlike an expiry time, it does not depend on the load.
-CACHE_USE_COUNT = int(os.environ.get("CACHE_USE_COUNT", "2"))
 PSQL_COMMAND = [os.environ["PSQL"], "-XqAt", os.environ["DATABASE_URL"]]
 QUERIES = {
     "/total": f"SELECT sum(price) + {SURCHARGE} FROM items",
     # Returns how often the session has called it.
     "/visit": """INSERT INTO visits (label) VALUES (:'label');
                  SELECT count(*) FROM visits WHERE label = :'label'""",
-    "/stock": "INSERT INTO items (price) VALUES (0); SELECT count(*) FROM items",
     # The rows name no request. The faulty variant adds a second row for the session `twice`.
     "/like": rf"""SELECT FROM pg_sleep(:delay) \gset
                   INSERT INTO visits (label) VALUES (NULL);
@@ -31,6 +27,8 @@ QUERIES = {
     # Runs after the response.
     "/audit": rf"""SELECT FROM pg_sleep(:delay) \gset
                   INSERT INTO blobs SELECT {AUDIT_ID}, sum(price) FROM items""",
+    # Returns how many offers have not expired.
+    "/offers": "SELECT count(*) FROM blobs WHERE content::timestamptz > now()",
     "/audits": "SELECT count(*) FROM blobs",
     # Runs after the response. No key of the row is in the request.
     "/note": r"""SELECT FROM pg_sleep(:delay) \gset
@@ -50,34 +48,6 @@ QUERIES = {
                  SELECT FROM pg_sleep(:delay) \gset
                  SELECT sum(price) - :before FROM items""",
 }
-cached_totals = []
-lock_holders = []
-
-
-def get_cached_total():
-    if not cached_totals:
-        total = subprocess.check_output(PSQL_COMMAND, input=QUERIES["/total"], text=True)
-        cached_totals.extend([total] * CACHE_USE_COUNT)
-    return cached_totals.pop()
-
-
-def lock_items():
-    if os.environ.get("VARIANT") == "locking":
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        holder = subprocess.Popen(PSQL_COMMAND, bufsize=0, **pipes)
-        holder.stdin.write(b"BEGIN; LOCK items IN SHARE MODE; SELECT 0;\n")
-        holder.stdout.readline()
-        lock_holders.append(holder)
-    return 0
-
-
-def unlock_items():
-    while lock_holders:
-        lock_holders.pop().communicate(b"COMMIT;")
-    return 0
-
-
-ACTIONS = {"/cached": get_cached_total, "/lock": lock_items, "/unlock": unlock_items}
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -87,7 +57,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         variables = [f"--set=label={self.headers['x-label']}"]
         variables.append(f"--set=delay={os.environ.get('HOLD_SECONDS', 0)}")
-        run_query = ACTIONS.get(self.path) or functools.partial(
+        run_query = functools.partial(
             subprocess.check_output, PSQL_COMMAND + variables, input=QUERIES[self.path], text=True
         )
         is_late = self.path in ("/audit", "/note")

@@ -62,9 +62,8 @@ fn a_repeated_and_an_omitted_call_without_context_affect_only_their_own_requests
 }
 
 #[test]
-fn a_call_without_context_that_one_request_lacks_and_another_has_is_blamed_on_neither() {
+fn a_call_without_context_that_one_request_lacks_and_another_has_is_a_mismatch_of_both() {
     let (mut fixture, _) = start_faulty_run(&[]);
-    // After the first omission, the session does not wait for the end of the call window.
     for (label, path, phone) in [
         ("first", "/notify", "+15550001111"),
         ("lacking", "/notify", "+15550002222"),
@@ -75,14 +74,20 @@ fn a_call_without_context_that_one_request_lacks_and_another_has_is_blamed_on_ne
         // Production sends the message meanwhile.
         std::thread::sleep(std::time::Duration::from_millis(500));
     }
-    assert_eq!(fixture.list_non_matches()[1..], ["lacking inconclusive", "surplus inconclusive"]);
+    assert_eq!(
+        fixture.list_non_matches(),
+        ["first mismatch", "lacking mismatch", "surplus mismatch"]
+    );
 }
 
 #[test]
 fn an_omitted_call_without_context_is_no_match_in_a_run_without_a_control() {
     let (mut fixture, _) = start_faulty_run(&["--no-control"]);
     send_traffic_without_context(&mut fixture);
-    assert_eq!(fixture.list_non_matches(), ["omit inconclusive", "repeat mismatch"]);
+    let mut verdicts = fixture.list_non_matches();
+    // The omitted message names the account, so it may be any of the customer's requests that lacks it.
+    verdicts.retain(|verdict| !["none inconclusive", "retry inconclusive"].contains(&&**verdict));
+    assert_eq!(verdicts, ["omit inconclusive", "repeat mismatch"]);
 }
 
 #[test]
@@ -91,15 +96,14 @@ fn a_request_that_overtakes_a_slow_late_call_is_no_mismatch() {
     fixture.post("slow", "/notify", json!({ "fault": "slow" }));
     fixture.wait_for_production("slow", "/delivery", "true");
     fixture.post("slow", "/delivery", json!({}));
-    // It is a match if production's own interval was long enough.
-    assert!(!fixture.list_non_matches().contains(&"slow mismatch".into()));
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
 }
 
 #[test]
 fn a_packet_that_the_kernel_refuses_is_reported_once_with_its_request() {
     let (mut fixture, _) = start_faulty_run(&[]);
     fixture.post("leak", "/leak", json!({}));
-    assert_eq!(fixture.list_non_matches(), ["leak inconclusive"]);
+    assert_eq!(fixture.list_non_matches(), ["leak mismatch"]);
     fixture.cluster.read_output(&["run", "stop", "--wait"]);
     let build_refusal = |destination| {
         json!({
@@ -134,11 +138,16 @@ fn a_call_that_times_out_while_the_interceptor_or_the_worker_is_paused_is_no_mis
         service.send_signal(Signal::USR1);
         wait_until(|| check_process_name(&service, "timed-out"));
         paused_process.send_signal(Signal::CONT);
-        fixture.wait_for_report();
+        // The request is executed again, and then nothing is paused.
+        wait_until(|| {
+            find_waiting_service(worker_id)
+                .iter()
+                .for_each(|found| found.send_signal(Signal::USR2));
+            let ledger = fixture.cluster.read_json(&["report"])["ledger"].take();
+            if ledger["compared"] == ledger["saved"] { Ok(()) } else { Err(ledger.to_string()) }
+        });
     }
-    let expected = ["interceptor", "interceptor", "worker", "worker"]
-        .map(|name| format!("{name} inconclusive"));
-    assert_eq!(fixture.list_non_matches(), expected);
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
 }
 
 #[test]

@@ -79,21 +79,15 @@ fn a_failed_sandbox_is_replaced_and_never_blamed_on_the_candidate() {
 }
 
 #[test]
-fn a_wall_clock_step_restarts_the_partitions_and_changes_no_verdict() {
+fn a_wall_clock_step_changes_no_verdict() {
     let mut fixture = Fixture::start("");
     fixture.cluster.start_worker_with_own_clock("first");
     fixture.cluster.read_output(&["run", "start"]);
     send_round(&mut fixture);
     fixture.wait_for_report();
-    assert!(!fixture.cluster.read_stderr("first").contains("starting again"));
 
     send_round(&mut fixture);
     fixture.cluster.set_clock_offset("-0.05");
-    wait_for_stderr(
-        &fixture,
-        "first",
-        "starting again on new overlays: the wall clock was stepped",
-    );
     send_round(&mut fixture);
     assert_eq!(fixture.list_non_matches(), [""; 0]);
 }

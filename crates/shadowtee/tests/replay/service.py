@@ -11,6 +11,7 @@ import hmac
 import json
 import os
 import pathlib
+import queue
 import signal
 import socket
 import sys
@@ -27,7 +28,7 @@ notes = {}
 request_times = {}
 notified_sessions = set()
 spare_connections = []
-resume_event = threading.Event()
+call_timeouts = queue.SimpleQueue()
 
 
 def open_call(path, body, baggage, idempotency_key=None, timeout=None):
@@ -175,13 +176,15 @@ class Handler(BaseHTTPRequestHandler):
         return {}
 
     def handle_reserve(self):
-        """Counts the reservations. The faulty variant calls after SIGUSR1, with a short timeout."""
+        """Counts the reservations.
+
+        The faulty variant calls after SIGUSR1 with a short timeout, or after SIGUSR2 without one.
+        """
         timeout = None
         if VARIANT == "faulty":
             set_process_name("waiting")
-            resume_event.wait()
-            resume_event.clear()
-            timeout = 0.1
+            timeout = call_timeouts.get()
+            set_process_name("resumed")
         try:
             call_provider("/provider/charge", self.body, self.baggage, timeout=timeout)
         except OSError:
@@ -221,10 +224,12 @@ class Handler(BaseHTTPRequestHandler):
         return {}
 
     def handle_interval(self):
+        """The slow variant takes a tenth of the time since the session's previous request."""
         now = time.monotonic()
         seconds = now - request_times.get(self.session, now)
         request_times[self.session] = now
-        return {"seconds": seconds}
+        time.sleep(seconds / 10 if VARIANT == "slow" else 0)
+        return {}
 
     def handle_quote(self):
         return {"count": 2 if self.body["delivery_mode"] == "express" else 1}
@@ -248,7 +253,8 @@ class Handler(BaseHTTPRequestHandler):
         return {}
 
 
-signal.signal(signal.SIGUSR1, lambda *_: resume_event.set())
+signal.signal(signal.SIGUSR1, lambda *_: call_timeouts.put(0.1))
+signal.signal(signal.SIGUSR2, lambda *_: call_timeouts.put(None))
 host, port = os.environ["LISTEN_ADDRESS"].split(":")
 ThreadingHTTPServer.request_queue_size = 128
 ThreadingHTTPServer((host, int(port)), Handler).serve_forever()

@@ -252,8 +252,6 @@ impl Session {
             return self.comparator.conclude_screening(screening, None);
         }
         let reexecution = self.repeat_rounds(&production, service, &identifiers);
-        // A failing test prints this.
-        eprintln!("{reexecution}");
         reexecution.finish(&self.comparator, &mut self.state)
     }
 

@@ -1,11 +1,14 @@
-//! Rows that no value ties to one of several concurrent requests, and rows that race with one.
+//! Requests that the concurrent replay cannot decide: their rows race, or others have changed them.
 
 use std::time::Duration;
 
-use crate::run_fixture::RunFixture;
+use rustix::process::Signal;
+
+use crate::cluster::find_processes;
+use crate::run_fixture::{FOLLOW, RunFixture};
 
 #[test]
-fn a_serial_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row() {
+fn a_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row() {
     let fixture = RunFixture::start("replay.reorder_window = '1m'");
     for path in ["/visit", "/like", "/visit"] {
         ["once", "twice", "again"].iter().for_each(|session| fixture.post(session, &[path]));
@@ -15,7 +18,6 @@ fn a_serial_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row()
     let mut verdicts = fixture.wait_for_verdicts("2", 9);
     verdicts.retain(|verdict| !verdict.ends_with(" match"));
     assert_eq!(verdicts, ["twice mismatch"]);
-    fixture.wait_for_stderr("first", "ambiguous verdicts were settled by a serial replay");
 }
 
 #[test]
@@ -31,9 +33,9 @@ fn a_request_that_overtakes_a_late_write_is_replayed_with_its_think_time() {
     // Both sides are read before their writes, so they agree with each other and not with production.
     let command = "run start --range-of 1 --candidate delayed --control delayed --wait";
     fixture.cluster.read_output(&Vec::from_iter(command.split(' ')));
-    // On a slow machine, the write can outlast the serial replay's think time too.
+    // On a slow machine, the write can outlast production's think time too.
     let mut verdicts = fixture.wait_for_verdicts("3", 4);
-    verdicts.retain(|verdict| verdict != "reader match" && verdict != "reader replay_race");
+    verdicts.retain(|verdict| verdict != "reader match" && verdict != "reader state");
     assert_eq!(verdicts, [""; 0]);
 }
 
@@ -64,4 +66,60 @@ fn a_counter_that_sessions_change_in_another_order_is_no_mismatch_and_a_wrong_on
     let mut verdicts = fixture.wait_for_verdicts("2", 3);
     verdicts.retain(|verdict| verdict.ends_with(" mismatch"));
     assert_eq!(verdicts, ["alone mismatch"]);
+}
+
+/// Sends `/total` in a new session after each of four price changes that no request makes.
+fn read_changing_prices(fixture: &RunFixture) {
+    for index in 0..4 {
+        fixture.execute("UPDATE items SET price = price * 2");
+        fixture.post(&format!("reader{index}"), &["/total"]);
+    }
+}
+
+fn list_kinds(verdicts: Vec<String>) -> Vec<String> {
+    verdicts.iter().map(|verdict| verdict.split_once(' ').unwrap().1.into()).collect()
+}
+
+#[test]
+fn a_lane_has_the_rows_of_another_writer_in_a_live_run_and_in_a_later_replay() {
+    let fixture = RunFixture::start(FOLLOW);
+    read_changing_prices(&fixture);
+    assert_eq!(list_kinds(fixture.wait_for_verdicts("1", 4)), ["match"; 4]);
+    fixture.execute("UPDATE items SET price = 1");
+    fixture.replay_again("correct");
+    assert_eq!(list_kinds(fixture.wait_for_verdicts("2", 4)), ["match"; 4]);
+    fixture.replay_again("faulty");
+    assert_eq!(list_kinds(fixture.wait_for_verdicts("3", 4)), ["mismatch"; 4]);
+}
+
+#[test]
+fn without_a_change_log_the_rows_of_another_writer_are_inconclusive() {
+    let fixture = RunFixture::start("");
+    read_changing_prices(&fixture);
+    assert_eq!(list_kinds(fixture.wait_for_verdicts("1", 4)), ["state"; 4]);
+}
+
+#[test]
+fn a_lane_shows_a_request_the_time_at_which_production_got_it() {
+    let fixture = RunFixture::start(FOLLOW);
+    fixture.execute("INSERT INTO blobs VALUES (2, (now() + interval '3 s')::text)");
+    fixture.post("customer", &["/offers"]);
+    std::thread::sleep(Duration::from_secs(4));
+    fixture.post("customer", &["/offers"]);
+    fixture.wait_for_verdicts("1", 2);
+    fixture.replay_again("correct");
+    assert_eq!(fixture.wait_for_verdicts("2", 2), ["customer match"; 2]);
+}
+
+#[test]
+fn a_killed_lane_is_replaced_and_causes_no_mismatch() {
+    let fixture = RunFixture::start(FOLLOW);
+    read_changing_prices(&fixture);
+    fixture.wait_for_verdicts("1", 4);
+    // The lane's sandboxes are the last that the worker started.
+    let interceptors = find_processes(fixture.worker_id, "sandbox helper interceptor");
+    interceptors.iter().max_by_key(|process| process.pid).unwrap().send_signal(Signal::KILL);
+    read_changing_prices(&fixture);
+    let kinds = list_kinds(fixture.wait_for_verdicts("1", 8));
+    assert_eq!(kinds, ["match"; 8]);
 }
