@@ -3,7 +3,7 @@
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use crate::deviation::Deviation;
-use crate::profile::Profile;
+use crate::profile::{Profile, Variation};
 use crate::round::RoundResult;
 
 /// A mismatch is shown in at least this many rounds.
@@ -11,6 +11,8 @@ const MIN_MISMATCH_ROUND_COUNT: usize = 2;
 /// The first mismatch in a field is shown by this many new processes of each side. A choice between
 /// two values that each process makes once passes that by chance once in 4,096 times.
 const FIRST_MISMATCH_PROCESS_COUNT: usize = 5;
+/// The same where the control varies, so that its values are sampled well enough to exclude one.
+const NOISY_MISMATCH_PROCESS_COUNT: usize = 12;
 /// Where the control's own path varies, it must reproduce production this often while the candidate
 /// never does. That happens by chance once in a million times.
 const UNSTABLE_MISMATCH_ROUND_COUNT: usize = 20;
@@ -109,11 +111,18 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             false if is_reused && !is_known => REUSE_ROUND_COUNT,
             false => MIN_MISMATCH_ROUND_COUNT,
         };
+        let is_sampled = |found: &&Deviation| {
+            !found.terms.is_empty()
+                && profile.get_variation(route, &found.field) > Some(Variation::Digest)
+        };
+        let min_process_count = match regressions.iter().any(is_sampled) {
+            true => NOISY_MISMATCH_PROCESS_COUNT,
+            false => FIRST_MISMATCH_PROCESS_COUNT,
+        };
         let needs_new_processes = !is_known
             && !is_timeout
             && !is_reused
-            && rounds().filter(|round| round.has_new_processes).count()
-                < FIRST_MISMATCH_PROCESS_COUNT;
+            && rounds().filter(|round| round.has_new_processes).count() < min_process_count;
         let needs_full_wait = !is_known
             && regressions.iter().any(|found| may_be_late(found))
             && !rounds().any(|round| round.has_full_wait);
