@@ -80,6 +80,27 @@ fn a_call_that_was_not_recorded_is_not_blamed_on_the_candidate() {
 }
 
 #[test]
+fn a_dropped_recording_is_never_a_mismatch_without_a_control() {
+    let known_drop = Caveat::Shared(InconclusiveReason::IncompleteRecording);
+    for caveats in [Vec::new(), vec![known_drop]] {
+        // The candidate gets an error for the call, which it may ignore, retry or pass on.
+        for (status, attempt_count) in [(200, 1), (200, 3), (502, 1)] {
+            let candidate = (0..attempt_count)
+                .fold(respond(status, "{}"), |side, _| side.with_call(CHARGE, "amount=5"));
+            let mut session =
+                Session { caveats: caveats.clone(), ..Session::new().without_control() };
+            let description = session.describe("POST /a", [charge(&[]), charge(&[]), candidate]);
+            assert!(description.starts_with("incomplete_recording"), "{description}");
+        }
+    }
+    let sides = [&[("", 200)][..], &[], &[("", 0), ("", 0)]].map(charge);
+    assert_eq!(
+        Session::new().without_control().describe("POST /a", sides),
+        "mismatch; POST pay.test/charges repeated"
+    );
+}
+
+#[test]
 fn a_refusal_is_a_mismatch_unless_the_control_is_refused_too() {
     let (quiet, refused) = (|| respond_ok("{}"), || respond_ok("{}").with_refusal("a.test:443"));
     let describe = |sides| Session::new().describe("POST /a", sides);

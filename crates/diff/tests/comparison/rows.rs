@@ -5,15 +5,6 @@ use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use crate::support::*;
 
-/// `(table, old row, new row)`
-type Change<'a> = (&'a str, &'a str, &'a str);
-
-fn write(changes: &[Change]) -> Behavior {
-    changes.iter().fold(respond_ok("{}"), |side, (table, old_row, new_row)| {
-        side.with_row(table, old_row, new_row)
-    })
-}
-
 fn describe(control: &[Change], candidate: &[Change]) -> String {
     Session::new().describe("POST /a", [&[], control, candidate].map(write))
 }
@@ -61,6 +52,20 @@ fn wrong_missing_and_extra_rows_are_mismatches() {
     assert_eq!(
         describe(&[("orders", "id=1,n=0", "id=1,n=1")], &[("orders", "id=2,n=0", "id=2,n=1")]),
         "mismatch; orders.id changed"
+    );
+}
+
+#[test]
+fn a_delete_and_an_insert_of_one_key_are_an_update() {
+    let update = [("items", "id=1,n=0", "id=1,n=1")];
+    let replace = |new_row| [("items", "id=1,n=0", ""), ("items", "", new_row)];
+    assert_eq!(describe(&update, &replace("id=1,n=1")), "match");
+    assert_eq!(describe(&replace("id=1,n=1"), &update), "match");
+    assert_eq!(describe(&[], &replace("id=1,n=0")), "match");
+    assert_eq!(describe(&update, &replace("id=1,n=2")), "mismatch; items.n changed");
+    assert_eq!(
+        describe(&update, &replace("id=2,n=1")),
+        "mismatch; items insert extra; items delete extra; items update missing"
     );
 }
 

@@ -49,6 +49,15 @@ pub fn respond_with_text(name: &str, text: &str) -> Behavior {
     respond_with_field(name, format_args!("\"{text}\""))
 }
 
+/// `(table, old row, new row)`, as in [`Behavior::with_row`].
+pub type Change<'a> = (&'a str, &'a str, &'a str);
+
+pub fn write(changes: &[Change]) -> Behavior {
+    changes.iter().fold(respond_ok("{}"), |side, (table, old_row, new_row)| {
+        side.with_row(table, old_row, new_row)
+    })
+}
+
 pub fn fail(failure: Failure) -> Behavior {
     Behavior { outcome: Outcome::Failure(failure), ..respond_ok("") }
 }

@@ -39,6 +39,8 @@ pub struct Session {
     pub screening_byte_count: usize,
     /// Whether the screening of the last request showed a match.
     pub is_screened_match: bool,
+    /// Whether that match relied on a value that only rounds can check.
+    pub needs_verification: bool,
     pub counters: Counters,
 }
 
@@ -69,6 +71,7 @@ impl Session {
             seed: 0,
             screening_byte_count: 0,
             is_screened_match: false,
+            needs_verification: false,
             counters: Counters::default(),
         }
     }
@@ -248,11 +251,12 @@ impl Session {
         }
         self.is_screened_match = self.comparator.is_screened_match(&mut screening)
             && control.is_none_or(|control| self.are_transactions_paired(&candidate, &control));
+        self.needs_verification = screening.has_derived_value();
         if self.is_screened_match && !self.is_verified {
             return self.comparator.conclude_screening(screening, None);
         }
-        let reexecution = self.repeat_rounds(&production, service, &identifiers);
-        reexecution.finish(&self.comparator, &mut self.state)
+        self.repeat_rounds(&production, service, &identifiers)
+            .finish(&self.comparator, &mut self.state)
     }
 
     /// Compares the request `METHOD target`.

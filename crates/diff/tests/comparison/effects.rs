@@ -1,0 +1,122 @@
+//! Effects whose request is unknown, production's logged rows, and the patches of a session.
+
+use shadowtee_diff::{Effect, KeyMap, Repetition, Round, RowPatch};
+
+use crate::support::*;
+
+fn execute_round(session: &mut Session, control: &[Change], candidate: &[Change]) -> Round {
+    let production = session.build_production(build_request("POST /a", ""), write(&[]));
+    let service = |execution: Execution| write(execution.select(control, candidate));
+    session.execute_round(&production, &service, Repetition::default())
+}
+
+fn to_keys(keys: &[(&str, &str)]) -> Vec<(String, String)> {
+    keys.iter().map(|&(production, control)| (production.into(), control.into())).collect()
+}
+
+/// Returns each patch as `table[key].column: control -> candidate`.
+fn list_patches(control: &[Change], candidate: &[Change]) -> Option<Vec<String>> {
+    let mut session = Session::new();
+    let round = execute_round(&mut session, control, candidate);
+    let format_patch = |RowPatch { table, key, control, candidate }| {
+        let key: Vec<String> = key.into_iter().flatten().collect();
+        let (column, control) = (&table.columns.last().unwrap().name, control.flatten());
+        let [control, candidate] = [control, candidate].map(|value| value.unwrap_or("-".into()));
+        format!("{}[{}].{column}: {control} -> {candidate}", table.name, key.join(","))
+    };
+    let patches = session.comparator.list_row_patches(&round, &to_keys(&[("7", "1000000001")]))?;
+    Some(patches.into_iter().map(format_patch).collect())
+}
+
+#[test]
+fn a_patch_has_only_the_differing_column_under_productions_key() {
+    let order = ("orders", "", "id=1000000001,status=new,total=5");
+    assert_eq!(list_patches(&[order], &[order]), Some(Vec::new()));
+    for (candidate, expected) in [
+        ("id=1000000001,status=new,total=6", "orders[7].total: 5 -> 6"),
+        ("id=1000000004,status=new,total=6", "orders[7].total: 5 -> 6"),
+        ("id=1000000001,status=new,total=5,tier=gold", "orders[7].tier: - -> gold"),
+        ("id=1000000004,status=new,total=5,root_id=1000000004", "orders[7].root_id: - -> 7"),
+    ] {
+        assert_eq!(list_patches(&[order], &[("orders", "", candidate)]).unwrap(), [expected]);
+    }
+    let [control, candidate] =
+        ["id=3,n=1,m=0", "id=3,n=0,m=1"].map(|row| ("items", "id=3,n=0,m=0", row));
+    assert_eq!(
+        list_patches(&[control], &[candidate]).unwrap(),
+        ["items[3].n: 1 -> 0", "items[3].m: 0 -> 1"]
+    );
+}
+
+#[test]
+fn no_patch_expresses_another_set_of_rows() {
+    let order = ("orders", "", "id=1,total=5");
+    assert_eq!(list_patches(&[order], &[]), None);
+    assert_eq!(list_patches(&[], &[order]), None);
+    assert_eq!(list_patches(&[("items", "id=1", "")], &[("items", "id=2", "")]), None);
+    // No update can address a row without a key.
+    assert_eq!(list_patches(&[("log", "", "n=1")], &[("log", "", "n=2")]), None);
+}
+
+#[test]
+fn a_logged_transaction_is_compared_modulo_generated_keys() {
+    let compare = |logged: &[Change], control: &[Change], known_keys: &[(&str, &str)]| {
+        let mut session = Session::new();
+        let (round, logged) = (execute_round(&mut session, control, control), write(logged).rows);
+        let (rows, keys) = (round.get_reference().1.list_rows(), to_keys(known_keys));
+        let agreement =
+            session.comparator.compare_with_logged_rows(&round, logged.iter(), rows, &keys)?;
+        Some((agreement.difference_count, agreement.keys))
+    };
+    let order_keys = [("7", "1000000001")];
+    let (order, line) = (("orders", "", "id=7,total=5"), ("lines", "", "order_id=7,sku=a"));
+    let control_line = ("lines", "", "order_id=1000000001,sku=a");
+    let control = [("orders", "", "id=1000000001,total=5"), control_line];
+    assert_eq!(compare(&[order, line], &control, &[]), Some((0, to_keys(&order_keys))));
+    assert_eq!(compare(&[("orders", "", "id=7,total=6"), line], &control, &[]).unwrap().0, 1);
+    assert_eq!(compare(&[order], &control, &[]), None);
+    assert_eq!(compare(&[line], &[control_line], &order_keys), Some((0, Vec::new())));
+    assert_eq!(compare(&[line], &[control_line], &[]).unwrap().0, 1);
+    // An equal increment from another value shows another state.
+    let [logged, control] = [("id=1,n=3", "id=1,n=4"), ("id=1,n=5", "id=1,n=6")]
+        .map(|(old_row, new_row)| [("shops", old_row, new_row)]);
+    assert_eq!(compare(&logged, &control, &[]).unwrap().0, 1);
+}
+
+#[test]
+fn paired_transactions_map_their_keys_for_later_ones() {
+    let (session, mut keys) = (Session::new(), KeyMap::default());
+    let mut pair = |table, control, candidate| {
+        let [control, candidate] =
+            [control, candidate].map(|row| Effect::Transaction(write(&[(table, "", row)]).rows));
+        let timestamp = CAPTURE_TIME.parse().unwrap();
+        let pairing =
+            session.comparator.pair_effects(&mut keys, [&candidate, &control], None, timestamp);
+        pairing.map(|pairing| pairing.schema_changes)
+    };
+    let lines = ["order_id=1000000001", "order_id=1000000002"];
+    assert_eq!(pair("orders", "id=1000000001,total=5", "id=1000000002,total=6"), None);
+    assert_eq!(pair("lines", lines[0], lines[1]), None);
+    assert_eq!(pair("orders", "id=1000000001,total=5", "id=1000000002,total=5"), Some(Vec::new()));
+    // Another table's sequence yields the same value.
+    assert_eq!(pair("users", "id=1000000001", "id=1000000009"), Some(Vec::new()));
+    assert_eq!(pair("lines", lines[0], lines[1]), Some(Vec::new()));
+    assert_eq!(pair("lines", lines[0], "order_id=1000000003"), None);
+    assert_eq!(pair("users", "id=5", "id=5,tier=gold").unwrap(), ["added column users.tier"]);
+}
+
+#[test]
+fn calls_without_context_are_paired_only_if_they_are_equal() {
+    let mut session = Session::new();
+    let send = |body| respond_ok("{}").with_call("POST /sms", body);
+    let calls = session.build_production(build_request("POST /a", ""), send("to=1&n=5")).calls;
+    let [control, reordered, wrong] = ["to=1&n=5", "n=5&to=1", "to=1&n=6"]
+        .map(|body| send(body).observe(&calls).effects.remove(0));
+    let is_paired = |candidate| {
+        let (keys, timestamp) = (&mut KeyMap::default(), CAPTURE_TIME.parse().unwrap());
+        (session.comparator.pair_effects(keys, [candidate, &control], calls.first(), timestamp))
+            .is_some()
+    };
+    let transaction = Effect::Transaction(write(&[("orders", "", "id=1")]).rows);
+    assert_eq!([&reordered, &wrong, &transaction].map(is_paired), [true, false, false]);
+}

@@ -1,0 +1,344 @@
+//! Noise is measured: it needs no rule, and it hides no regression.
+
+use std::collections::BTreeMap;
+
+use crate::support::*;
+
+const STRATEGIES: [Strategy; 2] = [Strategy::Lane, Strategy::SessionReplay];
+const RUN_COUNT: u64 = 40;
+const REQUEST_COUNT: usize = 50;
+
+type Generator = fn(Execution) -> String;
+type BuildBehavior = fn(&str) -> Behavior;
+
+const RANDOM_IDS: [(&str, Generator); 14] = [
+    ("UUID", |execution| execution.random.draw_uuid()),
+    ("ULID", |execution| format!("01J9ZK3V7Q{}", execution.random.draw_text(CROCKFORD, 16))),
+    ("8 hex digits", |execution| execution.random.draw_text(HEX, 8)),
+    ("4 hex digits", |execution| execution.random.draw_text(HEX, 4)),
+    ("4 digits", |execution| execution.random.draw_text(DIGITS, 4)),
+    ("integer", |execution| execution.random.draw_below(1_000_000).to_string()),
+    ("fraction", |execution| (execution.random.draw_below(1 << 30) as f64 / 1e9).to_string()),
+    ("lower case", |execution| execution.random.draw_text(&ALPHANUMERIC[26..52], 10)),
+    ("booking code", |execution| execution.random.draw_text(CROCKFORD, 6)),
+    ("prefixed", |execution| format!("ord_{}", execution.random.draw_text(ALPHANUMERIC, 14))),
+    ("Nano ID", |execution| execution.random.draw_text(BASE64_URL, 21)),
+    ("short base64", |execution| execution.random.draw_text(BASE64_URL, 11)),
+    ("time and suffix", |execution| {
+        format!("{}-{}", execution.unix_ms, execution.random.draw_text(CROCKFORD, 5))
+    }),
+    ("words", |Execution { random, .. }| {
+        let words = ["red", "quiet", "brave", "otter", "maple", "harbour", "owl", "lantern"];
+        [0, 1, 2].map(|index| words[random.fork(index).draw_below(words.len())]).join("-")
+    }),
+];
+
+/// Each puts a value in another channel or position.
+const POSITIONS: [(&str, BuildBehavior); 4] = [
+    ("body.reference", |value| respond_with_text("reference", value)),
+    ("body.text", |value| respond_with_text("text", &format!("Quote {value} at the desk"))),
+    ("POST pay.test/charges body.reference", |value| {
+        respond_ok("{}").with_call("POST /charges", &format!(r#"{{"reference":"{value}"}}"#))
+    }),
+    ("orders.reference", |value| {
+        respond_ok("{}").with_row("orders", "", &format!("id=1,reference={value}"))
+    }),
+];
+
+/// Compares the requests of several runs with each strategy, and counts each description.
+/// `service` also gets a seed that stands for the request's data.
+fn count_verdicts(service: impl Fn(Execution, Random) -> Behavior) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for seed in 0..RUN_COUNT {
+        let strategy = STRATEGIES[seed as usize % 2];
+        let mut session = Session { seed, strategy, ..Session::new() };
+        for index in 0..REQUEST_COUNT as u64 {
+            session.state = Default::default();
+            let data = Random(!seed).fork(index);
+            let description = session.describe_service("POST /a", |found| service(found, data));
+            *counts.entry(description).or_default() += 1;
+        }
+    }
+    counts
+}
+
+/// Collects the cases that fail, so that a test shows all of them.
+#[derive(Default)]
+struct Failures(Vec<String>);
+
+impl Failures {
+    /// Expects that at least `min_share` of the descriptions start with `expected`. Unless that is a
+    /// mismatch, none may be one.
+    fn check(
+        &mut self,
+        name: &str,
+        (expected, min_share): (&str, f64),
+        service: impl Fn(Execution, Random) -> Behavior,
+    ) {
+        let counts = count_verdicts(service);
+        let count = |prefix: &str| -> usize {
+            counts.iter().filter(|(found, _)| found.starts_with(prefix)).map(|found| found.1).sum()
+        };
+        if (count(expected) as f64) < min_share * count("") as f64
+            || (!expected.starts_with("mismatch") && count("mismatch") > 0)
+        {
+            self.0.push(format!("{name}: {counts:?}"));
+        }
+    }
+
+    fn check_match(&mut self, name: &str, service: impl Fn(Execution, Random) -> Behavior) {
+        self.check(name, ("match", 0.99), service);
+    }
+
+    fn check_mismatch(
+        &mut self,
+        name: &str,
+        field: &str,
+        service: impl Fn(Execution, Random) -> Behavior,
+    ) {
+        self.check(name, (&format!("mismatch; {field} "), 0.99), service);
+    }
+
+    #[track_caller]
+    fn assert_empty(self) {
+        assert!(self.0.is_empty(), "\n{}", self.0.join("\n"));
+    }
+}
+
+fn choose<const N: usize>(random: Random, values: [&str; N]) -> &str {
+    values[random.draw_below(N)]
+}
+
+#[test]
+fn random_identifiers_of_any_form_match() {
+    let mut failures = Failures::default();
+    for (name, generate) in RANDOM_IDS {
+        for (field, build_behavior) in POSITIONS {
+            failures.check_match(&format!("{name} in {field}"), |execution, _| {
+                build_behavior(&generate(execution))
+            });
+        }
+    }
+    failures.assert_empty();
+}
+
+#[test]
+fn a_placeholder_for_a_random_identifier_is_a_mismatch() {
+    let mut failures = Failures::default();
+    for (name, generate) in RANDOM_IDS {
+        for (field, build_behavior) in POSITIONS {
+            failures.check_mismatch(&format!("{name} in {field}"), field, |execution, _| {
+                build_behavior(execution.select(&generate(execution), "undefined-undefined"))
+            });
+        }
+    }
+    failures.assert_empty();
+}
+
+#[test]
+fn a_random_choice_of_a_value_matches() {
+    let mut failures = Failures::default();
+    let generators: [(&str, Generator); 4] = [
+        ("two words", |execution| choose(execution.random, ["spring", "autumn"]).into()),
+        ("five words", |execution| {
+            choose(execution.random, ["a", "free_delivery", "Half price", "x2", "none"]).into()
+        }),
+        ("rare word", |execution| {
+            if execution.random.draw_below(10) == 0 { "trial" } else { "standard" }.into()
+        }),
+        ("small number", |execution| execution.random.draw_below(20).to_string()),
+    ];
+    for (name, generate) in generators {
+        for (field, build_behavior) in POSITIONS {
+            failures.check_match(&format!("{name} in {field}"), |execution, _| {
+                build_behavior(&generate(execution))
+            });
+        }
+    }
+    failures.check_match("boolean", |execution, _| {
+        respond_with_field("is_sampled", choose(execution.random, ["true", "false"]))
+    });
+    failures.assert_empty();
+}
+
+#[test]
+fn a_random_choice_of_a_path_matches() {
+    let mut failures = Failures::default();
+    failures.check("provider", ("match", 0.9), |execution, _| {
+        let line = choose(execution.random, ["POST /first", "POST /second"]);
+        respond_ok("{}").with_call(line, "amount=5")
+    });
+    failures.check("optional member", ("match", 0.9), |execution, _| {
+        respond_ok(choose(execution.random, [r#"{"n":1}"#, r#"{"n":1,"banner":"sale"}"#]))
+    });
+    failures.check("sampled row", ("match", 0.9), |execution, _| {
+        match execution.random.draw_below(4) {
+            0 => respond_ok("{}").with_row("samples", "", "id=1"),
+            _ => respond_ok("{}"),
+        }
+    });
+    failures.assert_empty();
+}
+
+fn shuffle<T: Copy>(random: Random, values: &[T]) -> Vec<T> {
+    let mut indexes = Vec::from_iter(0..values.len());
+    indexes.sort_by_key(|&index| random.fork(index as u64).0);
+    indexes.into_iter().map(|index| values[index]).collect()
+}
+
+const TAGS: [&str; 5] = ["vegan", "halal", "spicy", "new", "local"];
+
+#[test]
+fn the_order_of_a_set_matches_but_its_elements_are_compared() {
+    let mut failures = Failures::default();
+    let respond_with_tags =
+        |random, tags: &[&str]| respond_with_field("tags", format!("{:?}", shuffle(random, tags)));
+    for length in [2, 5] {
+        failures.check_match(&format!("{length} elements"), |execution, _| {
+            respond_with_tags(execution.process, &TAGS[..length])
+        });
+    }
+    failures.check("another element", ("mismatch", 0.99), |execution, _| {
+        respond_with_tags(execution.process, execution.select(&TAGS[..4], &TAGS[1..]))
+    });
+    failures.check_mismatch("another deterministic order", "body.tags[]", |execution, data| {
+        let mut tags = shuffle(data, &TAGS);
+        tags.rotate_left(execution.select(0, 1));
+        respond_with_field("tags", format!("{tags:?}"))
+    });
+    failures.assert_empty();
+}
+
+#[test]
+fn values_that_are_specific_to_a_process_match() {
+    let mut failures = Failures::default();
+    let generators: [(&str, Generator); 4] = [
+        ("process ID", |execution| (2 + execution.process.draw_below(32_000)).to_string()),
+        ("hostname", |execution| format!("web-{}", execution.process.draw_text(HEX, 5))),
+        ("instance", |execution| execution.process.draw_uuid()),
+        ("shard", |execution| choose(execution.process, ["east", "west", "north"]).into()),
+    ];
+    for (name, generate) in generators {
+        for (field, build_behavior) in POSITIONS {
+            failures.check_match(&format!("{name} in {field}"), |execution, _| {
+                build_behavior(&generate(execution))
+            });
+        }
+    }
+    failures.assert_empty();
+}
+
+/// Returns a signature of `message` with `key`.
+fn sign_message(key: u64, message: u64) -> String {
+    Random(key).fork(message).draw_text(HEX, 64)
+}
+
+#[test]
+fn a_signature_with_the_wrong_key_is_a_mismatch() {
+    let mut failures = Failures::default();
+    for (field, build_behavior) in POSITIONS {
+        // Production signs unmasked data, so no side has its signature.
+        let sign_data = |execution: Execution, data: Random, key| {
+            let message = data.fork((execution.role == Role::Production).into()).0;
+            build_behavior(&sign_message(execution.select(1, key), message))
+        };
+        failures.check_match(field, |execution, data| sign_data(execution, data, 1));
+        failures.check_mismatch(field, field, |execution, data| sign_data(execution, data, 2));
+    }
+    failures.assert_empty();
+}
+
+#[test]
+fn a_signature_of_a_serial_is_checked_where_the_sides_have_equal_inputs() {
+    for strategy in STRATEGIES {
+        for (field, build_behavior) in POSITIONS {
+            for (key, expected) in [(1, "match".into()), (2, format!("mismatch; {field} changed"))]
+            {
+                let mut session = Session { strategy, is_verified: true, ..Session::new() };
+                for _ in 0..20 {
+                    let description = session.describe_service("POST /a", |execution| {
+                        build_behavior(&sign_message(execution.select(1, key), execution.serial))
+                    });
+                    assert_eq!(description, expected, "{strategy:?}");
+                    assert!(
+                        key == 1
+                            || !session.is_screened_match
+                            || session.needs_verification
+                            || field.starts_with("orders")
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_regression_next_to_noise_is_a_mismatch() {
+    let mut failures = Failures::default();
+    for (name, generate) in RANDOM_IDS {
+        let get_total = |execution: Execution, data: Random| {
+            1000 + data.draw_below(8000) + execution.select(0, 1)
+        };
+        failures.check_mismatch(&format!("{name}, member"), "body.total", |execution, data| {
+            let (id, total) = (generate(execution), get_total(execution, data));
+            respond_ok(&format!(r#"{{"reference":"{id}","total":{total}}}"#))
+        });
+        failures.check_mismatch(&format!("{name}, sentence"), "body.text", |execution, data| {
+            let (id, total) = (generate(execution), get_total(execution, data));
+            respond_with_text("text", &format!("Quote {id} and pay {total} pence"))
+        });
+        failures.check_mismatch(&format!("{name}, word"), "body.text", |execution, _| {
+            let (id, verb) = (generate(execution), execution.select("confirmed", "cancelled"));
+            respond_with_text("text", &format!("Order {id} is {verb}"))
+        });
+        failures.check_mismatch(&format!("{name}, array"), "body[].value", |execution, data| {
+            let (id, total) = (generate(execution), get_total(execution, data));
+            respond_ok(&format!(r#"[{{"value":"{id}"}},{{"value":"{total}"}}]"#))
+        });
+        failures.check_mismatch(&format!("{name}, row"), "notes.text", |execution, data| {
+            let (id, total) = (generate(execution), get_total(execution, data));
+            respond_ok("{}").with_row("notes", "", &format!("id=1,text=Quote {id} and pay {total}"))
+        });
+    }
+    failures.check("choice", ("mismatch; body.banner ", 0.95), |execution, _| {
+        let banner = choose(execution.random, ["spring", "autumn"]);
+        respond_with_text("banner", execution.select(banner, "winter"))
+    });
+    failures.assert_empty();
+}
+
+#[test]
+fn a_screening_shows_no_match_where_the_rounds_show_a_mismatch() {
+    let regressions: [fn(&str) -> String; 5] = [
+        |value| value.into(),
+        |value| format!("{value}0000"),
+        |value| value[..value.len() / 2].into(),
+        |value| value.to_uppercase(),
+        |_| "null".into(),
+    ];
+    let mut mismatch_count = 0;
+    for (seed, (name, generate)) in (0..).zip(RANDOM_IDS) {
+        for (field, build_behavior) in POSITIONS {
+            let strategy = STRATEGIES[seed as usize % 2];
+            let mut session = Session { seed, strategy, is_verified: true, ..Session::new() };
+            for index in 0..200 {
+                session.state = Default::default();
+                let regress = regressions[if index < 100 { 0 } else { index % regressions.len() }];
+                let description = session.describe_service("POST /a", |execution| {
+                    // Both stages see the same values of a request that may have a regression.
+                    let fixed = Random(seed).fork(index as u64).fork(execution.role as u64);
+                    let random = if index < 100 { execution.random } else { fixed };
+                    let value = generate(Execution { random, ..execution });
+                    build_behavior(execution.select(&value, &regress(&value)))
+                });
+                let is_mismatch = description.starts_with("mismatch");
+                mismatch_count += usize::from(is_mismatch);
+                assert!(
+                    !is_mismatch || !session.is_screened_match || session.needs_verification,
+                    "{name} in {field}, request {index}: {description}"
+                );
+            }
+        }
+    }
+    assert!(mismatch_count > 2000, "{mismatch_count}");
+}
