@@ -8,6 +8,7 @@ use percent_encoding::percent_decode_str;
 use shadowtee_config::RuleAction;
 use shadowtee_masking::split_words;
 use shadowtee_verdict::{Channel, Side};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::deviation::{ChangedTerm, Deviation, render_value};
 use crate::identifier::{KeyMap, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
@@ -171,6 +172,10 @@ impl<'a> Pair<'a> {
             let (changed_terms, has_generated_term) =
                 self.list_changed_terms(channel, &delta.field, reference, actual);
             if has_generated_term {
+                let is_redacted = self.scope.masker().is_redacted(reference);
+                self.findings
+                    .generated_terms
+                    .extend(is_redacted.then(|| xxh3_64(actual.as_bytes())));
                 self.add_generated_field(channel, &delta.field);
             }
             if changed_terms.is_empty() || self.is_tolerated(&delta.field, reference, actual) {

@@ -109,7 +109,7 @@ impl Scope<'_> {
             let hashes = hash_control_value(&deviation.reference, &term.reference, !term.is_whole);
             deviation.channel == Channel::Rows
                 || hashes.iter().any(|hash| reference.generated_terms.contains(hash))
-                || ((term.is_whole || self.compare_times("", &term.reference).is_some())
+                || (self.compare_times("", &term.reference).is_some()
                     && contains_field(
                         &reference.generated_fields,
                         deviation.channel,
