@@ -151,6 +151,7 @@ impl Round {
         let capture = &self.production.capture;
         let (side, reference_observation) = self.get_reference();
         let mut reference = self.compare_with_production(scope, (side, reference_observation));
+        let control_deviations = reference.deviations.clone();
         scope.remove_production_noise(&mut reference);
         let (mut candidate, mut production) = (Findings::default(), None);
         if let Some(control) = &self.control {
@@ -160,7 +161,11 @@ impl Round {
         if !candidate.deviations.is_empty() {
             let mut findings =
                 self.compare_with_production(scope, (Side::Candidate, &self.candidate));
+            let own_deviations: Vec<_> = (findings.deviations)
+                .extract_if(.., |found| has_own_term(found, &control_deviations))
+                .collect();
             scope.remove_production_noise(&mut findings);
+            findings.deviations.extend(own_deviations);
             let is_at =
                 |list: &[Deviation], at: &Deviation| list.iter().any(|other| other.is_at(at));
             candidate.deviations.retain(|deviation| {
@@ -186,6 +191,17 @@ impl Round {
             notes: scope.notes.take(),
         }
     }
+}
+
+/// Whether the candidate's `deviation` from production is in a term of a text where the control has
+/// production's. Such a term is no noise, whatever its format.
+fn has_own_term(deviation: &Deviation, control_deviations: &[Deviation]) -> bool {
+    let at_field = control_deviations.iter().filter(|other| other.is_at(deviation));
+    let control_terms = at_field.flat_map(|other| &other.terms);
+    control_terms.clone().next().is_some()
+        && deviation.terms.iter().filter(|term| !term.is_whole).any(|term| {
+            !control_terms.clone().any(|other| other.reference.contains(&term.reference))
+        })
 }
 
 impl Comparator {
