@@ -94,6 +94,7 @@ impl ValueFormat {
         self.is_whole == is_whole
             && (is_whole
                 || (lengths.contains(&value.len())
+                    && classify_characters(value) & self.character_classes != 0
                     && (self.max_distance.is_none() || compute_distance(value, "0").is_some())))
     }
 
