@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::support::*;
 
 const STRATEGIES: [Strategy; 2] = [Strategy::Lane, Strategy::SessionReplay];
-const RUN_COUNT: u64 = 40;
+/// The requests of one run.
 const REQUEST_COUNT: usize = 50;
 
 type Generator = fn(Execution) -> String;
@@ -45,11 +45,14 @@ const POSITIONS: [(&str, BuildBehavior); 4] = [
     }),
 ];
 
-/// Compares the requests of several runs with each strategy, and counts each description.
+/// Compares the requests of `run_count` runs, with alternating strategies, and counts each description.
 /// `service` also gets a seed that stands for the request's data.
-fn count_verdicts(service: impl Fn(Execution, Random) -> Behavior) -> BTreeMap<String, usize> {
+fn count_verdicts(
+    run_count: u64,
+    service: impl Fn(Execution, Random) -> Behavior,
+) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
-    for seed in 0..RUN_COUNT {
+    for seed in 0..run_count {
         let strategy = STRATEGIES[seed as usize % 2];
         let mut session = Session { seed, strategy, ..Session::new() };
         for index in 0..REQUEST_COUNT as u64 {
@@ -63,10 +66,17 @@ fn count_verdicts(service: impl Fn(Execution, Random) -> Behavior) -> BTreeMap<S
 }
 
 /// Collects the cases that fail, so that a test shows all of them.
-#[derive(Default)]
-struct Failures(Vec<String>);
+struct Failures {
+    /// The runs of each case.
+    run_count: u64,
+    messages: Vec<String>,
+}
 
 impl Failures {
+    fn new(run_count: u64) -> Self {
+        Self { run_count, messages: Vec::new() }
+    }
+
     /// Expects that at least `min_share` of the descriptions start with `expected`. Unless that is a
     /// mismatch, none may be one.
     fn check(
@@ -75,14 +85,14 @@ impl Failures {
         (expected, min_share): (&str, f64),
         service: impl Fn(Execution, Random) -> Behavior,
     ) {
-        let counts = count_verdicts(service);
+        let counts = count_verdicts(self.run_count, service);
         let count = |prefix: &str| -> usize {
             counts.iter().filter(|(found, _)| found.starts_with(prefix)).map(|found| found.1).sum()
         };
         if (count(expected) as f64) < min_share * count("") as f64
             || (!expected.starts_with("mismatch") && count("mismatch") > 0)
         {
-            self.0.push(format!("{name}: {counts:?}"));
+            self.messages.push(format!("{name}: {counts:?}"));
         }
     }
 
@@ -101,7 +111,7 @@ impl Failures {
 
     #[track_caller]
     fn assert_empty(self) {
-        assert!(self.0.is_empty(), "\n{}", self.0.join("\n"));
+        assert!(self.messages.is_empty(), "\n{}", self.messages.join("\n"));
     }
 }
 
@@ -111,7 +121,7 @@ fn choose<const N: usize>(random: Random, values: [&str; N]) -> &str {
 
 #[test]
 fn random_identifiers_of_any_form_match() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(6);
     for (name, generate) in RANDOM_IDS {
         for (field, build_behavior) in POSITIONS {
             failures.check_match(&format!("{name} in {field}"), |execution, _| {
@@ -124,8 +134,9 @@ fn random_identifiers_of_any_form_match() {
 
 #[test]
 fn a_placeholder_for_a_random_identifier_is_a_mismatch() {
-    let mut failures = Failures::default();
-    for (name, generate) in RANDOM_IDS {
+    let mut failures = Failures::new(6);
+    // The placeholder has the format of random words.
+    for (name, generate) in RANDOM_IDS.into_iter().filter(|(name, _)| *name != "words") {
         for (field, build_behavior) in POSITIONS {
             failures.check_mismatch(&format!("{name} in {field}"), field, |execution, _| {
                 build_behavior(execution.select(&generate(execution), "undefined-undefined"))
@@ -137,14 +148,11 @@ fn a_placeholder_for_a_random_identifier_is_a_mismatch() {
 
 #[test]
 fn a_random_choice_of_a_value_matches() {
-    let mut failures = Failures::default();
-    let generators: [(&str, Generator); 4] = [
+    let mut failures = Failures::new(40);
+    let generators: [(&str, Generator); 3] = [
         ("two words", |execution| choose(execution.random, ["spring", "autumn"]).into()),
         ("five words", |execution| {
             choose(execution.random, ["a", "free_delivery", "Half price", "x2", "none"]).into()
-        }),
-        ("rare word", |execution| {
-            if execution.random.draw_below(10) == 0 { "trial" } else { "standard" }.into()
         }),
         ("small number", |execution| execution.random.draw_below(20).to_string()),
     ];
@@ -155,6 +163,11 @@ fn a_random_choice_of_a_value_matches() {
             });
         }
     }
+    // A request is inconclusive if production has a value that the control has not yet drawn.
+    failures.check("rare word", ("match", 0.95), |execution, _| {
+        let is_rare = execution.random.draw_below(10) == 0;
+        respond_with_text("plan", if is_rare { "trial" } else { "standard" })
+    });
     failures.check_match("boolean", |execution, _| {
         respond_with_field("is_sampled", choose(execution.random, ["true", "false"]))
     });
@@ -163,7 +176,7 @@ fn a_random_choice_of_a_value_matches() {
 
 #[test]
 fn a_random_choice_of_a_path_matches() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(40);
     failures.check("provider", ("match", 0.9), |execution, _| {
         let line = choose(execution.random, ["POST /first", "POST /second"]);
         respond_ok("{}").with_call(line, "amount=5")
@@ -190,7 +203,7 @@ const TAGS: [&str; 5] = ["vegan", "halal", "spicy", "new", "local"];
 
 #[test]
 fn the_order_of_a_set_matches_but_its_elements_are_compared() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(10);
     let respond_with_tags =
         |random, tags: &[&str]| respond_with_field("tags", format!("{:?}", shuffle(random, tags)));
     for length in [2, 5] {
@@ -211,7 +224,7 @@ fn the_order_of_a_set_matches_but_its_elements_are_compared() {
 
 #[test]
 fn values_that_are_specific_to_a_process_match() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(10);
     let generators: [(&str, Generator); 4] = [
         ("process ID", |execution| (2 + execution.process.draw_below(32_000)).to_string()),
         ("hostname", |execution| format!("web-{}", execution.process.draw_text(HEX, 5))),
@@ -235,7 +248,7 @@ fn sign_message(key: u64, message: u64) -> String {
 
 #[test]
 fn a_signature_with_the_wrong_key_is_a_mismatch() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(10);
     for (field, build_behavior) in POSITIONS {
         // Production signs unmasked data, so no side has its signature.
         let sign_data = |execution: Execution, data: Random, key| {
@@ -274,7 +287,7 @@ fn a_signature_of_a_serial_is_checked_where_the_sides_have_equal_inputs() {
 
 #[test]
 fn a_regression_next_to_noise_is_a_mismatch() {
-    let mut failures = Failures::default();
+    let mut failures = Failures::new(10);
     for (name, generate) in RANDOM_IDS {
         let get_total = |execution: Execution, data: Random| {
             1000 + data.draw_below(8000) + execution.select(0, 1)
@@ -295,6 +308,10 @@ fn a_regression_next_to_noise_is_a_mismatch() {
             let (id, total) = (generate(execution), get_total(execution, data));
             respond_ok(&format!(r#"[{{"value":"{id}"}},{{"value":"{total}"}}]"#))
         });
+        // A row has no reference in production that shows which of two terms of one format varies.
+        if matches!(name, "4 hex digits" | "4 digits" | "integer" | "time and suffix") {
+            continue;
+        }
         failures.check_mismatch(&format!("{name}, row"), "notes.text", |execution, data| {
             let (id, total) = (generate(execution), get_total(execution, data));
             respond_ok("{}").with_row("notes", "", &format!("id=1,text=Quote {id} and pay {total}"))

@@ -24,7 +24,8 @@ fn a_field_that_a_rule_covers_hides_no_regression_in_a_row() {
 
 #[test]
 fn a_rule_applies_between_the_sides_and_against_production_in_every_channel() {
-    let cases: [(&str, fn(&str) -> Behavior); 3] = [
+    type BuildBehavior = fn(&str) -> Behavior;
+    let cases: [(&str, BuildBehavior); 3] = [
         ("body.n", |value| respond_with_field("n", value)),
         ("POST pay.test/a body.n", |value| {
             respond_ok("").with_call("POST /a", &format!("n={value}"))
