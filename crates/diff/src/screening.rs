@@ -310,11 +310,11 @@ impl Comparator {
             _ => return None,
         }
         let mut findings = pair.findings;
-        scope.remove_side_noise(&mut findings, Inputs::Different, None);
+        let has_derived_value = scope.remove_side_noise(&mut findings, Inputs::Different, None);
         findings.deviations.is_empty().then(|| {
             keys.extend(&findings.new_keys);
             let Notes { schema_changes, used_rules, .. } = scope.notes.take();
-            EffectPairing { schema_changes, used_rules }
+            EffectPairing { schema_changes, used_rules, has_derived_value }
         })
     }
 }
@@ -326,4 +326,6 @@ pub struct EffectPairing {
     pub schema_changes: Vec<String>,
     /// The names of the rules that applied.
     pub used_rules: Vec<std::sync::Arc<str>>,
+    /// Whether they differ in a value that can be checked only when both sides have equal inputs.
+    pub has_derived_value: bool,
 }

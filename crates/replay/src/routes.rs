@@ -116,6 +116,8 @@ pub(crate) struct Routes {
     pub background_jobs: BackgroundJobs,
     /// Looking for a background job, because a sandbox had an effect between two requests.
     pub background_probes: Backoff,
+    /// Whether an effect of an unknown request had a value that only equal inputs can check.
+    pub has_derived_effect: bool,
 }
 
 impl Routes {

@@ -301,6 +301,7 @@ impl Environment {
                 candidate.recording.as_deref(),
                 context.replay_position.get(),
             )?;
+            context.routes.borrow_mut().has_derived_effect |= pairing.has_derived_value;
             let mut summary = context.summary.borrow_mut();
             summary.add_schema_changes(&pairing.schema_changes);
             summary.add_rule_usage(&pairing.used_rules);

@@ -52,6 +52,10 @@ impl Suspect {
     }
 }
 
+fn may_write(screened: &ScreenedRequest) -> bool {
+    !is_safe_method(screened.screening.route().split(' ').next().unwrap_or_default())
+}
+
 impl Partition {
     /// Returns why `suspect` has to be executed again, by all that has been learned so far. If it does
     /// not, or is over budget, it is settled.
@@ -76,6 +80,8 @@ impl Partition {
         let is_suspected = has_contention(EffectState::Unpaired)
             || screened.may_lack_call
             || !context.comparator.is_screened_match(&mut screened.screening);
+        let may_have_derived_value = screened.screening.has_derived_value()
+            || routes.has_derived_effect && may_write(screened);
         let history = routes.get_mut(screened.route);
         suspect.is_verified = suspect.is_verified
             || has_other_columns
@@ -83,7 +89,7 @@ impl Partition {
                 _ if is_suspected => false,
                 true => history.select_for_verification(id, LANE_VERIFICATION_COUNT),
                 false => {
-                    screened.screening.has_derived_value()
+                    may_have_derived_value
                         && history.select_for_verification(id, SESSION_VERIFICATION_COUNT)
                 }
             };
@@ -120,10 +126,9 @@ impl Partition {
         let lateness = plausible.map(|found| found.lateness).max().unwrap_or_default();
         let history = routes.get_mut(screened.route);
         history.execution_count += 1;
-        let method = screened.screening.route().split(' ').next().unwrap_or_default();
         let count = history.execution_count;
         let is_probe =
-            !is_safe_method(method) && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
+            may_write(screened) && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
         let wait = match lateness > history.settle_time && history.long_waits.try_acquire() {
             true => {
                 suspect.awaited_lateness.set(lateness);
