@@ -90,16 +90,16 @@ That rule did not cover one agent's outage. Now a shard closes no further than h
 of its producers, for at most `max_closing_delay`. Stopping at `complete_through` itself would lose a response whose body was in
 transfer, and a whole lag would delay closing without any fault. A longer `closing_lag` would delay every verdict, always.
 
-| At 480 requests/s on two hosts, one run each | Dropped before | After |
+| About 30,000 requests at 480/s on two hosts, three runs | Dropped before | After |
 |---|---|---|
-| One host is cut off for 20 s | 2,408 of 31,304 | 0 |
-| One agent is paused for 15 s | 1,252 of 28,920 | 0 |
+| One host is cut off for 20 s | 2,408, 3,167, 2,778 | 0, 0, 0 |
+| One agent is paused for 15 s | 1,252, 1,069, 1,094 | 0, 0, 0 |
 
 ## A reboot of every log host
 
-The new timeline refused what the agents had queued: 7,748 of 28,850 copies for 15 s of downtime. Converting queued timestamps
+The new timeline refused what the agents had queued: 7,748, 7,764 and 4,500 copies in three runs with 15 s of downtime. Converting queued timestamps
 needs the offset between the timelines, which each agent knows only within its own error, and a rewrite of masked records. Accepting
-two timelines at once has no order between them. Instead the log asks nobody and listens: an agent whose estimate is stale
+two timelines at once has no order between them. Instead, an agent whose estimate is stale
 offers it, in three calls, to each node that has no clock. The timeline continues, as after any handover, and none was dropped.
 An offer is refused if it is before the last tick or more than an hour ahead of the wall clocks, since retention follows it.
 

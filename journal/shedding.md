@@ -31,7 +31,10 @@ was draining did not seem to fall. Now only a rise while the agent drains counts
 It also missed the end of an outage. A dead shard's queue is no pressure, so when the shard answered again the pressure
 jumped from 0 to 0.8, which looked like a rise. After 90 s without the log at 4,000 requests/s, the agent shed 19,109 and 27,049 copies
 over 15.8 and 18.1 s in two runs. Now a shard's return restarts the comparison, and below a pressure of 0.1 the share recovers
-ten times as fast. Steady overload holds the pressure above 0.3, so that cannot oscillate. With both changes none was shed.
+ten times as fast. Steady overload holds the pressure above 0.3, so that cannot oscillate. With both changes none was shed, and
+that looked finished. Two more runs, at a load average over 100, shed 325 and 32,934 copies, the latter for 5.5 s. The likely cause:
+acknowledgements come in batches, so a backlog that drains slowly still rises between some decisions. Now the backlog of an outage is no
+pressure until it has grown for two windows of a second. Three runs at a load average of 50 to 80 then shed 0, 1,757 and 0.
 
 ## One threshold for each shard
 

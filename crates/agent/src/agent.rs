@@ -102,7 +102,7 @@ pub struct Agent {
     dictionary_id: Option<DictionaryId>,
     shed_controller: ShedController,
     /// The sum over the producers at the last drain.
-    answering_shard_count: usize,
+    load_bound_queue_count: usize,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
     poll_interval: Duration,
     flushed_at: Instant,
@@ -153,7 +153,7 @@ impl Agent {
             policy_error: None,
             dictionary_id: None,
             shed_controller: ShedController::default(),
-            answering_shard_count: 0,
+            load_bound_queue_count: 0,
             events: FuturesUnordered::new(),
             poll_interval: MIN_POLL_INTERVAL,
             flushed_at: Instant::now(),
@@ -317,10 +317,10 @@ impl Agent {
             }
         }
         let now = Instant::now();
-        // The backlog of an outage starts to count as pressure when its shard answers again.
-        let counts = self.producers.values().map(|producer| producer.count_answering_shards(now));
-        let previous_count = std::mem::replace(&mut self.answering_shard_count, counts.sum());
-        if self.answering_shard_count > previous_count {
+        // A queue that starts to count as pressure is not a rise in it.
+        let counts = self.producers.values().map(|producer| producer.count_load_bound_queues(now));
+        let previous_count = std::mem::replace(&mut self.load_bound_queue_count, counts.sum());
+        if self.load_bound_queue_count > previous_count {
             self.shed_controller.forget_pressure();
         }
         let pressures = self.producers.values().map(|producer| producer.get_pressure(now));

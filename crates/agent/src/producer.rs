@@ -334,15 +334,15 @@ impl Producer {
         }
     }
 
-    pub fn count_answering_shards(&self, now: Instant) -> usize {
-        self.senders.iter().filter(|sender| sender.shedder.is_shard_up(now)).count()
+    pub fn count_load_bound_queues(&self, now: Instant) -> usize {
+        self.senders.iter().filter(|sender| sender.shedder.is_queue_load_bound(now)).count()
     }
 
     /// Returns how close the ring or the queues' shared memory is to losing copies, which begins at 1.
     pub fn get_pressure(&self, now: Instant) -> f64 {
         let senders = self.senders.iter().enumerate();
         let queued_bytes: usize = senders
-            .filter(|(_, sender)| sender.shedder.is_shard_up(now))
+            .filter(|(_, sender)| sender.shedder.is_queue_load_bound(now))
             .map(|(shard_index, _)| self.outbox.get_queued_bytes(shard_index))
             .sum();
         let queue_fill =

@@ -43,19 +43,34 @@ pub(crate) struct ShardShedder {
     offered_rate: f64,
     /// Whether the queue grew in the previous window.
     was_growing: bool,
+    /// Whether the queue is the backlog of an outage, and has not kept growing since.
+    is_recovering: bool,
 }
 
 impl ShardShedder {
     pub fn new(closing_lag: Duration) -> Self {
         let (window, acknowledged_rate, offered_rate, was_growing) = Default::default();
-        Self { closing_lag, keep_ratio: 1.0, window, acknowledged_rate, offered_rate, was_growing }
+        Self {
+            closing_lag,
+            keep_ratio: 1.0,
+            window,
+            acknowledged_rate,
+            offered_rate,
+            was_growing,
+            is_recovering: false,
+        }
     }
 
     pub fn keep_ratio(&self) -> f64 {
         self.keep_ratio
     }
 
-    pub fn is_shard_up(&self, now: Instant) -> bool {
+    /// Whether the queue's length results from the load, so that shedding would shorten it.
+    pub fn is_queue_load_bound(&self, now: Instant) -> bool {
+        self.is_shard_up(now) && !self.is_recovering
+    }
+
+    fn is_shard_up(&self, now: Instant) -> bool {
         self.window.is_some_and(|window| now - window.acknowledged_at < RESPONSE_TIMEOUT)
     }
 
@@ -79,7 +94,7 @@ impl ShardShedder {
                 }
                 self.finish_window(window, queued_bytes);
             }
-            None => self.was_growing = false,
+            None => (self.was_growing, self.is_recovering) = (false, true),
         }
         self.window = Some(Window {
             started_at: now,
@@ -109,6 +124,7 @@ impl ShardShedder {
         let excess_ratio = drain_seconds / self.closing_lag.as_secs_f64() - TARGET_DELAY_RATIO;
         let is_growing = growth_rate > 0.0;
         let was_growing = std::mem::replace(&mut self.was_growing, is_growing);
+        self.is_recovering &= is_standing && !(was_growing && is_growing);
         let is_overloaded = is_standing && was_growing && is_growing && excess_ratio > 0.0;
         let sustainable_ratio = self.acknowledged_rate / self.offered_rate.max(1.0);
         let keep_ratio = if is_overloaded || (is_shedding && is_standing) {
@@ -189,6 +205,27 @@ mod tests {
                 |step| if (50..50 + outage_step_count).contains(&step) { 0.0 } else { 100.0 };
             let (keep_ratios, _) = simulate_queue((0..600).map(|step| (load, get_capacity(step))));
             assert!(keep_ratios.iter().all(|&ratio| ratio == 1.0), "{load}, {outage_step_count}");
+        }
+    }
+
+    #[test]
+    fn the_backlog_of_an_outage_is_load_bound_only_if_it_keeps_growing() {
+        for growth_bytes in [-100, 100] {
+            let (mut shedder, mut now) = (ShardShedder::new(CLOSING_LAG), Instant::now());
+            let mut queued_bytes = 100_000_usize;
+            for step in 0..50 {
+                // Acknowledgements come in batches, so even a draining queue grows in some steps.
+                let jitter_bytes = if step % 2 == 0 { 300 } else { -300 };
+                queued_bytes = queued_bytes.saturating_add_signed(growth_bytes + jitter_bytes);
+                now += STEP;
+                shedder.record_acknowledgement(now, 9 * CLOSING_LAG, 1000, queued_bytes);
+                assert_eq!(shedder.is_queue_load_bound(now), growth_bytes > 0 && step >= 20);
+            }
+            for _ in 0..11 {
+                now += STEP;
+                shedder.record_acknowledgement(now, STEP, 1000, 0);
+            }
+            assert!(shedder.is_queue_load_bound(now));
         }
     }
 
