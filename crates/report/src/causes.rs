@@ -123,11 +123,9 @@ pub(crate) fn sort_groups(summary: &RunSummary, acceptances: &Acceptances) -> So
     let accepted = accepted
         .into_iter()
         .map(|((.., approval), parts)| AcceptedGroup { group: combine(&parts), approval });
-    SortedGroups {
-        causes: nest_regressions(&regressions),
-        accepted: accepted.collect(),
-        unattributed,
-    }
+    let mut causes = nest_regressions(&regressions);
+    assign_findings(&mut causes, summary);
+    SortedGroups { causes, accepted: accepted.collect(), unattributed }
 }
 
 /// A follow-on group whose cause is accepted, or past the limit on groups, becomes a first cause.
@@ -155,6 +153,5 @@ fn nest_regressions(regressions: &[&DifferenceGroup]) -> Vec<FirstCause> {
     };
     let mut causes: Vec<_> = causes.into_values().map(to_cause).collect();
     causes.sort_by_key(|cause| Reverse(cause.group.count));
-    assign_findings(&mut causes);
     causes
 }

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use shadowtee_capture::SessionId;
-use shadowtee_verdict::{Channel, DifferenceKind};
+use shadowtee_capture::{CaptureId, SessionId};
+use shadowtee_verdict::{Channel, DifferenceKind, RunSummary};
 
 use crate::{FirstCause, Group, Report};
 
@@ -49,6 +49,8 @@ impl Report {
 /// What the causes of a finding have shown so far.
 #[derive(Default)]
 struct Traits<'a> {
+    captures: HashSet<CaptureId>,
+    /// Only those of rare differences: any session may have one that most requests have.
     sessions: HashSet<SessionId>,
     fields: HashSet<(Channel, &'a str, DifferenceKind)>,
 }
@@ -68,24 +70,35 @@ fn get_field_trait(group: &Group) -> Option<(Channel, &str, DifferenceKind)> {
     (field != "status").then_some((group.location.channel, name, group.kind))
 }
 
+fn is_rare(group: &Group, summary: &RunSummary) -> bool {
+    let route = summary.routes.get(&group.location.route);
+    route.is_some_and(|route| 2 * group.count < route.verdicts.total())
+}
+
 impl<'a> Traits<'a> {
-    fn includes(&self, group: &Group) -> bool {
-        let mut sessions = group.examples.iter().map(|example| &example.session);
+    fn includes(&self, group: &Group, summary: &RunSummary) -> bool {
+        let shared_examples = group.examples.iter().filter(|example| {
+            self.captures.contains(&example.capture_id)
+                || self.sessions.contains(&example.session) && is_rare(group, summary)
+        });
         get_field_trait(group).is_some_and(|field| self.fields.contains(&field))
-            || !is_whole_call(group) && sessions.all(|session| self.sessions.contains(session))
+            || !is_whole_call(group) && 2 * shared_examples.count() > group.examples.len()
     }
 
-    fn add(&mut self, cause: &'a FirstCause) {
+    fn add(&mut self, cause: &'a FirstCause, summary: &RunSummary) {
         self.fields.extend(get_field_trait(&cause.group));
-        if !is_whole_call(&cause.group) {
-            let examples = cause.groups().flat_map(|group| &group.examples);
-            self.sessions.extend(examples.map(|example| example.session));
+        if is_whole_call(&cause.group) {
+            return;
+        }
+        for example in cause.groups().flat_map(|group| &group.examples) {
+            self.captures.insert(example.capture_id);
+            self.sessions.extend(is_rare(&cause.group, summary).then_some(example.session));
         }
     }
 }
 
 /// Sets the `finding` of each of `causes`, which are ordered by frequency.
-pub(crate) fn assign_findings(causes: &mut [FirstCause]) {
+pub(crate) fn assign_findings(causes: &mut [FirstCause], summary: &RunSummary) {
     let mut numbers = vec![0; causes.len()];
     let (mut remaining, mut number) = (Vec::from_iter(0..causes.len()), 0);
     while !remaining.is_empty() {
@@ -94,9 +107,9 @@ pub(crate) fn assign_findings(causes: &mut [FirstCause]) {
         while !members.is_empty() {
             for index in members {
                 numbers[index] = number;
-                traits.add(&causes[index]);
+                traits.add(&causes[index], summary);
             }
-            let is_member = |index: &mut usize| traits.includes(&causes[*index].group);
+            let is_member = |index: &mut usize| traits.includes(&causes[*index].group, summary);
             members = remaining.extract_if(.., is_member).collect();
         }
     }

@@ -1,6 +1,6 @@
 //! What the gate refuses although every verdict may be a match, and what an acceptance covers.
 
-use shadowtee_capture::SessionId;
+use shadowtee_capture::{CaptureId, ProducerId, SessionId};
 use shadowtee_cluster::Acceptance;
 use shadowtee_config::Config;
 
@@ -15,7 +15,8 @@ fn build_regression(channel: Channel, field: &str, kind: DifferenceKind) -> Diff
 fn build_comparison(session_byte: u8, route: &str, differences: Vec<Difference>) -> Comparison {
     let kind = if differences.is_empty() { VerdictKind::Match } else { VerdictKind::Mismatch };
     let (session, timestamp) = (SessionId([session_byte; 16]), Timestamp(session_byte.into()));
-    let (capture_id, route) = (Default::default(), route.into());
+    let capture_id = CaptureId::new(ProducerId([session_byte; 8]), route.len() as u64);
+    let route = route.into();
     Verdict { capture_id, session, timestamp, route, kind, differences }.into()
 }
 
@@ -195,6 +196,22 @@ fn the_symptoms_of_one_regression_are_one_finding_and_one_gate_line() {
     assert_eq!(report.gate.reasons, expected);
     assert!(render_text(&report).contains("also GET /orders/{id}  response: body.item_count"));
     assert_eq!(report.gate.checks.iter().flat_map(|check| &check.failures).count(), 6);
+}
+
+#[test]
+fn shared_sessions_combine_rare_differences_but_not_those_of_every_request() {
+    for (match_count, expected_count) in [(10, 1), (0, 2)] {
+        let mut results = build_results(match_count);
+        for (route, field, sessions) in
+            [(CHECKOUT, "body.a", 1..4), ("GET /orders/{id}", "body.b", 2..5)]
+        {
+            for session in sessions {
+                let differences = vec![build_difference(field, Disposition::Regression)];
+                results.summary.add(&build_comparison(session, route, differences));
+            }
+        }
+        assert_eq!(build_report(&results, "").list_findings().len(), expected_count);
+    }
 }
 
 #[test]
