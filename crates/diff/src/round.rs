@@ -12,6 +12,9 @@ use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::Inputs;
 use crate::scope::{Notes, Scope};
 
+/// A lesser distance comes from changed values alone.
+pub const OTHER_PATH_DISTANCE: usize = 1 << 10;
+
 /// What the earlier requests of a session generated on the sandboxes that execute a request.
 #[derive(Clone, Debug, Default)]
 pub struct SessionIdentifiers {
@@ -233,14 +236,17 @@ impl Comparator {
     }
 
     /// Returns how far the reference side's response and calls are from production's. It is 0 if
-    /// they are reproduced.
+    /// they are reproduced, and at least [`OTHER_PATH_DISTANCE`] for another status or other calls.
     pub fn measure_distance(&self, round: &Round) -> usize {
         self.use_scope(round, |scope| {
             let mut findings = round.compare_with_production(scope, round.get_reference());
             scope.remove_production_noise(&mut findings);
             // Nothing else of a response is compared after its status.
-            let weigh =
-                |deviation: &Deviation| if deviation.field == "status" { 1 << 20 } else { 1 };
+            let weigh = |deviation: &Deviation| match deviation.channel {
+                _ if deviation.field == "status" => OTHER_PATH_DISTANCE << 10,
+                Channel::Calls if deviation.is_structural() => OTHER_PATH_DISTANCE,
+                _ => 1,
+            };
             findings.deviations.iter().map(weigh).sum()
         })
     }

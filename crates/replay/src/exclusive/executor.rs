@@ -436,12 +436,26 @@ impl UndoableSide {
         let observe = async {
             let mut observation = instance.send_request(encoded).await?;
             let answered_at = Instant::now();
+            instance.recorder.use_request(id, |request| request.is_answered = true);
+            let is_background =
+                |effect: &Effect| context.routes.borrow().background_jobs.has_effect(effect);
+            if !context.routes.borrow().background_jobs.is_empty() {
+                // What a job does too can be the request's own only until the response.
+                let is_own = |effect: &Effect| {
+                    let mut values = Values::default();
+                    values.add_effect(effect);
+                    !is_background(effect) || subject.request_values.intersects(&values)
+                };
+                let transactions =
+                    read_transactions(instance, written_rows, has_schema_change).await?;
+                observation
+                    .effects
+                    .extend(transactions.into_iter().map(Effect::Transaction).filter(is_own));
+            }
             let call_window = context.run.spec.replay.call_window;
             let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };
             wait_for_late_calls(instance, subject, answered_at, margin, call_window).await;
-            let mut collect_effects = async |effects: &mut Vec<Effect>,
-                                             call_count: &mut usize,
-                                             is_late: bool| {
+            let mut collect_effects = async |effects: &mut Vec<Effect>, call_count: &mut usize| {
                 instance.wait_until_idle(IDLE_TIMEOUT).await;
                 let transactions =
                     read_transactions(instance, written_rows, has_schema_change).await?;
@@ -450,27 +464,18 @@ impl UndoableSide {
                     effects.extend_from_slice(&request.effects[*call_count..]);
                     *call_count = request.effects.len();
                 });
-                let jobs = &context.routes.borrow().background_jobs;
-                let is_own = |effect: &Effect| {
-                    !jobs.has_effect(effect)
-                        || (!is_late && {
-                            let mut values = Values::default();
-                            values.add_effect(effect);
-                            subject.request_values.intersects(&values)
-                        })
-                };
-                effects.extend(transactions.into_iter().map(Effect::Transaction).filter(is_own));
+                let transactions = transactions.into_iter().map(Effect::Transaction);
+                effects.extend(transactions.filter(|effect| !is_background(effect)));
                 Ok::<_, ReplayError>(old_count)
             };
             let mut call_count = 0;
-            collect_effects(&mut observation.effects, &mut call_count, false).await?;
+            collect_effects(&mut observation.effects, &mut call_count).await?;
             let mut is_clock_exact = is_frozen.get();
             while answered_at.elapsed() < wait {
                 sleep_until((answered_at + wait).min(Instant::now() + EFFECT_POLL_INTERVAL).into())
                     .await;
                 let delay = answered_at.elapsed();
-                let old_count =
-                    collect_effects(&mut observation.effects, &mut call_count, true).await?;
+                let old_count = collect_effects(&mut observation.effects, &mut call_count).await?;
                 if observation.effects.len() > old_count {
                     is_clock_exact &= is_frozen.get();
                     if has_related_effect(subject, &observation, old_count) {

@@ -43,6 +43,8 @@ struct ChosenState {
     time: Timestamp,
     execution: Execution,
     is_exact: bool,
+    /// A state that may be the right one, once its noise is known.
+    unmeasured_state: Option<State>,
 }
 
 pub(crate) struct Lane {
@@ -118,6 +120,13 @@ impl Lane {
             let Some(chosen) = self.search_state(subject, patches, range).await? else {
                 return Ok(None);
             };
+            if let Some(state) = chosen.unmeasured_state.filter(|_| measuring == Measuring::IfDue) {
+                self.measure_noise(subject, patches, state).await?;
+                if self.context.comparator.profile_version() != profile_version {
+                    measuring = Measuring::Never;
+                    continue;
+                }
+            }
             let (state, is_exact) = (chosen.state, chosen.is_exact);
             let reexecution = self.repeat_rounds(subject, patches, chosen, measuring).await?;
             // The rounds may have had the effects of a background job that has just been found.
@@ -137,6 +146,26 @@ impl Lane {
             let patches = self.context.comparator.list_row_patches(round, &keys);
             return Ok(Some(LaneResult { reexecution, patches }));
         }
+    }
+
+    /// Repeats `subject` on `state` only to learn which of its values vary.
+    async fn measure_noise(
+        &mut self,
+        subject: &Subject,
+        patches: &[RowPatch],
+        state: State,
+    ) -> Result<(), ReplayError> {
+        let time = self.window.get_timestamp(state).clamp(subject.get_start(), subject.get_end());
+        self.input_id += 1;
+        let execution = self.execute_round(subject, patches, (state, time), Duration::ZERO).await?;
+        let Some(mut execution) = execution else { return Ok(()) };
+        // Production may not have been in this state, so the rounds must not blame the candidate.
+        execution.caveats.push(Caveat::Unequal(InconclusiveReason::State));
+        let chosen =
+            ChosenState { state, time, execution, is_exact: false, unmeasured_state: None };
+        let reexecution = self.repeat_rounds(subject, patches, chosen, Measuring::IfDue).await?;
+        reexecution.record_failure(&self.context.comparator);
+        Ok(())
     }
 
     fn get_job_version(&self) -> usize {
@@ -254,7 +283,13 @@ impl Lane {
             let (rows, _) = self.find_own_transactions(subject, &execution.round, state);
             tracing::debug!("state {state} of {range:?} has distance {distance} and {rows:?}");
             if search.add_attempt(state, Attempt { distance, rows }) {
-                best = Some(ChosenState { state, time, execution, is_exact: false });
+                best = Some(ChosenState {
+                    state,
+                    time,
+                    execution,
+                    is_exact: false,
+                    unmeasured_state: None,
+                });
             }
         }
         if let Some(was_useful) = search.was_wide_search_useful() {
@@ -272,7 +307,11 @@ impl Lane {
                 (!search.are_writes_verified())
                     .then_some(Caveat::Unverified(InconclusiveReason::State)),
             );
-            ChosenState { is_exact: search.is_exact(), ..best }
+            ChosenState {
+                is_exact: search.is_exact(),
+                unmeasured_state: search.find_unmeasured_state(),
+                ..best
+            }
         }))
     }
 

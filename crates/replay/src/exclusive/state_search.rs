@@ -6,6 +6,8 @@
 
 use std::collections::VecDeque;
 
+use shadowtee_diff::OTHER_PATH_DISTANCE;
+
 use super::change_window::State;
 
 /// The most attempts of a narrow search and of a wide one.
@@ -115,6 +117,17 @@ impl StateSearch {
         self.attempts.iter().copied().min_by_key(|(_, attempt)| attempt.rank())
     }
 
+    /// Returns an attempt that made production's transactions and differs only in values, if the best
+    /// one wrote nothing. Those values may be random, while the best one returned the stored ones.
+    pub fn find_unmeasured_state(&self) -> Option<State> {
+        self.get_best().filter(|(_, best)| best.rows == RowEvidence::NoWrites)?;
+        let writers = self.attempts.iter().filter(|(_, attempt)| {
+            attempt.distance < OTHER_PATH_DISTANCE
+                && matches!(attempt.rows, RowEvidence::Found { next_state, .. } if next_state <= self.range.latest)
+        });
+        writers.min_by_key(|(_, attempt)| attempt.rank()).map(|(state, _)| *state)
+    }
+
     /// Whether the best attempt reproduces all that production did.
     pub fn is_exact(&self) -> bool {
         self.get_best().is_some_and(|(state, attempt)| {
@@ -206,6 +219,18 @@ mod tests {
             _ => build_read(true),
         };
         assert_eq!(run_search(300, true, execute), (217, true, 2));
+    }
+
+    #[test]
+    fn a_write_with_other_values_is_measured_before_its_stored_response_is_accepted() {
+        for (distance, expected) in [(4, Some(10)), (OTHER_PATH_DISTANCE, None)] {
+            let mut search =
+                StateSearch::new(StateRange { oldest: 10, earliest: 10, latest: 11 }, true);
+            let rows = RowEvidence::Found { difference_count: 2, next_state: 10 };
+            search.add_attempt(10, Attempt { distance, rows });
+            search.add_attempt(11, build_read(true));
+            assert_eq!(search.find_unmeasured_state(), expected);
+        }
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub(crate) struct OpenRequest {
     pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
     /// The identifiers of production's request, if it is executed alone.
     pub request_values: Values,
+    /// Whether the side has responded. A call like a background job's is that job's from then on.
+    pub is_answered: bool,
     pub effects: Vec<Effect>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
@@ -83,11 +85,11 @@ impl OpenRequest {
         }
     }
 
-    /// Whether `call` shares a value with production's request.
+    /// Whether `call` is made in flight, and shares a value with production's request.
     fn is_related(&self, call: &Request) -> bool {
         let mut values = Values::default();
         values.add_request(call, Words::Identifiers);
-        self.request_values.intersects(&values)
+        !self.is_answered && self.request_values.intersects(&values)
     }
 
     fn find_unused_index(&self, call: &Request) -> Option<usize> {
