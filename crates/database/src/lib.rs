@@ -28,8 +28,8 @@ pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
 pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{
-    ADMIN_OPTIONS, ADMIN_ROLE, Connector, Server, ServerSpec, TEXT_FORMAT_OPTIONS, get_file_owner,
-    initialize_cluster,
+    ADMIN_OPTIONS, ADMIN_ROLE, BACKUP_LABEL_FILE, Connector, Server, ServerSpec,
+    TEXT_FORMAT_OPTIONS, get_file_owner, initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
 pub use crate::setup::{SequenceValues, SetupSession};

@@ -48,8 +48,11 @@ const HBA_PATH: &str = "/postgresql/pg_hba.conf";
 const CERTIFICATE_PATH: &str = "/postgresql/server.crt";
 const KEY_PATH: &str = "/postgresql/server.key";
 const DEFAULT_PORT: u16 = 5432;
-/// Long enough for crash recovery.
 const STARTUP_TIMEOUT: Duration = Duration::from_mins(10);
+/// A copy of a running cluster replays the WAL that was written while it was made.
+const RECOVERY_TIMEOUT: Duration = Duration::from_hours(12);
+/// Makes a server recover from the start of the backup that its directory holds.
+pub const BACKUP_LABEL_FILE: &str = "backup_label";
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// No setting can override these. A server that restarts by itself would hide the crash.
@@ -153,6 +156,8 @@ impl Server {
             // The server opens it only to flush it, and ignores a failure.
             File::create(&signal_path).describe_path("create", &signal_path)?;
         }
+        let is_backup = spec.data_directory.join(BACKUP_LABEL_FILE).exists();
+        let timeout = if is_backup { RECOVERY_TIMEOUT } else { STARTUP_TIMEOUT };
         let mut process_spec = describe_server(sandbox, &spec, port)?;
         process_spec.data_directories.extend(primary.map(|primary| {
             bind_directory(&primary.connector.socket_directory, PRIMARY_SOCKET_PATH)
@@ -168,7 +173,7 @@ impl Server {
         let mut server = Self { process, connector: connector.clone(), log, log_reader };
         tokio::select! {
             error = server.wait_for_exit() => return Err(error),
-            result = connector.wait_until_ready() => result?,
+            result = connector.wait_until_ready(timeout) => result?,
         }
         Ok(server)
     }
@@ -315,8 +320,8 @@ impl Connector {
         Ok(stream.describe_path("connect to the socket in", &self.socket_directory)?)
     }
 
-    async fn wait_until_ready(&self) -> Result<()> {
-        let deadline = tokio::time::Instant::now() + STARTUP_TIMEOUT;
+    async fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
+        let deadline = tokio::time::Instant::now() + timeout;
         loop {
             match self.connect("template1").await {
                 Ok(_) => return Ok(()),

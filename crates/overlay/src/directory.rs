@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, chown, fchow
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::Errno;
 use walkdir::WalkDir;
 
 use crate::{OverlayError, PathContext};
@@ -31,7 +33,8 @@ impl Owner {
         chown(path, Some(self.uid), Some(self.gid)).describe_path("change the owner of", path)
     }
 
-    fn create_file(self, path: &Path) -> io::Result<File> {
+    /// Creates the file `path`, which must not exist, with mode 0600.
+    pub fn create_file(self, path: &Path) -> io::Result<File> {
         let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         fchown(&file, Some(self.uid), Some(self.gid))?;
         Ok(file)
@@ -130,6 +133,53 @@ pub fn copy_directory(
                 .create_file(&target_path)
                 .and_then(|target_file| method.copy_content(&source_file, &target_file))
                 .describe_path("write", &target_path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Copies the files at `source` that `is_selected` accepts into `target`, and creates the missing
+/// directories there. It gets paths relative to `source`. A sandboxed process may be changing the
+/// tree, so what disappears is skipped, and no link is followed.
+pub fn copy_changing_directory(
+    source: &Path,
+    target: &Path,
+    owner: Owner,
+    is_selected: impl Fn(&Path) -> bool,
+) -> Result<(), OverlayError> {
+    let root = File::open(source).describe_path("open", source)?;
+    let copy_entry = |entry: &walkdir::DirEntry, relative_path: &Path| {
+        let target_path: PathBuf = target.components().chain(relative_path.components()).collect();
+        if entry.file_type().is_dir() {
+            return if target_path.exists() {
+                Ok(())
+            } else {
+                owner.create_directory(&target_path)
+            };
+        }
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+        let resolution = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+        let file = match openat2(&root, relative_path, flags, Mode::empty(), resolution) {
+            Err(Errno::NOENT) => return Ok(()),
+            result => File::from(result.describe_path("open", entry.path())?),
+        };
+        let result = owner.create_file(&target_path);
+        let result = result.and_then(|copy| CopyMethod::Copy.copy_content(&file, &copy));
+        result.describe_path("write", &target_path)
+    };
+    let get_relative_path = |entry: &walkdir::DirEntry| {
+        entry.path().strip_prefix(source).expect("entry is below the root").to_owned()
+    };
+    let entries = WalkDir::new(source).into_iter();
+    for entry in
+        entries.filter_entry(|entry| entry.depth() == 0 || is_selected(&get_relative_path(entry)))
+    {
+        match entry.map_err(io::Error::from) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            entry => {
+                let entry = entry.describe_path("read", source)?;
+                copy_entry(&entry, &get_relative_path(&entry))?;
+            }
         }
     }
     Ok(())

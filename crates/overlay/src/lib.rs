@@ -17,8 +17,8 @@ use shadowtee_config::OverlayBackend;
 
 use crate::cloned::ClonedImage;
 pub use crate::directory::{
-    CopyMethod, OwnedDirectory, Owner, check_free_space, copy_directory, flush_directory,
-    get_directory_size,
+    CopyMethod, OwnedDirectory, Owner, check_free_space, copy_changing_directory, copy_directory,
+    flush_directory, get_directory_size,
 };
 pub use crate::error::{OverlayError, PathContext};
 use crate::fuse::FuseImage;

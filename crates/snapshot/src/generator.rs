@@ -3,7 +3,6 @@
 use shadowtee_capture::Timestamp;
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::Snapshot;
-use tokio_util::sync::CancellationToken;
 
 use crate::error::{Result, SnapshotError};
 use crate::follower::{ClusterCopy, Follower, slot};
@@ -87,12 +86,7 @@ impl Generator {
     /// Keeps the follower current while `future` runs. If this is cancelled, the follower reconnects.
     pub async fn follow_during<T>(&mut self, future: impl Future<Output = T>) -> T {
         let Some(follower) = &mut self.follower else { return future.await };
-        let stop = CancellationToken::new();
-        let run_future = async {
-            let _stop_guard = stop.drop_guard_ref();
-            future.await
-        };
-        let (result, output) = tokio::join!(follower.follow(&stop), run_future);
+        let (result, output) = follower.follow_during(future).await;
         if let Err(error) = result {
             self.handle_divergence(&error).await;
         }
@@ -122,10 +116,8 @@ impl Generator {
 
     /// Returns `None` if production cannot be followed at present.
     async fn copy_follower(&mut self) -> Result<Option<ClusterCopy>> {
-        // A follower that is cancelled during a copy is dropped, since its server may be stopped.
-        if let Some(mut follower) = self.follower.take() {
-            let result = follower.copy_cluster().await;
-            self.follower = Some(follower);
+        if let Some(follower) = &mut self.follower {
+            let result = Box::pin(follower.copy_cluster()).await;
             match result {
                 Err(error @ SnapshotError::Diverged(_)) => self.handle_divergence(&error).await,
                 result => return result.map(Some),

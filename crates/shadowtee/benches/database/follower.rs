@@ -22,7 +22,7 @@ const OTHER_TABLES: &str = "
 const OTHER_POLICY: &str = "table.lines.keep = ['*']\ntable.stock.keep = ['*']";
 /// With a new order, five rows. A tenth of the stock's updates go to 10 of its 10,000 rows.
 const OTHER_WRITES: &str = "INSERT INTO lines (order_id, dish, quantity) VALUES (id, 1, 1), (id, 2, 1);
-    UPDATE stock SET quantity = quantity + 1 WHERE dish = (SELECT floor(10000 * random() ^ 3));
+    UPDATE stock SET quantity = quantity + 1 WHERE dish = (SELECT floor(10000 * random() ^ 3)::int);
     UPDATE orders SET status = 'rated' WHERE orders.id = (SELECT id - 1 - floor(50000 * random())::int)";
 const ROWS_PER_TRANSACTION: i64 = 5;
 const INITIAL_ORDER_COUNT: i64 = 200_000;

@@ -6,6 +6,7 @@ use shadowtee_capture::{RowChange, Timestamp};
 use shadowtee_database::{ChangeLogReader, LoggedTransaction, Programs, Snapshot};
 use shadowtee_snapshot::Generator;
 use tokio_postgres::Client;
+use tokio_util::sync::CancellationToken;
 
 use crate::fixture::*;
 use crate::row_writer::{CHANGES, SCHEMA, dump_tables, read_rows};
@@ -273,4 +274,52 @@ async fn only_the_triggers_of_a_migration_fire_and_only_for_applied_rows() {
     lane.query("ALTER TABLE items DROP note").await;
     let error = writer.apply_logged(&followed.commit("INSERT INTO items VALUES (3)").await).await;
     assert_contains(&error.unwrap_err().to_string(), "note");
+}
+
+async fn check_cut_under_load(programs: &Programs) {
+    let mut followed = Followed::start(programs, ITEMS_SCHEMA, KEEP_ALL_POLICY).await;
+    let (stop, writer) = (CancellationToken::new(), followed.fixture.production.connect().await);
+    let write = async {
+        for id in (1..).take_while(|_| !stop.is_cancelled()) {
+            let script = format!(
+                "INSERT INTO items VALUES ({id}, 0); UPDATE items SET price = price + 1 WHERE id = 1"
+            );
+            writer.batch_execute(&format!("{script}; SELECT pg_sleep(0.001)")).await.unwrap();
+        }
+    };
+    let cut = async {
+        let _stop_guard = stop.drop_guard_ref();
+        followed.generator.create_snapshot().await.unwrap()
+    };
+    let read_sender =
+        async || query_text(&followed.production, "SELECT pid FROM pg_stat_replication").await;
+    let sender = read_sender().await;
+    let second = tokio::join!(write, cut).1;
+    // The follower has not even disconnected.
+    assert_eq!(read_sender().await, sender);
+
+    // Each generation and the log after it have every transaction once.
+    let first_transactions = followed.read_through_now().await.unwrap();
+    let store = &followed.fixture.builder.store;
+    followed.reader = store.open_change_log_reader(&second.to_generation(None)).unwrap();
+    let second_transactions = followed.read_through_now().await.unwrap();
+    assert!((1..first_transactions.len()).contains(&second_transactions.len()));
+    let query = "SELECT count(*), sum(price), (SELECT count(*) FROM history) FROM items";
+    for (snapshot, transactions) in
+        [(&followed.snapshot, first_transactions), (&second, second_transactions)]
+    {
+        let lane = followed.fixture.start_shadow_on(snapshot).await;
+        lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+        assert_eq!(lane.query(query).await, query_text(&followed.production, query).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_generation_is_cut_while_the_log_continues_on_the_system_release() {
+    check_cut_under_load(&find_system_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_generation_is_cut_while_the_log_continues_on_the_newest_release() {
+    check_cut_under_load(&find_newest_programs()).await;
 }

@@ -79,8 +79,11 @@ impl Target {
         })
     }
 
-    /// Starts the stopped server again, with autovacuum, for a long life as the follower.
-    pub(crate) async fn restart(&mut self) -> Result<()> {
+    /// Restarts the server for a long life as the follower: with autovacuum, and with the WAL that a
+    /// copy of its running cluster needs.
+    pub(crate) async fn restart_as_follower(&mut self) -> Result<()> {
+        self.stop().await?;
+        self.settings.insert("wal_level".into(), "replica".into());
         self.settings.insert("autovacuum".into(), "on".into());
         let Self { sandbox, programs, data_directory, scratch_directory, settings, .. } = &*self;
         self.server =

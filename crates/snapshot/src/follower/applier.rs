@@ -69,7 +69,7 @@ pub(super) struct Commit {
 }
 
 pub(super) struct Applier {
-    /// Absent until it is needed, and while the cluster is stopped.
+    /// Absent until a session needs it.
     writer: Option<SourceWriter>,
     /// Absent before the first generation, and from a failure until the next generation.
     log: Option<ChangeLogWriter>,
@@ -165,6 +165,10 @@ impl Applier {
         self.log.take().map_or(Ok(()), |previous| previous.link_to(&next))?;
         self.log = Some(next);
         Ok(())
+    }
+
+    pub(super) fn end_log(&mut self) {
+        self.log = None;
     }
 
     /// Flushes the log to disk, and returns the segment in which it continues.

@@ -5,6 +5,7 @@
 //! it is loaded again.
 
 mod applier;
+mod backup;
 mod changes;
 pub(crate) mod preconditions;
 mod sampler;
@@ -20,16 +21,14 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_database::replication::WalIdentity;
 use shadowtee_database::{
-    ChangeLogDescription, PartialSnapshot, Programs, SqlContext, get_file_owner, list_triggers,
-    run_blocking,
+    ChangeLogDescription, PartialSnapshot, Programs, SqlContext, list_triggers, run_blocking,
 };
-use shadowtee_overlay::{
-    CopyMethod, OwnedDirectory, PathContext, check_free_space, copy_directory, get_directory_size,
-};
+use shadowtee_overlay::{OwnedDirectory, PathContext};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use self::applier::{AppliedState, Applier};
+use self::backup::Backup;
 use self::changes::ChangeMasker;
 use self::sampler::Sampler;
 use self::session::{Session, StopCondition};
@@ -88,7 +87,7 @@ pub(crate) struct Follower {
     storage: OwnedDirectory,
 }
 
-/// A stopped copy of the follower's cluster.
+/// A copy of the follower's cluster.
 pub(crate) struct ClusterCopy {
     pub(crate) partial: PartialSnapshot,
     pub(crate) programs: Programs,
@@ -117,10 +116,11 @@ impl Follower {
         let view = SourceView::open(&source, Some(&slot.snapshot_name)).await?;
         drop(connection);
         let definition_digest = compute_definition_digest(&view, &target.programs).await?;
-        let LoadedCluster { target, schema, settings, .. } =
+        let LoadedCluster { mut target, schema, settings, .. } =
             builder.load_cluster(view, target).await?;
         // Each generation then vacuums only the pages that have changed.
         target.vacuum(builder.config.snapshot.stream_count).await?;
+        target.restart_as_follower().await?;
         let state = State {
             format_version: STATE_FORMAT_VERSION,
             fingerprint: builder.masker.fingerprint(),
@@ -157,8 +157,7 @@ impl Follower {
             .describe_path("remove", &state_path)?;
         let storage = OwnedDirectory::adopt(directory);
         let mut target = start_target(builder, &source, programs, storage.path()).await?;
-        target.stop().await?;
-        target.restart().await?;
+        target.restart_as_follower().await?;
         // If the schema has changed meanwhile, the check before the next generation finds that.
         Self::new(builder, source, state, &schema, target, storage).map(Some)
     }
@@ -203,9 +202,23 @@ impl Follower {
         !self.applier.has_log()
     }
 
-    /// Applies changes until `stop` is cancelled, and reconnects meanwhile. It fails only by
-    /// diverging.
-    pub(crate) async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
+    /// Applies changes while `future` runs. The first result is an error only if the follower has
+    /// diverged, which ends its log at once.
+    pub(crate) async fn follow_during<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> (Result<()>, T) {
+        let stop = CancellationToken::new();
+        let run_future = async {
+            let _stop_guard = stop.drop_guard_ref();
+            future.await
+        };
+        let follow = async { self.follow(&stop).await.inspect_err(|_| self.applier.end_log()) };
+        tokio::join!(follow, run_future)
+    }
+
+    /// Applies changes until `stop` is cancelled, and reconnects meanwhile.
+    async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
         loop {
             let mut result = self.apply_changes(&StopCondition::Cancelled(stop)).await;
             if result.is_ok() {
@@ -332,44 +345,37 @@ impl Follower {
         }
     }
 
-    /// Catches up and copies the cluster, which is stopped meanwhile.
+    /// Catches up and copies the cluster. It keeps following for all but a moment.
     pub(crate) async fn copy_cluster(&mut self) -> Result<ClusterCopy> {
-        self.schema_check.take().inspect(JoinHandle::abort);
+        let backup = Backup::connect(&self.target).await;
+        let backup = backup
+            .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")))?;
+        // The copy would otherwise have to replay the WAL of a backlog.
         self.catch_up().await?;
-        self.check_definitions(self.read_definitions().await?).await?;
+        let (result, partial) =
+            self.follow_during(backup.copy_data(self.builder.store.clone())).await;
+        let partial = result.and(partial)?;
+
+        self.schema_check.take().inspect(JoinHandle::abort);
         self.schema_checked_at = Instant::now();
+        let (result, definitions) = self.follow_during(self.read_definitions()).await;
+        self.check_definitions(result.and(definitions)?).await?;
         let triggers = list_triggers(&self.target.connect().await?).await;
         let triggers = triggers.describe_sql("list the follower's triggers")?;
+        self.catch_up().await?;
         // Read after the last commit was applied, so a request that starts later has no write here.
         let timestamp = self.builder.read_clock().await?;
-        self.session = None;
-        self.applier.disconnect().await?;
+        let end = backup.stop().await?;
         self.applier.start_segment(&self.builder.store, timestamp)?;
-        let (store, data_directory) =
-            (self.builder.store.clone(), self.target.data_directory.clone());
-        let copy = async {
-            self.target.stop().await?;
-            run_blocking(move || {
-                let partial = store.create_partial()?;
-                check_free_space(store.directory(), get_directory_size(&data_directory)?)?;
-                copy_directory(
-                    &data_directory,
-                    &partial.get_data_directory(),
-                    None,
-                    CopyMethod::Copy,
-                    get_file_owner(),
-                )?;
-                Result::<_>::Ok(partial)
-            })
-            .await
-        };
-        let partial = copy.await;
-        let result = self.target.restart().await;
-        result
-            .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")))?;
-        let (programs, settings) = (self.target.programs.clone(), self.state.settings.clone());
-        let change_log = ChangeLogDescription { tables: self.logged_tables.clone(), triggers };
-        Ok(ClusterCopy { partial: partial?, programs, settings, timestamp, change_log })
+
+        let (result, partial) = self.follow_during(backup.copy_wal(partial, end)).await;
+        Ok(ClusterCopy {
+            partial: result.and(partial)?,
+            programs: self.target.programs.clone(),
+            settings: self.state.settings.clone(),
+            timestamp,
+            change_log: ChangeLogDescription { tables: self.logged_tables.clone(), triggers },
+        })
     }
 
     /// Stops the cluster and keeps it, and the slot, for [`resume`](Self::resume).
