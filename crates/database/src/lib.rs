@@ -39,7 +39,9 @@ pub use crate::store::{
     LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Snapshot, SnapshotDescription,
     SnapshotStore,
 };
-pub use crate::writer::{RowWriter, SourceWriter, StatementError, TriggerName, list_triggers};
+pub use crate::writer::{
+    RowWriter, SourceWriter, StatementError, StoredRows, TriggerName, list_triggers,
+};
 
 /// Puts every schema on the search path of a session, and returns the path.
 pub const SEARCH_PATH_STATEMENT: &str = include_str!("search_path.sql");

@@ -113,3 +113,25 @@ pub(super) fn compute_checksum(mut file: &File) -> io::Result<(u64, String)> {
     }
     Ok((size, format!("{:032x}", hasher.digest128())))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_a_manifest_of_format_1_as_a_snapshot_without_a_change_log() {
+        let encoded = serde_json::to_vec(&serde_json::json!({
+            "format_version": 1,
+            "description": {
+                "timestamp": Timestamp(7), "fingerprint": Fingerprint::default(),
+                "database_name": "shop", "major_version": 15, "settings": {},
+                "live_tables": [{ "schema": "public", "name": "items" }],
+            },
+            "directories": ["base"],
+            "files": [{ "path": "PG_VERSION", "size": 3, "checksum": "0" }],
+        }));
+        let encoded = encoded.unwrap();
+        let manifest = Manifest::decode(&encoded, &compute_name_suffix(&encoded)).unwrap();
+        assert_eq!((manifest.get_size(), manifest.description.change_log), (3, None));
+    }
+}

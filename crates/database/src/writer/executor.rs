@@ -1,10 +1,10 @@
 //! Prepares the statements for groups of rows, and executes them as one pipeline.
 
-use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use foldhash::HashMap;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use shadowtee_capture::{RowOperation, TableSchema};
@@ -62,7 +62,7 @@ impl Executor {
             self.clear_caches();
         }
         // Most rows share their schema's allocation, which is cheaper to hash than its content.
-        let (mut indexes_by_address, mut indexes) = (HashMap::new(), Vec::new());
+        let (mut indexes_by_address, mut indexes) = (HashMap::default(), Vec::new());
         for table in tables {
             let address = Arc::as_ptr(table).addr();
             let known_index =

@@ -17,7 +17,7 @@ use tokio_postgres::error::SqlState;
 
 use self::executor::Executor;
 use self::plan::{Assignment, Group, Write, plan_batches, plan_serially};
-pub use self::source::SourceWriter;
+pub use self::source::{SourceWriter, StoredRows};
 use self::sql::Output;
 use self::triggers::{BEGIN_WITH_TRIGGERS, SUPPRESS_TRIGGERS, prepare_triggers};
 pub use self::triggers::{TriggerName, list_triggers};

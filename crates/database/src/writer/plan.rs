@@ -1,10 +1,10 @@
 //! Turns changes into groups of rows that one statement can write. It does no I/O.
 
-use std::collections::HashMap;
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
-use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::StatementError;
 use super::sql::Shape;
@@ -137,12 +137,15 @@ impl<'a> Write<'a> {
         })
     }
 
-    /// Iterates over hashes of the row's keys before and after the write.
-    fn hash_keys(&self, target: &Target) -> impl Iterator<Item = u64> {
-        let old_values = (self.operation != RowOperation::Insert).then_some(self.old_values);
-        let new_values = (self.operation != RowOperation::Delete).then_some(self.new_values);
-        old_values.into_iter().chain(new_values).map(|values| {
-            let mut hasher = std::hash::DefaultHasher::new();
+    /// Returns hashes of the row's key before and after the write.
+    fn hash_keys(&self, target: &Target) -> [u64; 2] {
+        let images = match self.operation {
+            RowOperation::Insert => [self.new_values; 2],
+            RowOperation::Delete => [self.old_values; 2],
+            _ => [self.old_values, self.new_values],
+        };
+        images.map(|values| {
+            let mut hasher = FixedState::default().build_hasher();
             target.quoted_name.hash(&mut hasher);
             target.key.iter().for_each(|&index| values[index].hash(&mut hasher));
             hasher.finish()
@@ -183,16 +186,17 @@ pub(super) fn plan_batches(
     }
     // Groups are executed by stage. These hold the first stage after the last write of a row, and
     // of a table without a unique key.
-    let mut row_stages = HashMap::<u64, usize, Xxh3DefaultBuilder>::default();
-    let mut table_stages = HashMap::<&str, usize>::new();
-    let mut groups = HashMap::<(usize, usize, Shape), Vec<usize>>::new();
+    let mut row_stages = HashMap::<u64, usize>::default();
+    let mut table_stages = HashMap::<&str, usize>::default();
+    let mut groups = HashMap::<(usize, usize, Shape), Vec<usize>>::default();
     for (index, write) in writes.iter().enumerate() {
         let target = &targets[write.target_index];
         let Some(shape) = write.compute_shape(target, assignment) else { continue };
         let stage = if target.is_key_unique {
-            let stages = write.hash_keys(target).filter_map(|key| row_stages.get(&key).copied());
-            let stage = stages.max().unwrap_or(0);
-            row_stages.extend(write.hash_keys(target).map(|key| (key, stage + 1)));
+            let keys = write.hash_keys(target);
+            let stage =
+                keys.iter().filter_map(|key| row_stages.get(key).copied()).max().unwrap_or(0);
+            row_stages.extend(keys.map(|key| (key, stage + 1)));
             stage
         } else {
             let stage = table_stages.entry(&target.quoted_name).or_default();

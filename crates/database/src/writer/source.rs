@@ -4,9 +4,9 @@
 //! form, and a generated column must be computed from masked values. The stored rows have none of
 //! these problems, so the change log gets those.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use shadowtee_capture::{ColumnValue, RowChange, RowOperation, TableSchema};
 use tokio_postgres::{Client, Row};
 
@@ -34,21 +34,20 @@ impl SourceWriter {
     /// `client` must be a superuser's.
     pub async fn create(client: Client) -> Result<Self> {
         let executor = Executor::create(client, Output::Images).await?;
-        Ok(Self { executor, reported_tables: HashMap::new(), has_open_transaction: false })
+        Ok(Self { executor, reported_tables: HashMap::default(), has_open_transaction: false })
     }
 
     /// Applies `changes`, and begins a transaction if none is open. A change's `table` needs only
     /// names and `is_key`. Its `old_values` need only the key, or without one, the stored columns.
     ///
-    /// Returns each change as a change stream would report it, or `None` if it had no column to set.
     /// [`StatementError::ImagesTooLarge`] has no effect, and fewer changes can be applied next. After
     /// any other error or a cancellation, call [`roll_back`](Self::roll_back).
     pub async fn apply_changes(
         &mut self,
         changes: &[LoggedChange],
-    ) -> Result<Vec<Option<LoggedChange>>, StatementError> {
+    ) -> Result<StoredRows, StatementError> {
         if changes.is_empty() {
-            return Ok(Vec::new());
+            return Ok(StoredRows(Vec::new()));
         }
         let tables = changes.iter().map(|change| &change.row.table).collect();
         let indexes = self.executor.resolve_targets(tables).await?;
@@ -67,26 +66,22 @@ impl SourceWriter {
             result = self.execute_groups("", &groups, &writes).await?;
         }
         let results = result?;
-        let mut stored_changes = vec![None; changes.len()];
+        let mut stored_rows = vec![None; changes.len()];
         for (Group { shape, write_indexes, .. }, rows) in groups.iter().zip(results) {
             if shape.operation == RowOperation::Truncate {
                 for &index in write_indexes {
                     let TableSchema { schema, name, .. } = &*changes[index].row.table;
                     let name = TableName { schema: schema.into(), name: name.into() };
-                    let row =
-                        RowChange::without_values(self.read_table(&name).await?, shape.operation);
-                    stored_changes[index] =
-                        Some(LoggedChange { row, unchanged_columns: Vec::new() });
+                    stored_rows[index] = Some((self.read_table(&name).await?, None));
                 }
             }
-            for (row_index, row) in rows.iter().enumerate() {
+            for (row_index, row) in rows.into_iter().enumerate() {
                 let position = row.get::<_, i32>(0) as usize;
                 let index = write_indexes[position.checked_sub(1).unwrap_or(row_index)];
-                let table = self.get_reported_table(row.get(1)).await?;
-                stored_changes[index] = Some(convert_images(&changes[index], table, row));
+                stored_rows[index] = Some((self.get_reported_table(row.get(1)).await?, Some(row)));
             }
         }
-        Ok(stored_changes)
+        Ok(StoredRows(stored_rows))
     }
 
     /// After an inner error, the transaction is as it was before the call.
@@ -140,6 +135,22 @@ impl SourceWriter {
     pub async fn roll_back(&mut self) -> Result<(), StatementError> {
         self.has_open_transaction = false;
         Ok(self.executor.client.batch_execute("ROLLBACK").await?)
+    }
+}
+
+/// What each of some changes has stored: its table, and unless it is a truncation, its images.
+pub struct StoredRows(Vec<Option<(Arc<TableSchema>, Option<Row>)>>);
+
+impl StoredRows {
+    /// Returns each of the applied `changes` as a change stream would report it, or `None` if it had
+    /// no column to set.
+    pub fn decode(self, changes: Vec<LoggedChange>) -> impl Iterator<Item = Option<LoggedChange>> {
+        self.0.into_iter().zip(changes).map(|(stored, change)| match stored? {
+            (table, Some(row)) => Some(convert_images(&change, table, &row)),
+            (table, None) => {
+                Some(LoggedChange { row: RowChange { table, ..change.row }, ..change })
+            }
+        })
     }
 }
 

@@ -260,3 +260,45 @@ async fn scan_finds_the_compressed_and_binary_values_of_a_snapshot() {
     }
     snapshot.verify().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_follows_production_from_its_first_generation_once_doctor_has_no_objection() {
+    let mut cluster = Cluster::start("").await;
+    let read_check = async |cluster: &Cluster| {
+        let output = cluster.run_command("doctor --json").await;
+        let checks: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+        checks.into_iter().find(|check| check["name"] == "change log").unwrap()
+    };
+    let check = read_check(&cluster).await;
+    assert_eq!(check["outcome"], "warning");
+    assert_contains(check["detail"].as_str().unwrap(), "max_slot_wal_keep_size is not set");
+    cluster.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
+    assert_eq!(read_check(&cluster).await["outcome"], "ok");
+
+    // An earlier generation, which has no change log, does not count.
+    cluster.read_json(0, "snapshot create").await;
+    stop_process(&mut cluster.up, Signal::TERM).await;
+    let path = cluster.directory.path().join("shadowtee.toml");
+    let service =
+        "replay.candidate = 'v2'\nservice.v2 = { command = ['sleep', 'inf'], port = 8080 }\n";
+    fs::write(&path, service.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
+    let mut command = create_command(cluster.directory.path(), "up --json");
+    cluster.up = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let ready_line = BufReader::new(cluster.up.stdout.take().unwrap()).lines().next_line().await;
+    assert!(ready_line.unwrap().is_some(), "`shadowtee up` failed");
+
+    let [_, generation] = &cluster.list_generations().await[..] else {
+        panic!("expected two generations")
+    };
+    cluster.production.execute("INSERT INTO people (name) VALUES ('Quixote')").await;
+    let store = SnapshotStore::new(&Config::load(&path).unwrap());
+    let mut reader = store.open_change_log_reader(generation).unwrap();
+    let transaction = wait_until_ok(async || {
+        let mut batch = reader.read_batch().await.unwrap();
+        assert!(!batch.has_ended);
+        batch.transactions.pop().ok_or("the log is empty".into())
+    })
+    .await;
+    assert_eq!(transaction.changes[0].row.new_values[0].as_deref(), Some("2"));
+    stop_process(&mut cluster.up, Signal::TERM).await;
+}

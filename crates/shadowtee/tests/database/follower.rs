@@ -1,5 +1,6 @@
 //! A generation from the follower equals one from `COPY`, and the follower never endangers production.
 
+use serde_json::{Value, json};
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::Programs;
 use shadowtee_masking::{Key, Masker, Policy};
@@ -296,4 +297,33 @@ async fn follows_partitions_whose_keys_repeat_in_each_other() {
     let masker = Masker::new(&Key::generate(), &Policy::default());
     let problems = list_follow_problems(&followed.fixture.builder.config, &masker).await.unwrap();
     assert_contains(&problems.concat(), "a partition key that the policy masks");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumes_from_a_state_file_of_format_1() {
+    let Followed { fixture, generator, snapshot, .. } = Followed::start_on_items().await;
+    generator.stop().await.unwrap();
+    let path = fixture.builder.store.get_follower_directory().join("state.json");
+    let state: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let position = &state["applied"]["position"];
+    let mut old_state = json!({
+        "format_version": 1,
+        "applied": { "position": position, "truncated_tables": [], "is_uncertain": false },
+        "log_position": { "tables": [], "segment": 1, "logged_position": position },
+    });
+    for key in ["fingerprint", "major_version", "definition_digest", "file_nodes", "settings"] {
+        old_state[key] = state[key].clone();
+    }
+    std::fs::write(&path, old_state.to_string()).unwrap();
+    fixture.production.execute("INSERT INTO items VALUES (1)").await;
+
+    let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    assert!(generator.has_diverged(), "it needs a generation to start its log");
+    let second = fixture.start_shadow_on(&generator.create_snapshot().await.unwrap()).await;
+    let query = "SELECT system_identifier FROM pg_control_system()";
+    assert_eq!(
+        second.query(query).await,
+        fixture.start_shadow_on(&snapshot).await.query(query).await
+    );
+    assert_eq!(second.query("SELECT id FROM items").await, "1");
 }

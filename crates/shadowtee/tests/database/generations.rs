@@ -4,6 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
+use shadowtee_config::Config;
+use shadowtee_database::{ChangeLogBatch, SnapshotStore};
 
 use crate::cluster::{find_processes, wait_until};
 use crate::fixture::{assert_contains, find_files_containing, query_text};
@@ -189,4 +191,31 @@ fn a_migration_runs_once_per_generation_although_the_sandboxes_are_replaced() {
         let paths = fixture.list_directory("worker-data/worker/first/overlays");
         paths.is_empty().then_some(()).ok_or(format!("{paths:?} remain"))
     });
+}
+
+#[test]
+fn another_machine_reads_the_change_log_until_the_snapshot_node_has_crashed() {
+    let mut fixture = RunFixture::start(FOLLOW);
+    let config = Config::load(&fixture.cluster.path().join("workers.toml")).unwrap();
+    let generation = fixture.wait_for_generation(1);
+    let store = SnapshotStore::new(&config);
+    let mut reader =
+        fixture.runtime.block_on(async { store.open_change_log_reader(&generation) }).unwrap();
+    let mut wait_for_batch = |fixture: &RunFixture, is_expected: fn(&ChangeLogBatch) -> bool| {
+        wait_until(|| {
+            let batch =
+                fixture.runtime.block_on(reader.read_batch()).map_err(|error| error.to_string())?;
+            is_expected(&batch).then_some(()).ok_or(format!("{batch:?}"))
+        })
+    };
+    assert!(fixture.cluster.stop_process("snapshot", Signal::TERM));
+    fixture.execute(RAISE_PRICES);
+    fixture.start_snapshot_node();
+    wait_for_batch(&fixture, |batch| batch.transactions.len() == 1 && !batch.has_ended);
+    assert_eq!(fixture.list_generations().len(), 1);
+
+    fixture.cluster.stop_process("snapshot", Signal::KILL);
+    fixture.start_snapshot_node();
+    wait_for_batch(&fixture, |batch| batch.has_ended);
+    fixture.wait_for_generation(2);
 }

@@ -4,16 +4,17 @@
 //! transactions.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 use shadowtee_database::replication::Lsn;
 use shadowtee_database::{
-    ChangeLogWriter, DatabaseError, LoggedChange, LoggedTransaction, SnapshotStore, SourceWriter,
-    StatementError,
+    ChangeLogWriter, DatabaseError, LoggedTransaction, SnapshotStore, SourceWriter, StatementError,
+    StoredRows,
 };
+use tokio::task::JoinHandle;
 
+use super::batch::{Batch, Commit};
 use super::watermark::LogTime;
 use crate::build::Target;
 use crate::error::{Result, SnapshotError};
@@ -32,61 +33,36 @@ pub(super) struct AppliedState {
     pub(super) log_time: LogTime,
 }
 
-/// Whole transactions, or a part of a large one.
-#[derive(Default)]
-pub(super) struct Batch {
-    pub(super) changes: Vec<LoggedChange>,
-    pub(super) commits: Vec<Commit>,
-    pub(super) truncated_tables: Vec<u32>,
-    /// The position after the batch, and the cluster time through which no commit is missing there.
-    /// Absent if the batch ends inside a transaction.
-    pub(super) end: Option<(Lsn, Timestamp)>,
-}
-
-impl Batch {
-    /// Removes the later half of the transactions, or of the changes of the only one.
-    fn split_off_half(&mut self) -> Self {
-        let mut commits = self.commits.split_off(self.commits.len() / 2);
-        let mut change_count = self.commits.iter().map(|commit| commit.change_count).sum();
-        if self.commits.is_empty() {
-            change_count = self.changes.len() / 2;
-            commits.iter_mut().for_each(|commit| commit.change_count -= change_count);
-        }
-        let end = self.commits.last().map(|commit| (commit.position, Timestamp(0)));
-        let (changes, end) =
-            (self.changes.split_off(change_count), std::mem::replace(&mut self.end, end));
-        Self { changes, commits, truncated_tables: Vec::new(), end }
-    }
-}
-
-pub(super) struct Commit {
-    /// The end of its record.
-    pub(super) position: Lsn,
-    /// How many of the batch's changes are in this transaction.
-    pub(super) change_count: usize,
-    pub(super) timestamp: Timestamp,
-    pub(super) time_error: Duration,
-}
-
 pub(super) struct Applier {
     /// Absent until a session needs it.
     writer: Option<SourceWriter>,
     /// Absent before the first generation, and from a failure until the next generation.
     log: Option<ChangeLogWriter>,
+    /// Has `log`, while it appends one batch and the next is applied.
+    log_task: Option<JoinHandle<(Option<ChangeLogWriter>, LogTime)>>,
     pub(super) applied: AppliedState,
 }
 
 impl Applier {
     pub(super) fn new(applied: AppliedState, log: Option<ChangeLogWriter>) -> Self {
-        Self { writer: None, log, applied }
+        Self { writer: None, log, log_task: None, applied }
     }
 
     pub(super) fn has_log(&self) -> bool {
-        self.log.is_some()
+        self.log.is_some() || self.log_task.is_some()
+    }
+
+    /// Waits until every applied batch is logged. Cancel safe.
+    pub(super) async fn wait_for_log(&mut self) {
+        if let Some(task) = &mut self.log_task {
+            (self.log, self.applied.log_time) = task.await.expect("logging does not panic");
+            self.log_task = None;
+        }
     }
 
     /// Rolls back a partial transaction, and waits for a commit that was cancelled.
     pub(super) async fn disconnect(&mut self) -> Result<()> {
+        self.wait_for_log().await;
         if let Some(writer) = &mut self.writer {
             writer.roll_back().await.map_err(to_divergence)?;
         }
@@ -113,12 +89,7 @@ impl Applier {
                 Err(StatementError::ImagesTooLarge) => {
                     stack.extend([batch.split_off_half(), batch])
                 }
-                result => {
-                    if self.log_batch(batch, result.map_err(to_divergence)?) {
-                        // It is sent without a suspension, so no cancellation parts it from the log.
-                        self.get_writer().commit().await.map_err(to_divergence)?;
-                    }
-                }
+                result => self.finish_batch(batch, result.map_err(to_divergence)?).await?,
             }
         }
         Ok(())
@@ -128,33 +99,28 @@ impl Applier {
         self.writer.as_mut().expect("a session connects the applier")
     }
 
-    /// Returns whether `batch` ends between transactions, and so must be committed.
-    fn log_batch(&mut self, batch: Batch, stored_changes: Vec<Option<LoggedChange>>) -> bool {
-        let (mut stored_changes, applied) = (stored_changes.into_iter(), &mut self.applied);
-        applied.truncated_tables.extend(batch.truncated_tables);
-        let Some((position, complete_through)) = batch.end else {
-            let changes: Vec<_> = stored_changes.flatten().collect();
-            write_log(&mut self.log, |log| log.stage_changes(&changes));
-            return false;
-        };
-        let previous_watermark = applied.log_time.complete_through;
-        for &Commit { change_count, timestamp, time_error, .. } in &batch.commits {
-            let transaction = LoggedTransaction {
-                timestamp: applied.log_time.add_commit(timestamp, time_error),
-                time_error,
-                changes: stored_changes.by_ref().take(change_count).flatten().collect(),
-            };
-            write_log(&mut self.log, |log| log.append_transaction(&transaction));
-        }
-        applied.log_time.advance_to(complete_through);
-        if !batch.commits.is_empty() || applied.log_time.complete_through > previous_watermark {
-            write_log(&mut self.log, |log| log.publish(applied.log_time.complete_through));
-        }
-        applied.position = position;
-        true
+    /// Logs the applied `batch`, and commits it unless it ends inside a transaction.
+    async fn finish_batch(&mut self, mut batch: Batch, rows: StoredRows) -> Result<()> {
+        self.wait_for_log().await;
+        // Nothing suspends from here until the commit is sent, so no cancellation parts it from the log.
+        self.applied.truncated_tables.extend(batch.truncated_tables.drain(..));
+        let (end, mut log, mut time) = (batch.end, self.log.take(), self.applied.log_time);
+        self.log_task = Some(tokio::task::spawn_blocking(move || {
+            if let Some(Err(error)) = log.as_mut().map(|log| log_batch(log, &mut time, batch, rows))
+            {
+                // The follower continues for the next generation.
+                tracing::warn!("the change log ends until the next generation: {error}");
+                log = None;
+            }
+            (log, time)
+        }));
+        let Some((position, _)) = end else { return Ok(()) };
+        self.applied.position = position;
+        self.get_writer().commit().await.map_err(to_divergence)
     }
 
-    /// Starts the segment of the generation at `timestamp`, which has all that is applied.
+    /// Starts the segment of the generation at `timestamp`, which has all that is applied. The
+    /// log must have been waited for.
     pub(super) fn start_segment(
         &mut self,
         store: &SnapshotStore,
@@ -168,7 +134,7 @@ impl Applier {
     }
 
     pub(super) fn end_log(&mut self) {
-        self.log = None;
+        (self.log, self.log_task) = (None, None);
     }
 
     /// Flushes the log to disk, and returns the segment in which it continues.
@@ -177,15 +143,27 @@ impl Applier {
     }
 }
 
-/// A failure ends the log, and the follower continues for the next generation.
-fn write_log(
-    log: &mut Option<ChangeLogWriter>,
-    write: impl FnOnce(&mut ChangeLogWriter) -> Result<(), DatabaseError>,
-) {
-    if let Some(Err(error)) = log.as_mut().map(write) {
-        tracing::warn!("the change log ends until the next generation: {error}");
-        *log = None;
+fn log_batch(
+    log: &mut ChangeLogWriter,
+    time: &mut LogTime,
+    batch: Batch,
+    rows: StoredRows,
+) -> Result<(), DatabaseError> {
+    let mut changes = rows.decode(batch.changes);
+    let Some((_, complete_through)) = batch.end else {
+        return log.stage_changes(&changes.flatten().collect::<Vec<_>>());
+    };
+    let previous_watermark = time.complete_through;
+    for &Commit { change_count, timestamp, time_error, .. } in &batch.commits {
+        log.append_transaction(&LoggedTransaction {
+            timestamp: time.add_commit(timestamp, time_error),
+            time_error,
+            changes: changes.by_ref().take(change_count).flatten().collect(),
+        })?;
     }
+    time.advance_to(complete_through);
+    let has_news = !batch.commits.is_empty() || time.complete_through > previous_watermark;
+    if has_news { log.publish(time.complete_through) } else { Ok(()) }
 }
 
 fn to_divergence(error: StatementError) -> SnapshotError {

@@ -75,14 +75,13 @@ impl Backup {
         // The server starts a new segment, so no later commit is in the last one. Releases differ
         // in the segment that they name for a position at a boundary.
         let query = match self.major_version {
-            RENAMED_MAJOR_VERSION.. => "SELECT labelfile, pg_walfile_name(lsn - 1) FROM pg_backup_stop(false)",
+            RENAMED_MAJOR_VERSION.. => {
+                "SELECT labelfile, pg_walfile_name(lsn - 1) FROM pg_backup_stop(false)"
+            }
             _ => "SELECT labelfile, pg_walfile_name(lsn) FROM pg_stop_backup(false, false)",
         };
-        let row = self
-            .client
-            .query_one(query, &[])
-            .await
-            .describe_sql("end a backup of the follower")?;
+        let row =
+            self.client.query_one(query, &[]).await.describe_sql("end a backup of the follower")?;
         Ok(BackupEnd { label: row.get(0), last_segment: row.get(1) })
     }
 

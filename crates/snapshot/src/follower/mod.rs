@@ -6,6 +6,7 @@
 
 mod applier;
 mod backup;
+mod batch;
 mod changes;
 pub(crate) mod preconditions;
 mod sampler;
@@ -15,8 +16,10 @@ mod watermark;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_database::replication::WalIdentity;
@@ -74,7 +77,7 @@ pub(crate) struct Follower {
     builder: SnapshotBuilder,
     source: Source,
     state: State,
-    masker: ChangeMasker,
+    masker: Arc<Mutex<ChangeMasker>>,
     applier: Applier,
     logged_tables: Vec<(String, String)>,
     session: Option<Session>,
@@ -177,7 +180,7 @@ impl Follower {
         Ok(Self {
             builder: builder.clone(),
             source,
-            masker: ChangeMasker::new(schema, &tables, &builder.masker),
+            masker: Arc::new(Mutex::new(ChangeMasker::new(schema, &tables, &builder.masker))),
             applier: Applier::new(state.applied.clone(), log.transpose()?),
             logged_tables: root_names
                 .iter()
@@ -244,7 +247,7 @@ impl Follower {
             Some(session) => session,
             None => self.open_session().await?,
         };
-        session.apply_changes(&mut self.masker, &mut self.applier, stop).await?;
+        session.apply_changes(&self.masker, &mut self.applier, stop).await?;
         self.session = Some(session);
         Ok(())
     }

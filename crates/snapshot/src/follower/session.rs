@@ -1,17 +1,20 @@
-//! One replication connection. It masks a batch of changes while the previous one is applied.
+//! One replication connection. Receiving, masking, applying and logging work on one batch each.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shadowtee_database::DatabaseError;
+use parking_lot::Mutex;
 use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::{Lsn, ReplicationConnection, ReplicationEvent};
+use shadowtee_database::{DatabaseError, run_blocking};
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
-use super::applier::{Applier, Batch, Commit};
+use super::applier::Applier;
+use super::batch::{Batch, Commit};
 use super::changes::ChangeMasker;
 use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
 use super::watermark::Watermark;
@@ -30,9 +33,9 @@ pub(super) struct Session {
     sample: Sample,
     watermark: Watermark,
     /// The complete transactions that have not been passed on, and their decoded size.
-    batch: (Batch, usize),
+    batch: (Batch<Bytes>, usize),
     /// The same for the transaction that is being received.
-    transaction: Option<(Batch, usize)>,
+    transaction: Option<(Batch<Bytes>, usize)>,
     /// The position after the last complete transaction that was received.
     received_position: Lsn,
     /// In the last keepalive. It precedes `received_position` while the server seeks to that.
@@ -74,43 +77,53 @@ impl Session {
     /// After an error or a cancellation, the session must be dropped.
     pub(super) async fn apply_changes(
         &mut self,
-        masker: &mut ChangeMasker,
+        masker: &Arc<Mutex<ChangeMasker>>,
         applier: &mut Applier,
         stop: &StopCondition<'_>,
     ) -> Result<()> {
-        let (sender, mut receiver) = mpsc::channel(1);
-        let applied_position = AtomicU64::new(applier.applied.position.0);
-        let apply = async {
-            while let Some(batch) = receiver.recv().await {
-                applier.apply_batch(batch).await?;
-                applied_position.store(applier.applied.position.0, Ordering::Relaxed);
+        let (sender, mut received_batches) = mpsc::channel::<Batch<Bytes>>(1);
+        let (masked_sender, mut masked_batches) = mpsc::channel(1);
+        let mask = async move {
+            while let Some(batch) = received_batches.recv().await {
+                let masker = masker.clone();
+                let result = run_blocking(move || batch.mask_changes(&mut masker.lock())).await;
+                // The batches that precede an error are still applied.
+                let _ = masked_sender.send(result).await;
             }
             Ok(())
         };
+        let applied_position = AtomicU64::new(applier.applied.position.0);
+        let apply = async {
+            while let Some(batch) = masked_batches.recv().await {
+                applier.apply_batch(batch.map_err(SnapshotError::Diverged)?).await?;
+                applied_position.store(applier.applied.position.0, Ordering::Relaxed);
+            }
+            applier.wait_for_log().await;
+            Ok(())
+        };
         // The batches that precede a broken connection are still applied.
-        let receive =
-            async { Ok(self.receive_batches(masker, sender, &applied_position, stop).await) };
-        tokio::try_join!(apply, receive).and_then(|((), result)| result)
+        let receive = async { Ok(self.receive_batches(sender, &applied_position, stop).await) };
+        tokio::try_join!(apply, mask, receive).and_then(|((), (), result)| result)
     }
 
     async fn receive_batches(
         &mut self,
-        masker: &mut ChangeMasker,
-        sender: mpsc::Sender<Batch>,
+        sender: mpsc::Sender<Batch<Bytes>>,
         applied_position: &AtomicU64,
         stop: &StopCondition<'_>,
     ) -> Result<()> {
         let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut is_batch_due = false;
+        let (mut is_batch_due, mut sent_at) = (true, Instant::now());
         loop {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
                     self.handle_tick(Lsn(applied_position.load(Ordering::Relaxed))).await?;
-                    is_batch_due = true;
+                    // After a wait for the later stages, a nearly empty batch would leave one idle.
+                    is_batch_due |= sent_at.elapsed() >= SAMPLE_INTERVAL / 2;
                 }
-                event = self.connection.read_event() => self.handle_event(event?, masker)?,
+                event = self.connection.read_event() => self.handle_event(event?)?,
             }
             let is_part_due = self.transaction.as_ref().is_some_and(|part| part.1 >= BATCH_BYTES);
             // A batch without commits would end a transaction of which parts have been applied.
@@ -127,7 +140,7 @@ impl Session {
                 if is_stopped && self.transaction.is_none() {
                     return Ok(());
                 }
-                is_batch_due = is_stopped;
+                (is_batch_due, sent_at) = (is_stopped, Instant::now());
             }
             if let Some(part) = self.transaction.as_mut().filter(|_| is_part_due) {
                 let _ = sender.send(std::mem::take(part).0).await;
@@ -162,12 +175,12 @@ impl Session {
         Ok(self.connection.flush().await?)
     }
 
-    fn handle_event(&mut self, event: ReplicationEvent, masker: &mut ChangeMasker) -> Result<()> {
+    fn handle_event(&mut self, event: ReplicationEvent) -> Result<()> {
         self.last_event_at = Instant::now();
         match event {
             ReplicationEvent::Data { position, content } => {
                 self.watermark.record_progress();
-                self.handle_message(position, &content, masker).map_err(SnapshotError::Diverged)
+                self.handle_message(position, content)
             }
             ReplicationEvent::Keepalive { position, requests_reply } => {
                 self.is_awaiting_keepalive = false;
@@ -185,39 +198,28 @@ impl Session {
         }
     }
 
-    fn handle_message(
-        &mut self,
-        position: Lsn,
-        content: &Bytes,
-        masker: &mut ChangeMasker,
-    ) -> Result<(), String> {
-        // Only the content of another application's logical message can be invalid UTF-8.
-        let text =
-            str::from_utf8(content).map_or_else(|_| String::from_utf8_lossy(content), Into::into);
-        let message = parse_message(&text).map_err(|error| error.to_string())?;
-        if matches!(message, Message::Marker { .. }) {
+    fn handle_message(&mut self, position: Lsn, content: Bytes) -> Result<()> {
+        // Another application's logical message can have any bytes, and be outside a transaction.
+        if content.starts_with(b"message: ") {
             return Ok(());
         }
         let (transaction, byte_count) = self.transaction.get_or_insert_default();
         *byte_count += content.len();
-        match message {
-            Message::Begin | Message::Marker { .. } => {}
-            Message::Row(row) => transaction.changes.extend(masker.mask_row(&row)?),
-            Message::Truncate(names) => {
-                let (changes, oids) = masker.convert_truncation(&names)?;
-                transaction.changes.extend(changes);
-                transaction.truncated_tables.extend(oids);
-            }
-            Message::Commit { time, .. } => {
-                let (batch, batch_bytes) = &mut self.batch;
-                let (timestamp, time_error) = self.sample.convert_time(time);
-                let change_count = transaction.changes.len();
-                batch.commits.push(Commit { position, change_count, timestamp, time_error });
-                batch.changes.append(&mut transaction.changes);
-                batch.truncated_tables.append(&mut transaction.truncated_tables);
-                *batch_bytes += *byte_count;
-                (self.transaction, self.received_position) = (None, position);
-            }
+        if content.starts_with(b"table ") {
+            transaction.changes.push(content);
+            return Ok(());
+        }
+        let text = String::from_utf8_lossy(&content);
+        let message =
+            parse_message(&text).map_err(|error| SnapshotError::Diverged(error.to_string()))?;
+        if let Message::Commit { time, .. } = message {
+            let (batch, batch_bytes) = &mut self.batch;
+            let (timestamp, time_error) = self.sample.convert_time(time);
+            let change_count = transaction.changes.len();
+            batch.commits.push(Commit { position, change_count, timestamp, time_error });
+            batch.changes.append(&mut transaction.changes);
+            *batch_bytes += *byte_count;
+            (self.transaction, self.received_position) = (None, position);
         }
         Ok(())
     }

@@ -1,0 +1,82 @@
+//! The unit in which production's changes are masked, applied and logged.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shadowtee_capture::Timestamp;
+use shadowtee_database::LoggedChange;
+use shadowtee_database::decoding::{Message, parse_message};
+use shadowtee_database::replication::Lsn;
+
+use super::changes::ChangeMasker;
+
+/// Whole transactions, or a part of a large one. A `Change` is an unmasked message of the output
+/// plugin at first, and then a [`LoggedChange`].
+pub(super) struct Batch<Change = LoggedChange> {
+    pub(super) changes: Vec<Change>,
+    pub(super) commits: Vec<Commit>,
+    pub(super) truncated_tables: Vec<u32>,
+    /// The position after the batch, and the cluster time through which no commit is missing there.
+    /// Absent if the batch ends inside a transaction.
+    pub(super) end: Option<(Lsn, Timestamp)>,
+}
+
+pub(super) struct Commit {
+    /// The end of its record.
+    pub(super) position: Lsn,
+    /// How many of the batch's changes are in this transaction.
+    pub(super) change_count: usize,
+    pub(super) timestamp: Timestamp,
+    pub(super) time_error: Duration,
+}
+
+impl<Change> Default for Batch<Change> {
+    fn default() -> Self {
+        Self { changes: Vec::new(), commits: Vec::new(), truncated_tables: Vec::new(), end: None }
+    }
+}
+
+impl Batch<Bytes> {
+    /// The error says why the follower no longer matches production.
+    pub(super) fn mask_changes(self, masker: &mut ChangeMasker) -> Result<Batch, String> {
+        let Self { changes: messages, mut commits, mut truncated_tables, end } = self;
+        let (mut messages, mut changes) = (messages.into_iter(), Vec::new());
+        let mut mask_messages = |count: usize| {
+            let previous_count = changes.len();
+            for message in messages.by_ref().take(count) {
+                let text = str::from_utf8(&message).map_err(|_| "a change is not valid UTF-8")?;
+                match parse_message(text).map_err(|error| error.to_string())? {
+                    Message::Row(row) => changes.extend(masker.mask_row(&row)?),
+                    Message::Truncate(names) => {
+                        let (truncations, oids) = masker.convert_truncation(&names)?;
+                        changes.extend(truncations);
+                        truncated_tables.extend(oids);
+                    }
+                    Message::Begin | Message::Commit { .. } | Message::Marker { .. } => {}
+                }
+            }
+            Ok::<_, String>(changes.len() - previous_count)
+        };
+        for commit in &mut commits {
+            commit.change_count = mask_messages(commit.change_count)?;
+        }
+        mask_messages(usize::MAX)?;
+        Ok(Batch { changes, commits, truncated_tables, end })
+    }
+}
+
+impl Batch {
+    /// Removes the later half of the transactions, or of the changes of the only one.
+    pub(super) fn split_off_half(&mut self) -> Self {
+        let mut commits = self.commits.split_off(self.commits.len() / 2);
+        let mut change_count = self.commits.iter().map(|commit| commit.change_count).sum();
+        if self.commits.is_empty() {
+            change_count = self.changes.len() / 2;
+            commits.iter_mut().for_each(|commit| commit.change_count -= change_count);
+        }
+        let end = self.commits.last().map(|commit| (commit.position, Timestamp(0)));
+        let (changes, end) =
+            (self.changes.split_off(change_count), std::mem::replace(&mut self.end, end));
+        Self { changes, commits, truncated_tables: Vec::new(), end }
+    }
+}
