@@ -1,5 +1,7 @@
 # Other services' changes are applied to running overlays
 
+Replaced by the [change log of all tables](change-log.md). Commit 2303358 has this design.
+
 ## The problem
 
 A generation is up to a day old. Other services change prices and add customers meanwhile, and a

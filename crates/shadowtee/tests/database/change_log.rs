@@ -323,3 +323,36 @@ async fn a_generation_is_cut_while_the_log_continues_on_the_system_release() {
 async fn a_generation_is_cut_while_the_log_continues_on_the_newest_release() {
     check_cut_under_load(&find_newest_programs()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_watermark_of_a_lagging_standby_does_not_pass_the_primarys_commits() {
+    let mut fixture =
+        Fixture::create_with_programs(&find_newest_programs(), ITEMS_SCHEMA, KEEP_ALL_POLICY).await;
+    fixture.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
+    fixture.production.execute("GRANT pg_read_all_stats TO reader").await;
+    let (standby, production) =
+        (fixture.production.start_standby().await, fixture.production.connect().await);
+    // The primary then sends keepalives every half second.
+    standby.set_parameter("wal_receiver_timeout", "1s").await;
+    fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    // A slot on a standby waits for a record that only an active primary writes.
+    let log_snapshots = async {
+        loop {
+            query_text(&production, "SELECT pg_log_standby_snapshot(), pg_sleep(0.1)").await;
+        }
+    };
+    let snapshot = tokio::select! {
+        snapshot = generator.create_snapshot() => snapshot.unwrap(),
+        () = log_snapshots => unreachable!(),
+    };
+    let reader =
+        fixture.builder.store.open_change_log_reader(&snapshot.to_generation(None)).unwrap();
+    let mut followed = Followed { fixture, generator, snapshot, reader, production };
+    standby.execute("SELECT pg_wal_replay_pause()").await;
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        standby.execute("SELECT pg_wal_replay_resume()").await;
+    };
+    assert_eq!(tokio::join!(followed.commit("INSERT INTO items VALUES (1)"), resume).0.len(), 1);
+}

@@ -279,11 +279,10 @@ async fn up_follows_production_from_its_first_generation_once_doctor_has_no_obje
     cluster.read_json(0, "snapshot create").await;
     stop_process(&mut cluster.up, Signal::TERM).await;
     let path = cluster.directory.path().join("shadowtee.toml");
-    let service =
-        "replay.candidate = 'v2'\nservice.v2 = { command = ['sleep', 'inf'], port = 8080 }\n";
+    let service = "replay = { candidate = 'v2', control = 'v2' }\nservice.v2 = { command = ['sleep', 'inf'], port = 8080 }\nworker.only = {}\n";
     fs::write(&path, service.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
     let mut command = create_command(cluster.directory.path(), "up --json");
-    cluster.up = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    cluster.up = command.stdout(Stdio::piped()).spawn().unwrap();
     let ready_line = BufReader::new(cluster.up.stdout.take().unwrap()).lines().next_line().await;
     assert!(ready_line.unwrap().is_some(), "`shadowtee up` failed");
 

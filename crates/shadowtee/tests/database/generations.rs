@@ -8,7 +8,7 @@ use shadowtee_config::Config;
 use shadowtee_database::{ChangeLogBatch, SnapshotStore};
 
 use crate::cluster::{find_processes, wait_until};
-use crate::fixture::{assert_contains, find_files_containing, query_text};
+use crate::fixture::{assert_contains, find_files_containing, query_text, wait_until_ok};
 use crate::run_fixture::{FOLLOW, RunFixture};
 
 const RAISE_PRICES: &str = "UPDATE items SET price = price + 10";
@@ -202,11 +202,10 @@ fn another_machine_reads_the_change_log_until_the_snapshot_node_has_crashed() {
     let mut reader =
         fixture.runtime.block_on(async { store.open_change_log_reader(&generation) }).unwrap();
     let mut wait_for_batch = |fixture: &RunFixture, is_expected: fn(&ChangeLogBatch) -> bool| {
-        wait_until(|| {
-            let batch =
-                fixture.runtime.block_on(reader.read_batch()).map_err(|error| error.to_string())?;
+        fixture.runtime.block_on(wait_until_ok(async || {
+            let batch = reader.read_batch().await.map_err(|error| error.to_string())?;
             is_expected(&batch).then_some(()).ok_or(format!("{batch:?}"))
-        })
+        }))
     };
     assert!(fixture.cluster.stop_process("snapshot", Signal::TERM));
     fixture.execute(RAISE_PRICES);
