@@ -19,6 +19,15 @@ the headers of the `http` preset, booleans such as `is_pregnant`, emoji, and a k
 | `known_keys` per section, each with its own names | Rejected by reasoning: a key would be a token in the request and clear in the response that echoes it |
 | `known_keys` per section, with one set of names for the whole file | Chosen. A section that the user adds later is not strict by accident, as it would be with one global switch |
 
+The first test for random keys counted changes between letters and digits, and missed 24% of random base62 keys of 16
+characters and 82% of those of letters. The test is now the share of a key that is in known or pronounceable words.
+It misses 2.5% and 8% of them, and 0.2% and 2.3% at 32 characters. Of 8,015 names of properties and parameters from Stripe's and
+Twilio's descriptions and from TypeScript declarations, 12 are tokenized, all dotted ones such as `Totp.Skew`. Only `known_keys` closes
+the gap.
+
+A cluster test found a hole that the unit tests had not: `plantedtenant.shop.test` was plain, because `test` is a common
+word. A name that ends like a host or a file now has no unknown word, and any other qualified name at most one.
+
 With a list, a key of only common words is kept too. A sample never shows a provider's rare error answer, and its
 `error` and `message` are not data. The cost is that a customer called Price leaks as a map key.
 
@@ -63,3 +72,17 @@ computes. The new rules come from Stripe's OpenAPI description 2026-09-30 and Tw
 
 Compiling a preset took cubic time in its number of `**` rules, and `suggest` compiled it once per route. States that differ
 only in the rules that end there now share their transitions, and `suggest` compiles one policy.
+
+## False cards in `scan`
+
+Masked text with lists of numbers had about one false card per 10 to 50 lines: the tokens of neighboring numbers pass
+the Luhn check together as often as any digits do. The masker may join such numbers, since that only masks more. `scan` now
+needs a card's usual grouping and no neighboring group, and skips a number that is labelled as an ID, an amount or a time.
+On generated files of IDs, durations, columns and timestamps, masked and not, findings fell from 1,181 to 7. Those are
+three numbers with the lengths of an American Express card's groups.
+
+## Large descriptions
+
+Drafting Stripe's own description, with 612 operations whose schemas refer to each other, was stopped after 120 s at 10 GB.
+Fields with one ID's name were paired each with each, and a body was cut off depth first. Now they are paired with one
+representative, and bodies lose their deepest levels: 11 s and 0.8 GB, and the draft passes its check.

@@ -92,7 +92,7 @@ impl<Field: Clone + Ord> JoinIndex<Field> {
             .filter(|(_, count)| *count >= MIN_SHARED_VALUE_COUNT)
             .map(|(pair, count)| (pair, Evidence::SharedValueCount(count)));
         let by_identifier = self.by_identifier.iter().flat_map(|(name, fields)| {
-            let pairs = list_pairs(fields, &get_action);
+            let pairs = list_spanning_pairs(fields, &get_action);
             pairs.into_iter().map(|pair| (pair, Evidence::Identifier(name)))
         });
         (by_identifier.chain(by_value))
@@ -101,12 +101,33 @@ impl<Field: Clone + Ord> JoinIndex<Field> {
     }
 }
 
+fn split_by_action<Field>(
+    fields: &BTreeSet<Field>,
+    get_action: impl Fn(&Field) -> Action,
+) -> [Vec<&Field>; 2] {
+    [Action::Keep, Action::Tokenize]
+        .map(|action| Vec::from_iter(fields.iter().filter(|field| get_action(field) == action)))
+}
+
 /// Pairs each kept field of `fields` with each tokenized one.
 fn list_pairs<Field>(
     fields: &BTreeSet<Field>,
     get_action: impl Fn(&Field) -> Action,
 ) -> Vec<(&Field, &Field)> {
-    let [kept, tokenized] = [Action::Keep, Action::Tokenize]
-        .map(|action| Vec::from_iter(fields.iter().filter(|field| get_action(field) == action)));
+    let [kept, tokenized] = split_by_action(fields, get_action);
     kept.iter().flat_map(|&left| tokenized.iter().map(move |&right| (left, right))).collect()
+}
+
+/// Like [`list_pairs`], but only as many as it takes to name each field: an API can have
+/// thousands with one name.
+fn list_spanning_pairs<Field>(
+    fields: &BTreeSet<Field>,
+    get_action: impl Fn(&Field) -> Action,
+) -> Vec<(&Field, &Field)> {
+    let [kept, tokenized] = split_by_action(fields, get_action);
+    let (Some(&first_kept), Some(&first_tokenized)) = (kept.first(), tokenized.first()) else {
+        return Vec::new();
+    };
+    let with_first_kept = tokenized.iter().map(|&field| (first_kept, field));
+    with_first_kept.chain(kept[1..].iter().map(|&field| (field, first_tokenized))).collect()
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use serde::Serialize;
 use shadowtee_capture::Capture;
+use shadowtee_database::Snapshot;
 use shadowtee_masking::{Masker, find_unmasked_values};
 
 use crate::{AuditError, read_text};
@@ -41,6 +42,9 @@ pub struct Scanner {
     /// For each pattern of `searcher`, the line of its value.
     line_numbers: Vec<usize>,
     masker: Option<Masker>,
+    /// False in a snapshot's files. A page has no delimiters, so a value's length can look like a
+    /// digit of its neighbor. [`Scanner::scan_snapshots`] reads the same rows as text.
+    detects_cards: bool,
     leaks: BTreeMap<(String, String), Leak>,
     /// The bytes searched so far.
     pub byte_count: u64,
@@ -80,6 +84,7 @@ impl Scanner {
             searcher,
             line_numbers: patterns.into_values().collect(),
             masker,
+            detects_cards: true,
             leaks: BTreeMap::new(),
             byte_count: 0,
             leak_count: 0,
@@ -95,7 +100,15 @@ impl Scanner {
     ) -> Result<u64, AuditError> {
         let excluded_file = excluded_file.and_then(|path| path.canonicalize().ok());
         let mut file_count = 0;
+        let mut snapshot_directory = None;
         for entry in walkdir::WalkDir::new(root).sort_by_file_name() {
+            if let Ok(entry) = &entry {
+                let outer =
+                    snapshot_directory.take().filter(|it: &PathBuf| entry.path().starts_with(it));
+                snapshot_directory =
+                    outer.or_else(|| Snapshot::is_at(entry.path()).then(|| entry.path().into()));
+            }
+            self.detects_cards = snapshot_directory.is_none();
             let (path, result) = match entry {
                 Ok(entry)
                     if !entry.file_type().is_file()
@@ -113,6 +126,7 @@ impl Scanner {
                 Err(source) => return Err(AuditError::Read { path, source }),
             }
         }
+        self.detects_cards = true;
         Ok(file_count)
     }
 
@@ -180,8 +194,9 @@ impl Scanner {
             .map(|found| (found.start(), describe_line(found.pattern().as_usize())));
         let ascii: String =
             window.iter().map(|&byte| if byte.is_ascii() { byte.into() } else { '\0' }).collect();
-        let detected = find_unmasked_values(&ascii, self.masker.as_ref())
-            .map(|(found, kind)| (found.start, kind.to_owned()));
+        let detected =
+            find_unmasked_values(&ascii, self.masker.as_ref().filter(|_| self.detects_cards))
+                .map(|(found, kind)| (found.start, kind.to_owned()));
         for (start, description) in
             listed.chain(detected).filter(|(start, _)| range.contains(start))
         {

@@ -9,7 +9,7 @@ use crate::fields::SampledFields;
 use crate::jwt::SIGNATURE_FILLER;
 use crate::policy::{ANY_TABLE, Level, Rule, RuleSet, is_match};
 use crate::token::{SpanKind, split_spans};
-use crate::{ColumnMasker, Direction, MaskError, Masker, Policy};
+use crate::{ColumnMasker, Direction, MaskError, Masker, Policy, SafeKind, find_safe_kind};
 
 /// Finds the values in `text` that cannot be tokens, and names their kind. Cards are found only
 /// with a `masker`. Emails, phones and IBANs look like their tokens, so they are never found.
@@ -22,7 +22,8 @@ pub fn find_unmasked_values<'a>(
         let (is_unmasked, name) = match kind {
             SpanKind::Card => {
                 let digits = value.replace(|symbol: char| !symbol.is_ascii_digit(), "");
-                (!masker?.tokenizer.is_card_token(&digits), "card number")
+                let is_token = masker?.tokenizer.is_card_token(&digits);
+                (!is_token && is_written_as_card(text, &range), "card number")
             }
             SpanKind::Jwt => {
                 // In a binary file, other text may follow the signature.
@@ -35,6 +36,39 @@ pub fn find_unmasked_values<'a>(
         };
         is_unmasked.then_some((range, name))
     })
+}
+
+/// Whether the digits at `range`, which have a card's prefix and checksum, stand alone as a card
+/// does. One in 30 numbers of that length has both by chance, and so do neighbors in a list.
+fn is_written_as_card(text: &str, range: &Range<usize>) -> bool {
+    const MAX_LABEL_LENGTH: usize = 64;
+    let (before, value, after) = (&text[..range.start], &text[range.clone()], &text[range.end..]);
+    let Some(separator) = value.chars().find(|symbol| !symbol.is_ascii_digit()) else {
+        let before =
+            &before[before.floor_char_boundary(before.len().saturating_sub(MAX_LABEL_LENGTH))..];
+        let is_quote = |symbol: char| "\"'\\ ".contains(symbol);
+        let label = before.trim_end_matches(is_quote).strip_suffix([':', '=']).unwrap_or_default();
+        let label = label.trim_end_matches(is_quote);
+        let name =
+            label.rsplit(|it: char| !it.is_alphanumeric() && it != '_').next().unwrap_or(label);
+        let is_other_number = name.ends_with("_ns")
+            || matches!(
+                find_safe_kind(&[name], |_| false),
+                Some(SafeKind::Identifier | SafeKind::Amount | SafeKind::Time)
+            );
+        return !is_other_number || name.to_ascii_lowercase().contains("card");
+    };
+    let lengths = Vec::from_iter(value.split(separator).map(str::len));
+    let is_group = |item: &str| item.len() == 4 && item.bytes().all(|byte| byte.is_ascii_digit());
+    let is_separator = |symbol: char| !symbol.is_alphanumeric();
+    let neighbors = [
+        before.strip_suffix(separator).and_then(|rest| rest.rsplit(is_separator).next()),
+        after.strip_prefix(separator).and_then(|rest| rest.split(is_separator).next()),
+    ];
+    matches!(lengths[..], [4, 4, 4, 3 | 4] | [4, 4, 4, 4, 3] | [4, 6, 4 | 5])
+        && !separator.is_control()
+        && !neighbors.into_iter().flatten().any(is_group)
+        && !before.strip_suffix(['.', ':']).is_some_and(|rest| rest.ends_with(char::is_numeric))
 }
 
 impl Masker {

@@ -145,6 +145,8 @@ pub fn is_common_name(name: &str) -> bool {
 /// an address, a file name, a number or a credential.
 pub fn is_plain_name(key: &str) -> bool {
     let name = key.trim().trim_start_matches(['@', '$', '#', '.', ':', '_']);
+    // A filter's name can end with its operator.
+    let name = name.trim_end_matches(['<', '>', '!']);
     let is_qualifier = |symbol: char| ".:/".contains(symbol);
     // `prénom` is a field, and `Müller` or `山田` is a person.
     let allows_accents = name.starts_with(char::is_lowercase);
@@ -171,12 +173,21 @@ fn ends_like_a_field(name: &str, last: &str) -> bool {
     word.is_some_and(is_known) && unknown_count <= usize::from(!is_host_or_file)
 }
 
-/// Whether the letters and digits of `run` alternate more often than those of words do.
+/// Whether less than 60% of the letters and digits of `run` are in words.
 fn is_random(run: &str) -> bool {
+    if run.len() < MIN_RANDOM_LENGTH || !run.is_ascii() {
+        return false;
+    }
+    let is_vowel = |letter: char| "aeiouy".contains(letter.to_ascii_lowercase());
+    let is_pronounceable = |word: &str| {
+        word.len() >= 4
+            && word.matches(is_vowel).count() * 4 >= word.len()
+            && word.split(is_vowel).all(|consonants| consonants.len() <= 4)
+    };
     let words = || split_name_words(run);
+    let is_word = |word: &&str| (word.len() > 1 && is_common_word(word)) || is_pronounceable(word);
+    let word_length: usize = words().filter(is_word).map(str::len).sum();
     let number_count = run.split(char::is_alphabetic).filter(|digits| !digits.is_empty()).count();
-    let unknown_count = words().filter(|word| word.len() <= 3 && !NEUTRAL.contains(word)).count();
     words().any(|word| word.len() > MAX_WORD_LENGTH)
-        || (run.len() >= MIN_RANDOM_LENGTH && (unknown_count + number_count) * 3 >= run.len())
-        || (run.len() >= MIN_RANDOM_LENGTH && unknown_count + number_count >= 6)
+        || (words().count() + number_count >= 4 && word_length * 5 < run.len() * 3)
 }

@@ -74,13 +74,13 @@ pub fn read_har(path: &Path, direction: Direction) -> Result<Vec<Sample>, AuditE
             message: format!("not a HAR file at line {}, column {}", error.line(), error.column()),
         })?;
     let convert_entry = |Entry { request, response }| {
-        let url = request.url.split('#').next()?;
+        let url = request.url.trim().split('#').next()?;
         let location = url.strip_prefix("https://").or(url.strip_prefix("http://"))?;
         let (authority, target) =
             location.split_at(location.find(['/', '?']).unwrap_or(location.len()));
         let (headers, body) = request.convert_content();
         let request = Request {
-            method: request.method.to_ascii_uppercase(),
+            method: request.method.trim().to_ascii_uppercase(),
             authority: authority.rsplit('@').next()?.into(),
             target: format!("/{}", target.strip_prefix('/').unwrap_or(target)),
             headers,

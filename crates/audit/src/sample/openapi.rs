@@ -1,6 +1,7 @@
 //! OpenAPI 2 and 3 descriptions, in JSON or YAML. Each response of each operation becomes one
 //! exchange with placeholder values. The file's own examples are not read.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use serde_json::{Map, Value, json};
@@ -16,8 +17,10 @@ pub const TEXT_PLACEHOLDER: &str = "text";
 const UUID_PLACEHOLDER: &str = "3f2b8c1e-9a4d-4e6f-8b2a-1c3d5e7f9a0b";
 const METHODS: &[&str] = &["get", "put", "post", "delete", "options", "head", "patch"];
 const MAX_DEPTH: usize = 12;
-/// Bounds the expansion of schemas that refer to each other.
-const MAX_SCHEMAS_PER_BODY: usize = 5000;
+/// Bound the expansion of schemas that refer to each other. A body past its share loses its deepest
+/// fields, which then have the default action.
+const MAX_SCHEMA_COUNT: usize = 200_000;
+const SCHEMAS_PER_BODY: RangeInclusive<usize> = 200..=5000;
 
 /// Reads the operations of the description at `path` as inbound traffic.
 pub fn read_openapi(path: &Path) -> Result<Vec<Sample>, AuditError> {
@@ -37,7 +40,9 @@ pub fn read_openapi(path: &Path) -> Result<Vec<Sample>, AuditError> {
     let server = server.split_once("://").map_or(server, |(_, location)| location);
     let base_path = server[server.find('/').unwrap_or(server.len())..].trim_end_matches('/');
 
-    let description = Description(&document);
+    let schema_limit = (MAX_SCHEMA_COUNT / paths.len().max(1))
+        .clamp(*SCHEMAS_PER_BODY.start(), *SCHEMAS_PER_BODY.end());
+    let description = Description { document: &document, schema_limit };
     let mut samples = Vec::new();
     for (template, item) in paths.iter().filter(|(template, _)| template.starts_with('/')) {
         let template = convert_template(&format!("{base_path}{template}"));
@@ -78,12 +83,17 @@ fn convert_template(template: &str) -> String {
     path.split('/').map(convert_segment).collect::<Vec<_>>().join("/")
 }
 
-struct Description<'a>(&'a Value);
+struct Description<'a> {
+    document: &'a Value,
+    /// How many schemas one body may expand.
+    schema_limit: usize,
+}
 
 impl<'a> Description<'a> {
     /// Follows references within the file.
     fn resolve(&self, value: &'a Value) -> &'a Value {
-        let follow = |value: &&Value| self.0.pointer(value["$ref"].as_str()?.strip_prefix('#')?);
+        let follow =
+            |value: &&Value| self.document.pointer(value["$ref"].as_str()?.strip_prefix('#')?);
         std::iter::successors(Some(value), follow).take(MAX_DEPTH).last().unwrap_or(value)
     }
 
@@ -139,7 +149,12 @@ impl<'a> Description<'a> {
     }
 
     fn build_example(&self, schema: &'a Value) -> Value {
-        self.expand_schema(schema, &mut Vec::new(), &mut 0)
+        let expand = |max_depth| {
+            let mut schema_count = 0;
+            let example = self.expand_schema(schema, max_depth, &mut Vec::new(), &mut schema_count);
+            (schema_count <= self.schema_limit || max_depth == 1).then_some(example)
+        };
+        (1..=MAX_DEPTH).rev().find_map(expand).unwrap_or_default()
     }
 
     /// Returns a value with every field of `schema`. Arrays are transparent to selectors, so the
@@ -147,17 +162,18 @@ impl<'a> Description<'a> {
     fn expand_schema(
         &self,
         schema: &'a Value,
+        max_depth: usize,
         ancestors: &mut Vec<&'a Value>,
         schema_count: &mut usize,
     ) -> Value {
         let schema = self.resolve(schema);
         let is_recursive = ancestors.iter().any(|ancestor| std::ptr::eq(*ancestor, schema));
-        if is_recursive || ancestors.len() > MAX_DEPTH || *schema_count > MAX_SCHEMAS_PER_BODY {
+        if is_recursive || ancestors.len() > max_depth || *schema_count > self.schema_limit {
             return Value::Null;
         }
         *schema_count += 1;
         ancestors.push(schema);
-        let mut expand = |child| self.expand_schema(child, ancestors, schema_count);
+        let mut expand = |child| self.expand_schema(child, max_depth, ancestors, schema_count);
         let members = ["allOf", "anyOf", "oneOf"]
             .into_iter()
             .filter_map(|key| schema[key].as_array())

@@ -121,23 +121,30 @@ fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mu
         let route = quote_string(&format!("{} {host}{template}", request.method));
         *sections.entry(format!("{}.{route}", sample.direction)).or_default() |= preset.is_some();
     }
-    let mut text = format_presets(draft);
-    for (name, has_preset) in sections {
-        if Policy::parse(&format!("presets = []\n[{name}]")).is_err() {
-            draft
-                .notes
-                .insert("A route was left out, because its path is not a valid template.".into());
-            continue;
-        }
-        text += &format!("[{name}]\n");
-        let section = draft.sections.entry(name).or_default();
-        // A provider's answers have more keys than a sample shows, and its SDK needs them.
-        (section.has_preset, section.has_key_list) = (has_preset, !has_preset);
+    let presets = format_presets(draft);
+    let parse_routes = |presets: &str, names: &[&String]| {
+        let sections = names.iter().map(|name| format!("[{name}]\n"));
+        Policy::parse(&sections.fold(presets.to_owned(), |text, section| text + &section))
+    };
+    let mut names = Vec::from_iter(sections.keys());
+    names.retain(|name| parse_routes("presets = []\n", &[name]).is_ok());
+    // Two templates can match the same requests.
+    while parse_routes("presets = []\n", &names).is_err() {
+        let is_valid = |count: &usize| parse_routes("presets = []\n", &names[..*count]).is_ok();
+        let valid_count = Vec::from_iter(1..=names.len()).partition_point(is_valid);
+        names.remove(valid_count);
     }
-    Policy::parse(&text).unwrap_or_else(|error| {
-        draft.notes.insert(format!("The routes are not valid together: {error}."));
-        Policy::default()
-    })
+    if names.len() < sections.len() {
+        draft
+            .notes
+            .insert("A route was left out, because its path is not a valid template.".into());
+    }
+    for &name in &names {
+        let section = draft.sections.entry(name.clone()).or_default();
+        // A provider's answers have more keys than a sample shows, and its SDK needs them.
+        (section.has_preset, section.has_key_list) = (sections[name], !sections[name]);
+    }
+    parse_routes(&presets, &names).unwrap_or_default()
 }
 
 /// Lists the names of the cookies that many users have, which are not data even if they look it.

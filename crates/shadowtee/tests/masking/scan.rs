@@ -59,3 +59,26 @@ fn tells_unlisted_cards_and_credentials_from_their_tokens() {
     workspace.write_file("masked", workspace.run_command(MASK_JSON, 0));
     workspace.run_command(&format!("{SCAN} masked"), 0);
 }
+
+#[test]
+fn finds_no_card_among_numbers_that_pass_its_checksum_by_chance() {
+    let workspace = Workspace::create();
+    workspace.write_file("values.txt", "Margaret");
+    for content in [
+        "4111\t1111\t1111\t1111",
+        "2020 4111 1111 1111 1111 3030",
+        "12:30:01.4111 111111 111111",
+        r#"{"order_id":4111111111111111,"elapsed_ns":30569309025904}"#,
+    ] {
+        workspace.write_file("data", content);
+        workspace.run_command(&format!("{SCAN} data"), 0);
+    }
+    // Each has two cards, because one in 10,000 passes for a token.
+    for content in [
+        "paid with 4111-1111-1111-1111 12/29 and 3782 822463 10005",
+        r#"{"card_id":"4111111111111111","note":5555555555554444}"#,
+    ] {
+        workspace.write_file("data", content);
+        workspace.run_command(&format!("{SCAN} data"), 1);
+    }
+}
