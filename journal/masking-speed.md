@@ -78,3 +78,33 @@ The output for 4 MB of random forms and XML, with cards, dates, JWTs and escapes
 Tokenized JSON did not get faster. Of a word's instructions, about a quarter are in the AES rounds, and the rest is spread over
 parameters, radix conversion, splitting and zstd. With AES alone the floor is about 200 MB/s, five times the present rate. VAES would
 shorten only that quarter, and was not built.
+
+## Natural language
+
+Every earlier corpus had random words, which no cache can help, so ordinary words bypassed the cache. Real text repeats a few
+thousand words. The benchmark `natural_language` has 16 KiB responses of reviews with every value tokenized, and Zipf-distributed
+words from a vocabulary of 50,000. Its target is 100 MB/s with compression. The second corpus is the 465,000 words of the Rust books,
+repeated 17 times, which flatters a cache.
+
+The machine's load average was 40 to 190 on 32 cores, and the same binary ran at two speeds about 1.7 times apart. The table has the range
+of each run's fastest batch and of its median, in MB per CPU second, over three alternating runs. Valgrind crashed on this benchmark,
+also before any change, so there are no instruction counts.
+
+| Step, each on top of the last | Zipf, fastest | Zipf, median | Books, fastest | Books, median |
+|---|---|---|---|---|
+| Before | 22 to 39 | 21 to 23 | 24 to 33 | 15 to 22 |
+| Cache each word's token, for any letter case | 37 to 44 | 22 to 36 | 63 to 78 | 35 to 62 |
+| Loop over cached words without the span splitter, by arithmetic on 16 bytes | 72 to 86 | 54 to 77 | 78 to 133 | 43 to 99 |
+| Find a block's words with SIMD, so that lookups do not depend on each other | 59 to 75 | 35 to 49 | 90 to 120 | 61 to 86 |
+| Pack an entry into 16 bytes: 512 KiB in place of 1 MiB | 48 to 88 | 45 to 81 | 72 to 103 | 42 to 62 |
+| Bypass the cache while words are random (three later runs) | 81 to 86 | 47 to 81 | 65 to 100 | 52 to 77 |
+
+The first two steps are clear gains. The next two are within the noise: in the profile the word loop fell from 3.3 to 2.9 and 2.4 times the
+cost of zstd's match finder. They were kept for that and for the memory. **The target was not reached on this machine.** About half of the
+word loop waits for the cache's line, and words that miss take about as long as the loop.
+
+A wrong guess was that a miss costs little. On random words the cache took 16 KiB bodies from 19 to 24, to 13 to 16 MB/s. With the bypass
+they run at 18 to 22, so random words are still about 10% slower, and a column of four of them about 20%.
+
+Tokens did not change. A property test compares cached with uncached tokens in the contexts that make a word part of a longer span, and
+2.9 MB of the books gave the first release's output except for emoji. Not tried: VAES for the misses, and prefetching a block's lines.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::format::json_reader::needs_escape;
 use crate::format::protocol::Grammar;
 use crate::policy::{Cursor, Origin, Step};
-use crate::token::TokenCache;
+use crate::token::{TokenCache, WordCache};
 
 const MAX_STEP_COUNT: usize = 3584;
 const MAX_KEY_LENGTH: usize = 64;
@@ -53,6 +53,7 @@ impl StepEntry {
 #[derive(Default)]
 pub struct Caches {
     pub tokens: TokenCache,
+    pub words: WordCache,
     steps: Vec<StepEntry>,
     /// Indexes of `steps`, by a hash of the origin and the key.
     step_indexes: FxHashMap<u64, usize>,

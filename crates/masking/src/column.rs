@@ -6,8 +6,12 @@ use std::sync::Arc;
 use crate::error::Result;
 use crate::fields::KEY_SEPARATOR;
 use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step};
+use crate::token::WordCache;
 use crate::walker::{Walker, get_constant};
 use crate::{Action, MaskError, Masker, REDACTED_TEXT};
+
+/// Each column has its own cache, of at most 64 KiB.
+const MAX_CACHED_WORD_COUNT: usize = 4096;
 
 /// The class of a PostgreSQL type. A domain has the class of its base type. The caller splits
 /// arrays, ranges and composites into their elements.
@@ -66,12 +70,13 @@ pub fn format_table_name(schema: &str, table: &str) -> String {
 
 impl ColumnMasker {
     pub(crate) fn new(
-        masker: Masker,
+        mut masker: Masker,
         schema: &str,
         table: &str,
         column: &str,
         column_type: ColumnType,
     ) -> Self {
+        masker.caches.words = WordCache::with_max_word_count(MAX_CACHED_WORD_COUNT);
         let table = format_table_name(schema, table);
         let policy = masker.policy();
         let automata = [ANY_TABLE, &table].map(|name| {

@@ -13,7 +13,8 @@ use crate::fields::{DATA_KEY_MARKER, FieldLog, KEY_SEPARATOR};
 use crate::format::percent::{self, Dialect};
 use crate::policy::{Cursor, KeyKind, Step};
 use crate::token::{
-    MIN_CARD_LENGTH, SpanKind, TokenBatch, Tokenizer, split_email, split_plain_words, split_spans,
+    MIN_CARD_LENGTH, SpanKind, TokenBatch, Tokenizer, WordKey, split_email, split_plain_words,
+    split_spans,
 };
 use crate::{Action, Direction, MAX_BODY_BYTES, MaskError, Policy, redact_text};
 
@@ -223,7 +224,7 @@ impl<'a> Walker<'a> {
             return Ok(None);
         }
         self.choose_action(cursor, text);
-        self.queue_spans(text, split_spans(text), batch, output).map(Some)
+        self.queue_text(text, batch, output).map(Some)
     }
 
     pub fn write_value(
@@ -303,7 +304,10 @@ impl<'a> Walker<'a> {
             return Ok(true);
         }
         if !is_kept && !has_escapes {
-            return self.mask_spans(text, split_spans(text), output);
+            let mut batch = TokenBatch::default();
+            let is_replaced = self.queue_text(text, &mut batch, output)?;
+            self.flush_batch(&mut batch, output);
+            return Ok(is_replaced);
         }
         let decoded = decode_character_escapes(text).filter(|text| has_sensitive_value(text));
         let text = decoded.as_deref().unwrap_or(text);
@@ -317,46 +321,71 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
+    /// Appends `text` with `spans` replaced, if there are any.
     pub fn mask_spans(
         &mut self,
         text: &str,
         spans: impl Iterator<Item = (Range<usize>, SpanKind)>,
         output: &mut String,
     ) -> Result<bool> {
-        let mut batch = TokenBatch::default();
-        let is_replaced = self.queue_spans(text, spans, &mut batch, output)?;
-        batch.flush(self.tokenizer, output);
-        Ok(is_replaced)
-    }
-
-    /// Appends `text` with `spans` replaced, if there are any. Some tokens are left to `batch`.
-    fn queue_spans(
-        &mut self,
-        text: &str,
-        spans: impl Iterator<Item = (Range<usize>, SpanKind)>,
-        batch: &mut TokenBatch,
-        output: &mut String,
-    ) -> Result<bool> {
-        let mut copied_length = 0;
+        let (mut batch, mut copied_length) = (TokenBatch::default(), 0);
         for (range, kind) in spans {
             output.push_str(&text[copied_length..range.start]);
             copied_length = range.end;
-            let span = &text[range];
-            if kind == SpanKind::Email {
-                let (name, top_level_domain) = split_email(span);
-                for (word, kind, separator) in split_plain_words(name) {
-                    self.queue_span(word, kind, batch, output);
-                    output.push_str(separator);
+            self.queue_any_span(&text[range], kind, &mut batch, output)?;
+        }
+        self.flush_batch(&mut batch, output);
+        Ok(write_rest(text, copied_length, output))
+    }
+
+    /// Appends `text` with every span replaced, if it has any. Some tokens are left to `batch`.
+    fn queue_text(
+        &mut self,
+        text: &str,
+        batch: &mut TokenBatch,
+        output: &mut String,
+    ) -> Result<bool> {
+        let (mut spans, mut copied_length) = (split_spans(text), 0);
+        loop {
+            if let (Some(caches), false) = (&mut self.caches, spans.has_at_sign)
+                && caches.words.is_active()
+            {
+                let end = caches.words.write_words(text, copied_length, output);
+                if end > copied_length {
+                    caches.words.count_hit();
+                    spans.skip_until(end);
+                    copied_length = end;
                 }
-                output.push_str(top_level_domain);
-            } else if kind != SpanKind::Jwt || !self.mask_jwt(span, output)? {
-                self.queue_span(span, kind, batch, output);
             }
+            let Some((range, kind)) = spans.next() else {
+                return Ok(write_rest(text, copied_length, output));
+            };
+            output.push_str(&text[copied_length..range.start]);
+            copied_length = range.end;
+            self.queue_any_span(&text[range], kind, batch, output)?;
         }
-        if copied_length > 0 {
-            output.push_str(&text[copied_length..]);
+    }
+
+    /// Like [`Self::queue_span`], but also for the spans that consist of others.
+    #[inline]
+    fn queue_any_span(
+        &mut self,
+        span: &str,
+        kind: SpanKind,
+        batch: &mut TokenBatch,
+        output: &mut String,
+    ) -> Result<()> {
+        if kind == SpanKind::Email {
+            let (name, top_level_domain) = split_email(span);
+            for (word, kind, separator) in split_plain_words(name) {
+                self.queue_span(word, kind, batch, output);
+                output.push_str(separator);
+            }
+            output.push_str(top_level_domain);
+        } else if kind != SpanKind::Jwt || !self.mask_jwt(span, output)? {
+            self.queue_span(span, kind, batch, output);
         }
-        Ok(copied_length > 0)
+        Ok(())
     }
 
     /// Appends the token of `span`, or a placeholder that `batch` replaces.
@@ -367,9 +396,21 @@ impl<'a> Walker<'a> {
         batch: &mut TokenBatch,
         output: &mut String,
     ) {
-        if span.len() > MAX_FREQUENT_SPAN_LENGTH
-            && batch.try_push(self.tokenizer, span, kind, output)
-        {
+        let mut key = WordKey::default();
+        if let (Some(caches), SpanKind::Word) = (&mut self.caches, kind) {
+            if caches.words.is_active() {
+                key = WordKey::from_word(span);
+                if caches.words.write_token(key, span, output) {
+                    return caches.words.count_hit();
+                }
+            }
+            caches.words.count_miss();
+        }
+        if batch.is_full() {
+            self.flush_batch(batch, output);
+        }
+        let is_frequent = span.len() <= MAX_FREQUENT_SPAN_LENGTH && key == WordKey::default();
+        if !is_frequent && batch.try_push(span, kind, key, output) {
             return;
         }
         match &mut self.caches {
@@ -377,6 +418,21 @@ impl<'a> Walker<'a> {
             None => self.tokenizer.write_span(span, kind, output),
         }
     }
+
+    /// Replaces the placeholders of `batch` in `output` with their tokens.
+    #[inline]
+    pub fn flush_batch(&mut self, batch: &mut TokenBatch, output: &mut String) {
+        batch.flush(self.tokenizer, self.caches.as_mut().map(|caches| &mut caches.words), output);
+    }
+}
+
+/// Appends `text[copied_length..]` and returns true, unless nothing of `text` was copied.
+#[inline]
+fn write_rest(text: &str, copied_length: usize, output: &mut String) -> bool {
+    if copied_length > 0 {
+        output.push_str(&text[copied_length..]);
+    }
+    copied_length > 0
 }
 
 /// Whether `text` starts like a JSON object or array.

@@ -6,6 +6,7 @@
 
 mod corpus;
 mod formats;
+mod natural_language;
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -90,6 +91,11 @@ fn main() {
 
     results["formats_megabytes_per_second"] =
         formats::measure_formats(&key, &mut random, is_selected);
+    if is_selected("natural_language") {
+        let rates = natural_language::measure_natural_language(&key, &mut random);
+        results["masking_mb_per_second"] = rates[1].clone();
+        results["natural_language_megabytes_per_second"] = rates;
+    }
     if is_selected("four_word_column") {
         let values: Vec<_> = (0..100_000).map(|_| generate_words(&mut random, 4)).collect();
         let text_type = ColumnType::Text { max_length: None };

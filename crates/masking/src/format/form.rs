@@ -49,7 +49,7 @@ impl<'a> Walker<'a> {
                 })
             })?;
         }
-        batch.flush(self.tokenizer, output);
+        self.flush_batch(&mut batch, output);
         Ok(())
     }
 

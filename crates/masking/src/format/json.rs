@@ -35,7 +35,7 @@ impl<'a> Walker<'a> {
         if document.reader.peek_byte().is_some() {
             return Err(document.reader.create_error());
         }
-        document.batch.flush(self.tokenizer, document.rewriter.output);
+        self.flush_batch(&mut document.batch, document.rewriter.output);
         document.rewriter.finish();
         Ok(())
     }

@@ -106,7 +106,7 @@ impl<'a> Walker<'a> {
                 Event::Text(_) | Event::CData(_) | Event::GeneralRef(_) => {}
             }
         }
-        batch.flush(self.tokenizer, rewriter.output);
+        self.flush_batch(&mut batch, rewriter.output);
         rewriter.finish();
         Ok(())
     }

@@ -11,7 +11,7 @@ use super::number::find_band;
 use super::word::{
     UUID_DIGIT_COUNT, UUID_FIXED_INDEXES, advance_tweak, is_fixed_word, is_hex_word,
 };
-use super::{SpanKind, Tokenizer};
+use super::{SpanKind, Tokenizer, WordCache, WordKey};
 
 /// The length of a UUID with its hyphens.
 const MAX_LENGTH: usize = 36;
@@ -41,6 +41,8 @@ struct Placeholder {
     base: u64,
     /// Whether the token of a word must be hexadecimal. `None` if any result is valid.
     is_hex: Option<bool>,
+    /// What the token is cached under.
+    key: WordKey,
 }
 
 /// Tokens that are still to be written to one output. It holds no reference to that output, so
@@ -52,33 +54,36 @@ pub struct TokenBatch {
 }
 
 impl TokenBatch {
+    /// Whether it must be flushed before the next span.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.placeholders.len() >= MAX_BATCH_SIZE
+    }
+
     /// Appends a placeholder for the token of a span, or returns false if it cannot be batched.
     #[inline]
     pub fn try_push(
         &mut self,
-        tokenizer: &Tokenizer,
         text: &str,
         kind: SpanKind,
+        key: WordKey,
         output: &mut String,
     ) -> bool {
         if text.len() > MAX_LENGTH || text.starts_with('0') || !text.is_ascii() {
             return false;
         }
-        if self.placeholders.len() == MAX_BATCH_SIZE {
-            self.flush(tokenizer, output);
-        }
         match kind {
             SpanKind::Integer if text.len() <= MAX_INTEGER_LENGTH => {
                 self.push_integer(text, output)
             }
-            SpanKind::Uuid => self.push_word(text, true, true, output),
+            SpanKind::Uuid => self.push_word(text, true, true, key, output),
             SpanKind::Word => {
                 let is_hex = is_hex_word(text);
                 let max_length = if is_hex { UUID_DIGIT_COUNT } else { 2 * HALF_WORD_LENGTH };
                 if text.len() > max_length || is_fixed_word(text) {
                     return false;
                 }
-                self.push_word(text, is_hex, text.len() == UUID_DIGIT_COUNT, output);
+                self.push_word(text, is_hex, text.len() == UUID_DIGIT_COUNT, key, output);
             }
             _ => return false,
         }
@@ -100,12 +105,20 @@ impl TokenBatch {
             low_half: (0, u64::MAX),
             base: band.start as u64,
             is_hex: None,
+            key: WordKey::default(),
         });
         output.push_str(&"0000000000"[..digits.len()]);
     }
 
     /// Computes what `Tokenizer::permute_symbols` does for a `word` that does not start with zero.
-    fn push_word(&mut self, word: &str, is_hex: bool, is_uuid: bool, output: &mut String) {
+    fn push_word(
+        &mut self,
+        word: &str,
+        is_hex: bool,
+        is_uuid: bool,
+        key: WordKey,
+        output: &mut String,
+    ) {
         let low_start = if word.len() > HALF_WORD_LENGTH { word.len() / 2 } else { 0 };
         let (start, mut radixes) = (output.len(), [1; MAX_LENGTH]);
         let mut tweak = if is_uuid { UUID_DIGIT_COUNT } else { word.len() } as u64;
@@ -146,18 +159,29 @@ impl TokenBatch {
             low_half: (low_start, size),
             base: 0,
             is_hex: (!is_uuid).then_some(is_hex),
+            key,
         });
     }
 
-    /// Replaces the placeholders in `output` with their tokens.
+    /// Replaces the placeholders in `output` with their tokens, and adds the words to `cache`.
     #[inline]
-    pub fn flush(&mut self, tokenizer: &Tokenizer, output: &mut String) {
+    pub fn flush(
+        &mut self,
+        tokenizer: &Tokenizer,
+        cache: Option<&mut WordCache>,
+        output: &mut String,
+    ) {
         if !self.placeholders.is_empty() {
-            self.fill_placeholders(tokenizer, output);
+            self.fill_placeholders(tokenizer, cache, output);
         }
     }
 
-    fn fill_placeholders(&mut self, tokenizer: &Tokenizer, output: &mut String) {
+    fn fill_placeholders(
+        &mut self,
+        tokenizer: &Tokenizer,
+        mut cache: Option<&mut WordCache>,
+        output: &mut String,
+    ) {
         tokenizer.cipher.permute_all(&mut self.permutations);
         for (placeholder, permutation) in self.placeholders.iter().zip(&self.permutations) {
             let range = placeholder.start..placeholder.start + placeholder.length;
@@ -168,7 +192,10 @@ impl TokenBatch {
             {
                 let mut valid_token = String::new();
                 tokenizer.permute_word(token, is_hex, &mut valid_token);
-                output.replace_range(range, &valid_token);
+                output.replace_range(range.clone(), &valid_token);
+            }
+            if let Some(cache) = &mut cache {
+                cache.insert(placeholder.key, &output[range]);
             }
         }
         self.placeholders.clear();
@@ -218,11 +245,11 @@ mod tests {
             let (mut batch, mut actual, mut expected) = Default::default();
             for (range, kind) in split_spans(&text) {
                 tokenizer.write_span(&text[range.clone()], kind, &mut expected);
-                if !TokenBatch::try_push(&mut batch, &tokenizer, &text[range.clone()], kind, &mut actual) {
+                if !TokenBatch::try_push(&mut batch, &text[range.clone()], kind, WordKey::default(), &mut actual) {
                     tokenizer.write_span(&text[range], kind, &mut actual);
                 }
             }
-            batch.flush(&tokenizer, &mut actual);
+            batch.flush(&tokenizer, None, &mut actual);
             prop_assert_eq!(actual, expected);
         }
     }

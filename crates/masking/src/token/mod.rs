@@ -10,6 +10,7 @@ mod number;
 mod span;
 mod symbol;
 mod word;
+mod word_cache;
 
 use std::net::Ipv4Addr;
 
@@ -22,6 +23,7 @@ pub(crate) use span::{SpanKind, split_email, split_plain_words, split_spans};
 pub use span::{is_uuid, split_words};
 pub use symbol::is_symbol;
 pub(crate) use word::is_hex_word;
+pub(crate) use word_cache::{WordCache, WordKey};
 
 use crate::Key;
 

@@ -103,47 +103,71 @@ pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
     split_spans(text).map(|(range, _)| range)
 }
 
-pub fn split_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
+pub fn split_spans(text: &str) -> Spans<'_> {
     let has_at_sign = memchr::memchr(b'@', text.as_bytes()).is_some();
-    let (mut position, mut next_jwt_start) = (0, 0);
-    // Where the last run of symbols ended. To the span after it, that run is punctuation.
-    let mut symbols_end = 0;
-    std::iter::from_fn(move || {
+    Spans { text, has_at_sign, position: 0, symbols_end: 0, next_jwt_start: 0 }
+}
+
+/// Iterates over the spans of a text, each with its kind.
+pub struct Spans<'t> {
+    text: &'t str,
+    /// Whether any word can be part of an email address.
+    pub has_at_sign: bool,
+    /// Where the last span ended, other than a run of symbols.
+    position: usize,
+    /// Where the last run of symbols ended. To the span after it, that run is punctuation.
+    symbols_end: usize,
+    next_jwt_start: usize,
+}
+
+impl Spans<'_> {
+    /// Continues after a word that ends at `index`, which the caller has tokenized.
+    #[inline]
+    pub fn skip_until(&mut self, index: usize) {
+        self.position = index;
+    }
+}
+
+impl Iterator for Spans<'_> {
+    type Item = (Range<usize>, SpanKind);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let text = self.text;
         let is_start = |character: char| character.is_alphanumeric() || is_symbol(character);
-        let search_start = position.max(symbols_end);
+        let search_start = self.position.max(self.symbols_end);
         let start = search_start + text[search_start..].find(is_start)?;
         let rest = &text[start..];
         if rest.starts_with(is_symbol) {
-            symbols_end = start + get_prefix(rest, is_symbol).len();
-            return Some((start..symbols_end, SpanKind::Symbols));
+            self.symbols_end = start + get_prefix(rest, is_symbol).len();
+            return Some((start..self.symbols_end, SpanKind::Symbols));
         }
-        let preceding = &text.as_bytes()[position..start];
-        let email_length = has_at_sign.then(|| match_email(rest)).flatten();
+        let preceding = &text.as_bytes()[self.position..start];
+        let email_length = self.has_at_sign.then(|| match_email(rest)).flatten();
         if email_length.is_none()
             && matches!(preceding, [.., b'+'] | [.., b'+', b'(' | b' '])
             && let Some(length) = match_phone_digits(rest, true)
         {
-            position = start + length;
+            self.position = start + length;
             let plus_index = text[..start].rfind('+')?;
-            return Some((plus_index..position, SpanKind::Phone));
+            return Some((plus_index..self.position, SpanKind::Phone));
         }
-        if email_length.is_none() && start >= next_jwt_start {
+        if email_length.is_none() && start >= self.next_jwt_start {
             match jwt::match_jwt(rest) {
                 Ok(length) => {
-                    position = start + length;
-                    return Some((start..position, SpanKind::Jwt));
+                    self.position = start + length;
+                    return Some((start..self.position, SpanKind::Jwt));
                 }
-                Err(length) => next_jwt_start = start + length,
+                Err(length) => self.next_jwt_start = start + length,
             }
         }
-        let is_after_dot = preceding == b"." && position > 0;
+        let is_after_dot = preceding == b"." && self.position > 0;
         let (length, kind) = match email_length {
             Some(length) => (length, SpanKind::Email),
             None => match_span(rest, is_after_dot),
         };
-        position = start + length;
-        Some((start..position, kind))
-    })
+        self.position = start + length;
+        Some((start..self.position, kind))
+    }
 }
 
 /// Whether `text` is a UUID.

@@ -1,13 +1,16 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use std::cell::RefCell;
 use std::io::{Read, Write};
 
 use flate2::Compression;
 use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use shadowtee_capture::DropReason;
-use shadowtee_masking::MAX_BODY_BYTES;
+use shadowtee_masking::{Direction, MAX_BODY_BYTES, Masker};
 
-use crate::{assert_body, expand_template, mask_body, mask_request, tokenize};
+use crate::{
+    assert_body, build_exchange, create_masker, expand_template, mask_body, mask_request, tokenize,
+};
 
 const JSON: &str = "application/json";
 const FORM: &str = "application/x-www-form-urlencoded";
@@ -252,10 +255,28 @@ fn refuses_bodies_past_the_limits() {
 const FIELD_VALUE: &str = "(([a-zA-Z]{1,9}|[0-9]{1,17}|[0-9a-f]{32}|20[0-9]{2}-0[1-9]-1[0-9]|\
     0770[0-9] [0-9]{6}|4242 4242 4242 4242|sk_live_[a-z0-9]{12})[ _-]{0,2}){0,5}";
 
+/// Frequent words, in each context that makes one part of a longer span.
+const PROSE: &str = "((ann|Ann|ANN|a|true|deadbeef|eyJhbGciOi|eyebrows|sk|AIza|[a-c]{2,3}|x{11,17}|[a-zA-Z]{1,13}|\
+    é|💊|7|7700900123|5\\.5|_live_abcdefghijklmnop|-9a4d-4e6f-8b2a-1c3d5e7f9a0b|\\.e30\\.c2ln)\
+    ( | | | |, |\\.|'|\\+|-|_|\n| {60,70}|’|)){0,60}(@b\\.test)?";
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
     })]
+
+    /// A masker remembers the tokens of words, and `tokenize` does not.
+    #[test]
+    fn cached_words_get_the_tokens_that_they_have_alone(texts in prop::collection::vec(PROSE, 1..6)) {
+        thread_local!(static MASKER: RefCell<Masker> = RefCell::new(create_masker("")));
+        let body = serde_json::to_vec(&texts).unwrap();
+        let exchange = build_exchange("POST /", &[("content-type", JSON)], &body);
+        let expected = serde_json::to_vec(&Vec::from_iter(texts.iter().map(|text| tokenize(text)))).unwrap();
+        for _ in 0..2 {
+            let masked = MASKER.with_borrow_mut(|masker| masker.mask_exchange(Direction::Inbound, &exchange));
+            prop_assert_eq!(&masked.unwrap().request.body[..], &expected[..]);
+        }
+    }
 
     /// Forms and XML compute the tokens of many fields together.
     #[test]

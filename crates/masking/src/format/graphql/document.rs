@@ -46,7 +46,7 @@ impl<'a> Walker<'a> {
             is_kept: cursor.get_action() == Action::Keep,
         };
         self.visit_items(cursor, cursor, &mut pass)?;
-        pass.batch.flush(self.tokenizer, pass.rewriter.output);
+        self.flush_batch(&mut pass.batch, pass.rewriter.output);
         pass.rewriter.finish();
         Ok(())
     }
