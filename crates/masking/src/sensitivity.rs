@@ -42,7 +42,7 @@ const ENUM_WORDS: &str = "brand carrier category channel class color colour cuis
     lang language layout level locale method mode object op operation order packaging packing \
     period phase plan platform priority processor protocol provider role scope size slot sort \
     stage state status step strategy theme tier timezone type typename tz unit variant version \
-    visibility zone";
+    country permission topic view visibility zone";
 const ENUM_OR_TEXT_WORDS: &str =
     "action error event option outcome reason resolution result source";
 /// `code` alone can be a one-time password or a voucher.
@@ -161,7 +161,7 @@ pub fn find_safe_kind(
         [true, true] => SafeKind::AmountOrEnum,
         [true, false] => SafeKind::Amount,
         [false, true] => SafeKind::Enum,
-        _ if last_word.eq_ignore_ascii_case("code") => {
+        _ if is_listed("code", last_word) => {
             is_listed(CODE_OWNERS, owner).then_some(SafeKind::Enum)?
         }
         _ if is_listed(ENUM_OR_TEXT_WORDS, last_word) => SafeKind::EnumOrText,

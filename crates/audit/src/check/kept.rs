@@ -1,7 +1,8 @@
 //! Finds the fields that a policy keeps although they are personal.
 
 use shadowtee_masking::{
-    Policy, Sensitivity, classify_path, find_safe_kind, format_selector, split_name_words,
+    Policy, Sensitivity, classify_path, find_safe_kind, format_selector, is_label, is_uuid,
+    split_name_words,
 };
 
 use super::{Finding, FindingKind};
@@ -11,7 +12,16 @@ const FREE_TEXT_WORDS: &[&str] =
     &["bio", "comment", "comments", "feedback", "instructions", "memo", "note", "notes", "remarks"];
 /// These fields of an address say little about a person.
 const COARSE_WORDS: &[&str] = &["country", "currency", "id"];
+/// Credentials that services store in tables of their own.
+const RECORD_WORDS: &[&str] = &["credential", "device", "key", "session", "token"];
 const ADVICE: &str = "Remove it from `keep`, or move it to `keep_sensitive` if it is not personal";
+
+/// Whether the column `name` is like `api_key_id`, which usually refers to a credential's row.
+pub fn is_credential_reference(name: &str) -> bool {
+    let words = Vec::from_iter(split_name_words(name).map(str::to_lowercase));
+    matches!(&words[..], [.., record, id] if id == "id" && RECORD_WORDS.contains(&&**record))
+        && classify_path(&[name]) == Sensitivity::Identity
+}
 
 fn build_finding(is_error: bool, subject: &str, problem: &str) -> Finding {
     let kind = if is_error { FindingKind::KeptSensitiveData } else { FindingKind::DoubtfulKeep };
@@ -19,7 +29,7 @@ fn build_finding(is_error: bool, subject: &str, problem: &str) -> Finding {
 }
 
 /// Judges the name of a kept field. `keys` starts with a root or a column.
-fn check_name(subject: &str, keys: &[impl AsRef<str>]) -> Option<Finding> {
+fn check_name(subject: &str, keys: &[impl AsRef<str>], is_column: bool) -> Option<Finding> {
     let name = keys.last()?.as_ref();
     match classify_path(keys) {
         Sensitivity::SpecialCategory => {
@@ -29,6 +39,7 @@ fn check_name(subject: &str, keys: &[impl AsRef<str>]) -> Option<Finding> {
         Sensitivity::Identity => {
             let first_word = split_name_words(name).next().unwrap_or_default();
             let is_ambiguous = name == "token"
+                || (is_column && is_credential_reference(name))
                 || ["has", "is"].contains(&first_word)
                 || (find_safe_kind(&[name], |_| false).is_some() && keys.len() > 1 && name != "id");
             let problem = "it is named like a credential, an identity number or a date of birth";
@@ -41,7 +52,8 @@ fn check_name(subject: &str, keys: &[impl AsRef<str>]) -> Option<Finding> {
 /// Judges the selectors under `keep`, which needs no sample.
 pub fn check_keep_rules(policy: &Policy) -> impl Iterator<Item = Finding> {
     policy.list_kept_fields().filter_map(|(section, keys)| {
-        check_name(&format!("`{}` in [{section}]", format_selector(keys.iter().copied())), &keys)
+        let subject = format!("`{}` in [{section}]", format_selector(keys.iter().copied()));
+        check_name(&subject, &keys, section.starts_with("table"))
     })
 }
 
@@ -54,7 +66,8 @@ pub fn check_kept_value(
 ) -> Option<Finding> {
     let words = Vec::from_iter(split_name_words(keys.last()?).map(str::to_lowercase));
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
-    let is_number = value.parse::<f64>().is_ok();
+    let is_number = value.parse::<f64>().is_ok() || is_uuid(value);
+    let is_note = words.last().is_some_and(|word| FREE_TEXT_WORDS.contains(&word.as_str()));
     let is_prose =
         value.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count() >= 3;
     let is_personal_table = classify_path(&[table]) == Sensitivity::Personal
@@ -75,10 +88,8 @@ pub fn check_kept_value(
         {
             Some(build_finding(!is_number, subject, "its table is named like personal data"))
         }
-        _ if is_prose => {
-            Some(build_finding(has_word(FREE_TEXT_WORDS), subject, "it holds free text"))
-        }
-        _ if keys[0] == "cookie" && !shadowtee_masking::is_label(value) => {
+        _ if is_prose => Some(build_finding(is_note, subject, "it holds free text")),
+        _ if keys[0] == "cookie" && !is_label(value) => {
             Some(build_finding(false, subject, "its value is like a credential"))
         }
         _ => None,

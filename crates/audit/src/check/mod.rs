@@ -6,6 +6,7 @@ mod kept;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use constraints::{Requirement, Violation, is_enum_check, list_violations};
+pub(crate) use kept::is_credential_reference;
 use serde::Serialize;
 use shadowtee_masking::{
     Action, ColumnType, Direction, Key, Masker, Policy, RuleUsage, SampledFields, UnusedRule,

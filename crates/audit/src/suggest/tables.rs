@@ -16,7 +16,7 @@ use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
 use super::render::quote_string;
 use crate::DatabaseSample;
-use crate::check::is_enum_check;
+use crate::check::{is_credential_reference, is_enum_check};
 use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
 use crate::migration_history::is_migration_history;
 
@@ -153,7 +153,13 @@ fn classify_column(
     let is_generated_key = column.is_serial
         || (matches!(column_type, ColumnType::Integer | ColumnType::Uuid)
             && has_constraint(|kind| matches!(kind, ConstraintKind::ForeignKey { .. })));
-    if is_generated_key && (is_undecided || by_name == PERSONAL) {
+    let is_reference = match by_name {
+        PERSONAL => column.name.to_lowercase().ends_with("id"),
+        // A UUID can be the credential itself.
+        SENSITIVE => column_type == ColumnType::Integer && is_credential_reference(&column.name),
+        _ => is_undecided,
+    };
+    if is_generated_key && is_reference {
         return if column.is_serial { IDENTIFIER } else { Suggestion(Action::Keep, "foreign key") };
     }
     let is_short = matches!(

@@ -93,6 +93,8 @@ const CONSTRAINED_SCHEMA: &str = r#"
     INSERT INTO people SELECT n, md5(n::text), md5(n || 'x'), 'first', 'late', 18 + n % 10, 'M' || n,
         '1980-01-01', true, now(), 51.5 + n / 1e4, point(51.5, n / 1e4), n / 1e4 FROM generate_series(1, 50) AS n;
     CREATE TABLE sessions (id text PRIMARY KEY, expires_at timestamptz);
+    CREATE TABLE api_keys (id serial PRIMARY KEY);
+    CREATE TABLE grants (api_key_id int REFERENCES api_keys);
     CREATE TABLE stays (id int, nights daterange, EXCLUDE USING gist (nights WITH &&));
     CREATE TABLE shifts (day date, state text, slots int[] CHECK (slots[1] < slots[2]));
     CREATE UNIQUE INDEX one_shift ON shifts (day) WHERE state <> 'cancelled';
@@ -120,7 +122,7 @@ async fn a_draft_satisfies_the_constraints_and_keeps_history_but_nothing_persona
             Action::Keep,
             "alembic_version.version_num django_migrations.app django_migrations.name \
              flyway_schema_history.script flyway_schema_history.checksum people.created_at \
-             _prisma_migrations.migration_name sessions.expires_at stays.nights",
+             _prisma_migrations.migration_name sessions.expires_at stays.nights api_keys.id",
         ),
         (Action::Generalize, "people.latitude people.position"),
         (

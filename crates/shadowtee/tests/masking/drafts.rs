@@ -147,3 +147,17 @@ fn a_draft_reads_the_archives_that_exporters_write_and_passes_their_check() {
     workspace.write_file("policy.toml", "inbound.'* /{*rest}' = {}");
     workspace.run_command("policy check --policy policy.toml --har a.har", 1);
 }
+
+#[test]
+fn the_check_only_warns_of_a_column_that_refers_to_a_credentials_row() {
+    let workspace = Workspace::create();
+    for (rule, status) in [
+        ("table.grants.keep = ['apiKeyId', 'session_id']", 0),
+        ("table.grants.keep = ['national_id']", 1),
+        ("shared.keep = ['cookie.session_id']", 1),
+    ] {
+        workspace.write_file("policy.toml", rule);
+        let output = workspace.run_command("policy check --policy policy.toml", status);
+        assert!(output.contains("is kept, but"), "{output}");
+    }
+}
