@@ -191,6 +191,10 @@ fn a_migration_runs_once_per_generation_although_the_sandboxes_are_replaced() {
         let paths = fixture.list_directory("worker-data/worker/first/overlays");
         paths.is_empty().then_some(()).ok_or(format!("{paths:?} remain"))
     });
+    let report = fixture.cluster.read_json(&["report"]);
+    assert_eq!(report["uncompared_effects"][0]["count"], 1);
+    let expected = "the candidate's migration added constraint items_price_check on table items";
+    shadowtee_testing::assert_contains(&report["gate"]["reasons"].to_string(), expected);
 }
 
 #[test]
