@@ -214,7 +214,7 @@ impl Reexecution {
             Caveat::Unverified(_) => false,
         };
         !self.caveats.iter().any(is_excuse)
-            && (round.control.is_some() || !has_unrecorded_call(round, &round.candidate))
+            && (round.control.is_some() || !round.has_unrecorded_call())
     }
 
     fn find_reason(
@@ -256,7 +256,7 @@ impl Reexecution {
                 InconclusiveReason::ControlFailed,
             ),
             (result.is_candidate_reproduced(), InconclusiveReason::UnverifiedRows),
-            (has_unrecorded_call(round, reference), InconclusiveReason::IncompleteRecording),
+            (round.has_unrecorded_call(), InconclusiveReason::IncompleteRecording),
         ];
         let causes = [
             (result.reference.iter().all(is_time), InconclusiveReason::Clock),
@@ -399,16 +399,19 @@ impl std::fmt::Display for Reexecution {
     }
 }
 
-/// Whether `side` made a call that production may have made too, and whose recording was dropped.
-/// The exact repeat of a call that had succeeded is none.
-fn has_unrecorded_call(round: &Round, side: &Observation) -> bool {
-    side.list_calls().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
-        !side.list_calls().any(|earlier| {
-            let CallAnswer::Recording(index) = earlier.answer else { return false };
-            (&earlier.request.target, &earlier.request.body)
-                == (&call.request.target, &call.request.body)
-                && get_status(&round.production.calls[index].exchange.outcome)
-                    .is_some_and(|status| status < 400)
+impl Round {
+    /// Whether the reference side made a call that production may have made too, and whose recording
+    /// was dropped. The exact repeat of a call that had succeeded is none.
+    pub fn has_unrecorded_call(&self) -> bool {
+        let (_, side) = self.get_reference();
+        side.list_calls().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
+            !side.list_calls().any(|earlier| {
+                let CallAnswer::Recording(index) = earlier.answer else { return false };
+                (&earlier.request.target, &earlier.request.body)
+                    == (&call.request.target, &call.request.body)
+                    && get_status(&self.production.calls[index].exchange.outcome)
+                        .is_some_and(|status| status < 400)
+            })
         })
-    })
+    }
 }

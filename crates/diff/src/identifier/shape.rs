@@ -133,5 +133,22 @@ pub(crate) fn are_independent(left: &str, right: &str) -> bool {
 
 /// Whether an object's key is data rather than the name of a field.
 pub(crate) fn is_identifier_key(key: &str) -> bool {
-    is_digits(key) || looks_random(key) || key.rfind('@').is_some_and(|index| index > 0)
+    let is_camel_case = || {
+        key.bytes().all(|byte| byte.is_ascii_alphabetic())
+            && !key.as_bytes().windows(2).any(|pair| pair.iter().all(u8::is_ascii_uppercase))
+    };
+    is_digits(key)
+        || (looks_random(key) && !is_camel_case())
+        || key.rfind('@').is_some_and(|index| index > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_of_many_short_words_is_no_identifier_key() {
+        assert!(!is_identifier_key("unitPriceWithTax") && !is_identifier_key("addPaymentToOrder"));
+        assert!(is_identifier_key("qWeRTyUiOpAsDfGh") && is_identifier_key("a1B2c3D4e5F6g7H8"));
+    }
 }

@@ -234,10 +234,7 @@ impl Executor {
         let options = RoundOptions { min_wait: wait, ..options };
         let shared_identifiers = Rc::new(RefCell::new(identifiers.messages.clone()));
         let open_request = |recordings: &[Capture]| {
-            let mut request =
-                OpenRequest::new(capture, recordings.to_vec(), shared_identifiers.clone());
-            request.request_values = subject.request_values.clone();
-            request
+            OpenRequest::new(capture, recordings.to_vec(), shared_identifiers.clone())
         };
         let execute = async |side: &mut UndoableSide, request| {
             let (_, encoded) = &prepared.sides[side.instance.side as usize];
@@ -436,22 +433,6 @@ impl UndoableSide {
         let observe = async {
             let mut observation = instance.send_request(encoded).await?;
             let answered_at = Instant::now();
-            instance.recorder.use_request(id, |request| request.is_answered = true);
-            let is_background =
-                |effect: &Effect| context.routes.borrow().background_jobs.has_effect(effect);
-            if !context.routes.borrow().background_jobs.is_empty() {
-                // What a job does too can be the request's own only until the response.
-                let is_own = |effect: &Effect| {
-                    let mut values = Values::default();
-                    values.add_effect(effect);
-                    !is_background(effect) || subject.request_values.intersects(&values)
-                };
-                let transactions =
-                    read_transactions(instance, written_rows, has_schema_change).await?;
-                observation
-                    .effects
-                    .extend(transactions.into_iter().map(Effect::Transaction).filter(is_own));
-            }
             let call_window = context.run.spec.replay.call_window;
             let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };
             wait_for_late_calls(instance, subject, answered_at, margin, call_window).await;
@@ -465,7 +446,8 @@ impl UndoableSide {
                     *call_count = request.effects.len();
                 });
                 let transactions = transactions.into_iter().map(Effect::Transaction);
-                effects.extend(transactions.filter(|effect| !is_background(effect)));
+                let jobs = &context.routes.borrow().background_jobs;
+                effects.extend(transactions.filter(|effect| !jobs.has_effect(effect)));
                 Ok::<_, ReplayError>(old_count)
             };
             let mut call_count = 0;

@@ -13,7 +13,7 @@ use shadowtee_diff::{
     Caveat, Measuring, Reexecution, Round, RoundLimits, RowPatch, SessionIdentifiers,
     is_safe_method,
 };
-use shadowtee_verdict::InconclusiveReason;
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::Subject;
 use super::change_window::{ChangeWindow, State};
@@ -113,17 +113,17 @@ impl Lane {
         {
             self.executor.probe_background_jobs(None).await?;
         }
-        let mut measuring = Measuring::IfDue;
+        let (mut measuring, mut has_measured_write) = (Measuring::IfDue, false);
         loop {
             let job_version = self.get_job_version();
             let profile_version = self.context.comparator.profile_version();
             let Some(chosen) = self.search_state(subject, patches, range).await? else {
                 return Ok(None);
             };
-            if let Some(state) = chosen.unmeasured_state.filter(|_| measuring == Measuring::IfDue) {
+            if let Some(state) = chosen.unmeasured_state.filter(|_| !has_measured_write) {
+                has_measured_write = true;
                 self.measure_noise(subject, patches, state).await?;
                 if self.context.comparator.profile_version() != profile_version {
-                    measuring = Measuring::Never;
                     continue;
                 }
             }
@@ -134,7 +134,9 @@ impl Lane {
                 continue;
             }
             // What has just been found to be noise may have hidden the right state.
+            let verdict = reexecution.get_verdict(&self.context.comparator);
             if !is_exact
+                && (!reexecution.is_reproduced() || matches!(verdict, VerdictKind::Inconclusive(_)))
                 && measuring == Measuring::IfDue
                 && self.context.comparator.profile_version() != profile_version
             {

@@ -331,9 +331,14 @@ impl Pass<'_> {
             {
                 (round.has_new_processes, round.is_clock_exact) = (true, is_clock_exact);
                 *identifiers = context.comparator.learn_identifiers(&round);
+                // The service handled a failure that production may not have had.
+                let unrecorded_call = round
+                    .has_unrecorded_call()
+                    .then_some(Caveat::Shared(InconclusiveReason::IncompleteRecording));
                 let new_caveats = Vec::from_iter(
                     own_caveats
                         .iter()
+                        .chain(&unrecorded_call)
                         .filter(|own| is_lasting(own) && !caveats.contains(own))
                         .copied(),
                 );

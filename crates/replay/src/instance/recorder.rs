@@ -21,7 +21,7 @@ use shadowtee_verdict::Side;
 use crate::content_coding::decode_body;
 use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
-use crate::values::{Values, Words};
+use crate::values::Words;
 
 /// A request's effects beyond this count and its recordings are not kept. It already differs.
 const MAX_EXTRA_EFFECT_COUNT: usize = 1024;
@@ -43,10 +43,6 @@ pub(crate) struct OpenRequest {
     identifiers: Rc<RefCell<SessionState>>,
     /// Where calls that none of `recordings` answers may find another.
     pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
-    /// The identifiers of production's request, if it is executed alone.
-    pub request_values: Values,
-    /// Whether the side has responded. A call like a background job's is that job's from then on.
-    pub is_answered: bool,
     pub effects: Vec<Effect>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
@@ -83,13 +79,6 @@ impl OpenRequest {
             self.extra_call_bytes += extra_call.map_or(0, |call| call.request.body.len());
             self.effects.push(effect);
         }
-    }
-
-    /// Whether `call` is made in flight, and shares a value with production's request.
-    fn is_related(&self, call: &Request) -> bool {
-        let mut values = Values::default();
-        values.add_request(call, Words::Identifiers);
-        !self.is_answered && self.request_values.intersects(&values)
     }
 
     fn find_unused_index(&self, call: &Request) -> Option<usize> {
@@ -263,8 +252,7 @@ impl EffectRecorder {
         let is_exclusive = state.exclusive_request.is_some();
         let is_background =
             context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
-        let owner =
-            state.get_owner(context).filter(|owner| !is_background || owner.is_related(&request));
+        let owner = state.get_owner(context).filter(|_| !is_background);
         let index = owner.as_ref().and_then(|owner| owner.find_unused_index(&request));
         if index.is_none() {
             let time =
