@@ -99,7 +99,12 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     let (indexes, regressions) = find_regressions(results, conditions);
     if let Some(&index) = indexes.last().filter(|_| !regressions.is_empty()) {
         let rounds = || indexes.iter().map(|&index| &results[index]);
-        let is_known = indexes.len() == results.len()
+        let is_accounted_for = |(index, result): (usize, &RoundResult)| {
+            indexes.contains(&index)
+                || has_other_path(&result.reference, conditions)
+                || has_other_path(&result.candidate, conditions)
+        };
+        let is_known = results.iter().enumerate().all(is_accounted_for)
             && regressions.iter().all(|found| profile.is_regression(route, &found.field));
         // Each of these rounds lasts for `request_timeout`, and ends with a restart.
         let is_timeout =
@@ -181,6 +186,11 @@ fn may_be_late(deviation: &Deviation) -> bool {
         || deviation.channel == Channel::Rows
 }
 
+/// Whether `deviations` include a path that the control takes in only some of its executions.
+fn has_other_path(deviations: &[Deviation], Conditions { profile, route, .. }: Conditions) -> bool {
+    deviations.iter().any(|found| found.is_structural() && profile.is_unstable(route, &found.field))
+}
+
 /// Returns the indexes of the rounds in which the candidate can be judged, and its deviations in the
 /// last of them that it has in all of them.
 fn find_regressions<'a>(
@@ -194,11 +204,16 @@ fn find_regressions<'a>(
         (true, true) => results[index].is_reproduced(),
         (true, false) => results[index].is_control_usable,
     };
-    let indexes: Vec<_> = (0..results.len()).filter(is_usable).collect();
+    let mut indexes: Vec<_> = (0..results.len()).filter(is_usable).collect();
     let get_deviations = |&index: &usize| match conditions.has_control {
         true => &results[index].candidate,
         false => &results[index].reference,
     };
+    // Where the path is a random choice, values are comparable only if both sides took the same.
+    let has_same_path = |index: &usize| !has_other_path(get_deviations(index), conditions);
+    if indexes.iter().any(has_same_path) {
+        indexes.retain(has_same_path);
+    }
     let is_persistent = |deviation: &&Deviation| {
         indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
     };

@@ -177,7 +177,7 @@ fn a_random_choice_of_a_value_matches() {
 #[test]
 fn a_random_choice_of_a_path_matches() {
     let mut failures = Failures::new(40);
-    failures.check("provider", ("match", 0.9), |execution, _| {
+    failures.check("provider", ("match", 0.99), |execution, _| {
         let line = choose(execution.random, ["POST /first", "POST /second"]);
         respond_ok("{}").with_call(line, "amount=5")
     });
@@ -189,6 +189,24 @@ fn a_random_choice_of_a_path_matches() {
             0 => respond_ok("{}").with_row("samples", "", "id=1"),
             _ => respond_ok("{}"),
         }
+    });
+    failures.assert_empty();
+}
+
+#[test]
+fn a_regression_beside_a_random_choice_of_a_path_is_a_mismatch() {
+    let mut failures = Failures::new(20);
+    failures.check("call body", ("mismatch; POST pay.test/", 0.98), |execution, _| {
+        let line = choose(execution.random, ["POST /first", "POST /second"]);
+        respond_ok("{}").with_call(line, execution.select("amount=5", "amount=6"))
+    });
+    failures.check("optional member", ("mismatch; body.n ", 0.98), |execution, _| {
+        let banner = choose(execution.random, ["", r#","banner":"sale""#]);
+        respond_ok(&format!(r#"{{"n":{}{banner}}}"#, execution.select(1, 2)))
+    });
+    failures.check("no call", ("mismatch; POST pay.test/", 0.98), |execution, _| {
+        let line = choose(execution.random, ["POST /first", "POST /second"]);
+        execution.select(respond_ok("{}").with_call(line, "amount=5"), respond_ok("{}"))
     });
     failures.assert_empty();
 }

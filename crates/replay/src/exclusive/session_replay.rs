@@ -22,7 +22,7 @@ use crate::history::{MAX_LATENCY, fetch_histories};
 use crate::intake::RecordedRequest;
 use crate::run_log::RunLog;
 
-const MAX_ROUND_COUNT: usize = 16;
+const MAX_ROUND_COUNT: usize = 64;
 /// A session whose sandboxes fail this often gets no verdicts.
 const MAX_FAILURE_COUNT: usize = 2;
 /// A longer session is not replayed again.

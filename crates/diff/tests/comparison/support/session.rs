@@ -192,7 +192,7 @@ impl Session {
         identifiers: &SessionIdentifiers,
     ) -> Reexecution {
         let is_lane = self.strategy == Strategy::Lane;
-        let max_round_count = if is_lane { 64 } else { 16 };
+        let max_round_count = 64;
         let execute_round = |session: &mut Self, index: usize, mut repetition: Repetition| {
             assert!(index < max_round_count, "no verdict after {max_round_count} rounds");
             session.counters.input_id += u64::from(index == 0 || index % 2 == usize::from(is_lane));
