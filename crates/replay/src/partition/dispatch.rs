@@ -1,7 +1,7 @@
 //! Starts requests as the scheduler allows, and rebuilds the sessions that predate this attempt.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropReason, Timestamp};
 use shadowtee_diff::Production;
@@ -40,7 +40,8 @@ impl Job {
 type ExecutionResult = Result<usize, DropReason>;
 
 impl Partition {
-    /// Executes one request at a time. A partition runs `concurrency` of these.
+    /// Executes one request at a time. A partition runs `concurrency` of these, and one more for each
+    /// slow request.
     pub(super) async fn execute_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
             let step = self.scheduler.borrow_mut().poll(Instant::now());
@@ -86,7 +87,21 @@ impl Partition {
         }
     }
 
-    async fn run_job(&self, sequence: Sequence, job: Job) -> Result<ExecutionResult, ReplayError> {
+    /// Keeps a long poll from delaying other sessions.
+    fn exempt_if_slow(self: &Rc<Self>, sequence: Sequence, latency: Duration) {
+        let mut scheduler = self.scheduler.borrow_mut();
+        if scheduler.exempt_if_slow(sequence, latency) {
+            self.context.spawn(self.clone().execute_requests());
+        } else if scheduler.has_ready_request() {
+            self.dispatch_signal.notify_one();
+        }
+    }
+
+    async fn run_job(
+        self: &Rc<Self>,
+        sequence: Sequence,
+        job: Job,
+    ) -> Result<ExecutionResult, ReplayError> {
         let Job { mut request, session, history, .. } = job;
         let environment = self.generations.get_environment(&session).await;
         for earlier in history {
@@ -107,6 +122,9 @@ impl Partition {
         {
             Box::pin(self.log.fetch_calls(std::slice::from_mut(&mut request), started_at)).await?;
             production = self.context.decode_request(&request).ok();
+        }
+        if let Some(production) = &production {
+            self.exempt_if_slow(sequence, production.capture.latency);
         }
         self.execute_request(&environment, &session, request, production, Some(sequence)).await
     }

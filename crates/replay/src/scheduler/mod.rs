@@ -22,6 +22,10 @@ pub(crate) use self::shedding::{Backlog, LagLimit};
 const MAX_TRAILING_TIME: Duration = Duration::from_secs(2);
 /// A shorter queue can fill the buffer by the size of its requests alone.
 const MIN_BOTTLENECK_QUEUE_LENGTH: usize = 16;
+/// A request that took production this long probably waits, as a long poll does.
+const MIN_SLOW_LATENCY: Duration = Duration::from_secs(2);
+/// This multiple of `concurrency` such requests can execute beside the others.
+const SLOW_CONCURRENCY_FACTOR: usize = 32;
 const MIN_ENTRY_CAPACITY: usize = 1024;
 
 /// The index of a request among those that one scheduler has admitted.
@@ -62,6 +66,8 @@ struct Entry<Job, Outcome> {
     session: SessionId,
     next_in_session: Option<Sequence>,
     byte_count: usize,
+    /// Whether it executes without counting toward `concurrency`.
+    is_slow: bool,
     stage: Stage<Job, Outcome>,
 }
 
@@ -94,7 +100,10 @@ pub(crate) struct Scheduler<Job, Outcome> {
     session_queues: HashMap<SessionId, SessionQueue>,
     unexecuted_count: usize,
     oldest_unexecuted: Sequence,
+    /// The executing requests, without the slow ones.
     executing_count: usize,
+    slow_count: usize,
+    peak_slow_count: usize,
     newest_started: Timestamp,
     admitted_through: Timestamp,
     byte_limit: usize,
@@ -117,6 +126,8 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             unexecuted_count: 0,
             oldest_unexecuted: 0,
             executing_count: 0,
+            slow_count: 0,
+            peak_slow_count: 0,
             newest_started: cursor,
             admitted_through: cursor,
             byte_limit: usize::MAX,
@@ -157,6 +168,7 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             session,
             next_in_session: None,
             byte_count,
+            is_slow: false,
             stage,
         });
     }
@@ -200,6 +212,24 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         Step::Start { sequence, job, is_bottleneck }
     }
 
+    /// Lets another request start beside the executing request `sequence`, if production's `latency`
+    /// for it was high. Returns whether more requests can now execute at once than ever before.
+    /// A serial replay stays serial.
+    pub fn exempt_if_slow(&mut self, sequence: Sequence, latency: Duration) -> bool {
+        if latency < MIN_SLOW_LATENCY
+            || self.concurrency == 1
+            || self.slow_count == self.concurrency * SLOW_CONCURRENCY_FACTOR
+        {
+            return false;
+        }
+        self.get_entry_mut(sequence).is_slow = true;
+        self.executing_count -= 1;
+        self.slow_count += 1;
+        let is_peak = self.slow_count > self.peak_slow_count;
+        self.peak_slow_count += usize::from(is_peak);
+        is_peak
+    }
+
     /// Whether the reader waits for a few sessions' queues, and this request's is a long one of
     /// them. The other sessions then cannot get far enough ahead to show that it trails.
     fn is_filling_buffer(&mut self, sequence: Sequence) -> bool {
@@ -230,7 +260,10 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             None => _ = self.session_queues.remove(&session),
         }
         self.unexecuted_count -= 1;
-        self.executing_count -= 1;
+        match self.get_entry_mut(sequence).is_slow {
+            true => self.slow_count -= 1,
+            false => self.executing_count -= 1,
+        }
         let start_index = (self.oldest_unexecuted - self.first_sequence) as usize;
         let executed_entries = self
             .entries

@@ -48,6 +48,27 @@ fn runs_one_request_per_session_and_sessions_concurrently() {
 }
 
 #[test]
+fn a_bounded_number_of_slow_requests_execute_beside_the_others() {
+    let now = Instant::now();
+    let requests = Vec::from_iter((0..100).map(|session| (1, session)));
+    for (concurrency, latency, expected_count) in [
+        (2, MIN_SLOW_LATENCY, 2 + 2 * SLOW_CONCURRENCY_FACTOR),
+        (2, MIN_SLOW_LATENCY / 2, 2),
+        (1, MIN_SLOW_LATENCY, 1),
+    ] {
+        let mut scheduler = build_scheduler(concurrency, None, &requests);
+        let (mut started_count, mut executor_count) = (0, concurrency);
+        while let Step::Start { sequence, .. } = scheduler.poll(now) {
+            started_count += 1;
+            executor_count += usize::from(scheduler.exempt_if_slow(sequence, latency));
+        }
+        assert_eq!([started_count, executor_count], [expected_count; 2]);
+        (0..started_count).for_each(|index| scheduler.finish_execution(index as Sequence, 0));
+        assert_eq!(start_all(&mut scheduler, now).len(), concurrency);
+    }
+}
+
+#[test]
 fn a_request_waits_for_those_that_precede_it_by_more_than_the_reorder_window() {
     let now = Instant::now();
     let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1100, 2), (1150, 3)]);

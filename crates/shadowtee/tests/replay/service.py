@@ -8,6 +8,7 @@ import collections
 import contextlib
 import gzip
 import hmac
+import itertools
 import json
 import os
 import pathlib
@@ -29,6 +30,8 @@ request_times = {}
 notified_sessions = set()
 spare_connections = []
 call_timeouts = queue.SimpleQueue()
+poll_indexes = itertools.count()
+third_poll_event = threading.Event()
 
 
 def open_call(path, body, baggage, idempotency_key=None, timeout=None):
@@ -229,6 +232,14 @@ class Handler(BaseHTTPRequestHandler):
         seconds = now - request_times.get(self.session, now)
         request_times[self.session] = now
         time.sleep(seconds / 10 if VARIANT == "slow" else 0)
+        return {}
+
+    def handle_poll(self):
+        """A long poll, which ends only once the process has received three."""
+        if next(poll_indexes) == 2:
+            third_poll_event.set()
+        time.sleep(2)
+        third_poll_event.wait()
         return {}
 
     def handle_quote(self):

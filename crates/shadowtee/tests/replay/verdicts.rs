@@ -7,7 +7,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use ring::hmac;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, JWT_SECRET};
+use crate::fixture::{Fixture, JWT_SECRET, send_post};
 
 fn start_live_run(replay_settings: &str, candidate: &str) -> Fixture {
     let mut fixture = Fixture::start(replay_settings);
@@ -53,6 +53,20 @@ fn sessions_that_begin_with_a_login_match_with_generated_cookies_identifiers_and
         assert_eq!(fixture.send_request("/authorize", &headers, json!({})).1["is_valid"], is_valid);
     }
     assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn long_polls_do_not_count_toward_the_concurrency() {
+    const POLL_COUNT: usize = 40;
+    let fixture = start_live_run("concurrency = 2", "correct");
+    let gateway = fixture.cluster.gateway;
+    std::thread::scope(|scope| {
+        for index in 0..POLL_COUNT {
+            let cookie = format!("sid=poll{index}");
+            scope.spawn(move || send_post(gateway, "/poll", &[("cookie", &cookie)], "{}"));
+        }
+    });
+    assert_eq!(fixture.list_verdicts(POLL_COUNT), ["match"; POLL_COUNT]);
 }
 
 #[test]
