@@ -67,7 +67,7 @@ fn describe_stall(run: &Run, slots: SlotRange, status: &ClusterStatus) -> String
         .find(|status| (status.assignment.run, status.assignment.slots) == (run.id, slots));
     match partition.map(|partition| &partition.phase) {
         Some(PartitionPhase::Replaying) => format!(
-            "their oldest request has no outcome on worker {name}; a service or its database may hang"
+            "their oldest request has no outcome on worker {name}; it may be repeating the request alone, or a service may hang"
         ),
         _ => format!("their sandboxes are not ready on worker {name}"),
     }

@@ -81,19 +81,27 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let line = json!({ "run": run, "nodes": nodes.describe(), "problems": problems });
             print_status!("{line}");
         }
-        match run {
-            Some(run) if !problems.is_empty() => print_diagnostic!(
-                "Started run {run}, but not ready. Ctrl-C stops every node.\nProblem: {}",
-                problems.join("\nProblem: ")
-            ),
-            Some(run) => print_diagnostic!(
+        let print_readiness = async {
+            let Some(run) = run else {
+                return print_diagnostic!(
+                    "Ready, capturing without a run. Ctrl-C stops every node."
+                );
+            };
+            if !problems.is_empty() {
+                print_diagnostic!(
+                    "Started run {run}, but not ready. Ctrl-C stops every node.\nProblem: {}",
+                    problems.join("\nProblem: ")
+                );
+                while !wait_for_replay(&admin.controller, run).await.is_empty() {}
+            }
+            print_diagnostic!(
                 "Ready. Run {run} is live: see `shadowtee report`. Ctrl-C stops every node."
-            ),
-            None => print_diagnostic!("Ready, capturing without a run. Ctrl-C stops every node."),
-        }
+            );
+        };
+        let print_changes = print_problem_changes(&admin.controller, problems.clone());
         tokio::select! {
             result = nodes.restart_forever() => result,
-            result = print_problem_changes(&admin.controller, problems) => result,
+            ((), result) = async { tokio::join!(print_readiness, print_changes) } => result,
         }
     };
     let result = tokio::select! {
