@@ -274,6 +274,20 @@ impl Comparator {
         Comparison { production, candidate, control, ..comparison }
     }
 
+    /// Learns which values vary between the transactions of two starts of the control.
+    pub fn learn_from_startups(
+        &self,
+        startups: [&[Effect]; 2],
+        timestamp: shadowtee_capture::Timestamp,
+    ) {
+        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
+        let mut pair = Pair::new(&scope, Relation::Repetitions, &session);
+        pair.time_tolerance = TimeTolerance::Everywhere;
+        let [left, right] = startups.map(|effects| effects.iter().flat_map(Effect::as_rows));
+        pair.compare_rows(left, right);
+        scope.learn_variations(&pair.findings.deviations, Inputs::Equal, true);
+    }
+
     /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that
     /// they generated. `recording` is the one that answered both, if they are calls.
     pub fn pair_effects(

@@ -107,7 +107,14 @@ impl Scope<'_> {
         // A control that has production's very value did not draw it, except from a small set.
         let has_varied = reference.is_none_or(|reference| {
             let hashes = hash_control_value(&deviation.reference, &term.reference, !term.is_whole);
+            // Production has no such value if it has another status, or lacks what contains the value.
+            let is_uncompared = |other: &Deviation| {
+                other.channel == deviation.channel
+                    && (other.field == "status"
+                        || (other.is_structural() && deviation.field.starts_with(&other.field)))
+            };
             deviation.channel == Channel::Rows
+                || reference.deviations.iter().any(is_uncompared)
                 || hashes.iter().any(|hash| reference.generated_terms.contains(hash))
                 || (self.compare_times("", &term.reference).is_some()
                     && contains_field(

@@ -377,3 +377,14 @@ fn a_screening_shows_no_match_where_the_rounds_show_a_mismatch() {
     }
     assert!(mismatch_count > 2000, "{mismatch_count}");
 }
+
+#[test]
+fn a_random_value_that_production_lacks_is_no_mismatch() {
+    // The sandbox does not know the session, so both sides begin another.
+    let counts = count_verdicts(2, |execution, _| match execution.role {
+        Role::Production => respond_ok("{}"),
+        _ => respond_ok("{}")
+            .with_header("set-cookie", &format!("sid={}", execution.random.draw_text(HEX, 32))),
+    });
+    assert!(counts.keys().all(|description| description.starts_with("state;")), "{counts:?}");
+}

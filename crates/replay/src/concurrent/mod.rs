@@ -4,6 +4,7 @@
 //! the `exclusive` stage executes again.
 
 mod pool;
+mod startup;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -95,12 +96,13 @@ impl Environment {
         let (read_at, start_time) = (Cell::new(Instant::now()), context.replay_position.get());
         let instances =
             start_instances(&context, generation, start_time, Purpose::Concurrent).await?;
+        let startups = startup::read_startup_transactions(&context, generation, &instances).await?;
         // Starting took time that production's service did not spend here.
         instances
             .iter()
             .for_each(|instance| instance.set_clock(start_time, Some(start_time + MAX_CLOCK_LEAD)));
         let pool = EffectPool::new(context.run.spec.replay.call_window, context.summary.clone());
-        Ok(Rc::new(Self {
+        let environment = Rc::new(Self {
             context,
             instances,
             answered_requests: RefCell::default(),
@@ -109,7 +111,14 @@ impl Environment {
             read_at,
             has_sent_request: Cell::new(false),
             in_flight_count: Cell::new(0),
-        }))
+        });
+        for (&side, effects) in Side::ALL.iter().zip(startups) {
+            for effect in effects {
+                let interval = environment.read_at.get()..Instant::now();
+                environment.add_effect(side, UnownedEffect { effect, recording: None, interval });
+            }
+        }
+        Ok(environment)
     }
 
     pub fn get_databases(&self) -> impl Iterator<Item = &InstanceDatabase> {

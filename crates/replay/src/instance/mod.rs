@@ -72,14 +72,25 @@ pub(crate) async fn start_instances(
     start_time: Timestamp,
     purpose: Purpose,
 ) -> Result<Vec<Instance>, ReplayError> {
-    let startups = Side::ALL.iter().filter_map(|&side| {
-        let service = context.get_service(side)?;
-        let recorder =
-            Rc::new(EffectRecorder::new(context.clone(), side, purpose == Purpose::Concurrent));
-        let launcher = Launcher { context, recorder, side, service, start_time };
-        Some(Instance::start(launcher, generation, purpose))
-    });
+    let sides = Side::ALL.iter().filter(|&&side| context.get_service(side).is_some());
+    let startups =
+        sides.map(|&side| start_instance(context, generation, start_time, purpose, side));
     Box::pin(futures::future::try_join_all(startups)).await
+}
+
+/// Starts a `side` that the run has.
+pub(crate) async fn start_instance(
+    context: &Rc<RunContext>,
+    generation: Option<&Generation>,
+    start_time: Timestamp,
+    purpose: Purpose,
+    side: Side,
+) -> Result<Instance, ReplayError> {
+    let service = context.get_service(side).expect("the side has a service");
+    let recorder =
+        Rc::new(EffectRecorder::new(context.clone(), side, purpose == Purpose::Concurrent));
+    let launcher = Launcher { context, recorder, side, service, start_time };
+    Box::pin(Instance::start(launcher, generation, purpose)).await
 }
 
 impl Instance {

@@ -123,3 +123,17 @@ fn a_killed_lane_is_replaced_and_causes_no_mismatch() {
     let kinds = list_kinds(fixture.wait_for_verdicts("1", 8));
     assert_eq!(kinds, ["match"; 8]);
 }
+
+#[test]
+fn a_random_value_that_a_service_writes_as_it_starts_is_noise_and_a_constant_is_not() {
+    let fixture = RunFixture::start("");
+    fixture.post("customer", &["/total"]);
+    fixture.wait_for_verdicts("1", 1);
+    for (candidate, is_reported) in [("salting", false), ("unsalted", true)] {
+        let command =
+            format!("run start --range-of 1 --candidate {candidate} --control salting --wait");
+        fixture.cluster.read_output(&Vec::from_iter(command.split(' ')));
+        let report = fixture.cluster.read_output(&["report"]);
+        assert_eq!(report.contains("unowned_rows"), is_reported, "{report}");
+    }
+}

@@ -73,6 +73,12 @@ impl RunFixture {
             ("correct", &[("VARIANT", "correct")][..], ""),
             ("faulty", &[("VARIANT", "faulty")], ""),
             ("slow_faulty", &[("VARIANT", "faulty"), ("HOLD_SECONDS", "1.5")], ""),
+            (
+                "salting",
+                &[("STARTUP_QUERY", "INSERT INTO blobs VALUES (9, md5(random()::text))")],
+                "",
+            ),
+            ("unsalted", &[("STARTUP_QUERY", "INSERT INTO blobs VALUES (9, 0)")], ""),
             ("lagging", &[("HOLD_SECONDS", "0.4")], ""),
             ("delayed", &[("HOLD_SECONDS", "0.6")], ""),
             (

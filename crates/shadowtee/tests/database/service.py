@@ -1,6 +1,7 @@
 """A service whose state is in PostgreSQL, for the tests of whole runs.
 
-Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, HOLD_SECONDS, and VARIANT (correct or faulty).
+Environment: LISTEN_ADDRESS, DATABASE_URL, PSQL, HOLD_SECONDS, STARTUP_QUERY, and VARIANT
+(correct or faulty).
 """
 
 import functools
@@ -72,5 +73,7 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(content)
 
 
+if "STARTUP_QUERY" in os.environ:
+    subprocess.run(PSQL_COMMAND, input=os.environ["STARTUP_QUERY"], text=True, check=True)
 host, port = os.environ["LISTEN_ADDRESS"].split(":")
 ThreadingHTTPServer((host, int(port)), Handler).serve_forever()
