@@ -38,7 +38,7 @@ pub fn get_advice(reason: InconclusiveReason) -> &'static str {
             "`shadowtee report --calibration` names the likely input; keep it in the policy unless it is personal data."
         }
         State | StaleState => {
-            "Use `database.snapshot.method = \"follow\"`, or a newer snapshot, so that the sandbox has what other writers changed."
+            "Use `database.snapshot.method = \"follow\"`, or a newer snapshot, so that the sandbox has what other writers changed; `shadowtee report --calibration` shows whether a tokenized input may be the cause instead."
         }
         Clock => {
             "Run `shadowtee doctor` on the workers to check that their sandboxes can set the clock."
