@@ -258,9 +258,7 @@ def check_recovery(evidence: Evidence) -> Iterator[str]:
     for run in evidence.verdicts:
         grades = grade_verdicts(evidence, run)
         for request in requests:
-            # The candidate's raw connections name no request, which makes its neighbors ambiguous.
-            allowed = ("correct", "ambiguous_call") if run == "live" else ("correct",)
-            if request["session"] not in earlier and grades.get(request["id"]) not in allowed:
+            if request["session"] not in earlier and grades.get(request["id"]) != "correct":
                 yield f"{run}: {request['id']} is {grades.get(request['id'], 'without a verdict')}"
 
 
