@@ -44,6 +44,9 @@ struct Arguments {
     /// The items in each request, in its call and in the provider's answer.
     #[arg(long, default_value_t = 0)]
     request_item_count: u64,
+    /// Makes the candidate equal to the control, so that no request is a suspect.
+    #[arg(long)]
+    correct_candidate: bool,
     /// A further line of the configuration, such as "replay.concurrency = 8".
     #[arg(long = "setting", value_name = "LINE")]
     settings: Vec<String>,
@@ -70,7 +73,7 @@ fn main() {
     if !arguments.serve.is_empty() {
         return workload::serve(&arguments.serve);
     }
-    let mut cluster = start_cluster(!arguments.reports.is_empty(), &arguments.settings);
+    let mut cluster = start_cluster(&arguments);
     let traffic = Traffic {
         first_session: 0,
         session_count: arguments.session_count,
@@ -85,6 +88,7 @@ fn main() {
     }
     cluster.read_output(&["run", "start"]);
     let wrong_count = traffic.send(cluster.gateway);
+    let wrong_count = if arguments.correct_candidate { 0 } else { wrong_count };
     if !arguments.reports.is_empty() {
         return println!("{}", reports::measure_reports(&mut cluster, &arguments.reports));
     }
@@ -124,7 +128,7 @@ fn main() {
     println!("{result}");
 }
 
-fn start_cluster(has_ui: bool, other_settings: &[String]) -> Cluster {
+fn start_cluster(arguments: &Arguments) -> Cluster {
     let mut cluster = Cluster::create();
     let program = std::env::current_exe().unwrap().display().to_string();
     let (service, provider) = (allocate_address(), allocate_address());
@@ -134,17 +138,18 @@ fn start_cluster(has_ui: bool, other_settings: &[String]) -> Cluster {
         cluster.spawn(name, build_command(&program).args(arguments));
         wait_until(|| TcpStream::connect(address).map_err(|error| error.to_string()));
     }
+    let candidate = if arguments.correct_candidate { "correct" } else { "faulty" };
     let mut settings = format!(
         "cluster.shard_count = 1
          capture.session_key.cookie = 'sid'
          storage.closing_lag = '5s'
-         replay.candidate = 'faulty'
+         replay.candidate = '{candidate}'
          replay.control = 'correct'
          replay.idle_timeout = '{SESSION_LIFETIME:?}'
          replay.max_age = '{SESSION_LIFETIME:?}'\n",
     );
-    settings.extend(other_settings.iter().map(|line| format!("{line}\n")));
-    if has_ui {
+    settings.extend(arguments.settings.iter().map(|line| format!("{line}\n")));
+    if !arguments.reports.is_empty() {
         settings += "cluster.credentials_directory = 'credentials'\n";
         settings += &format!("controller.only.ui_listen = '{}'\n", allocate_address());
     }
