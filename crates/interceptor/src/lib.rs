@@ -23,4 +23,4 @@ pub use destinations::{DECLARED_NETWORK, Destinations, UNDECLARED_NETWORK, Undec
 pub use events::{EventBacklog, InterceptorEvent, InterceptorEvents, PendingCall, Responder};
 pub use matching::{find_recording, has_same_route, select_route};
 pub use protocol::{Refusal, RefusalReason, format_packet_destination};
-pub use similarity::{Features, Similarity};
+pub use similarity::{FeatureCache, Features, Similarity};

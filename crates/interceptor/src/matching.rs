@@ -6,16 +6,19 @@ use shadowtee_capture::{Capture, Request};
 use shadowtee_codec::route::match_template;
 use shadowtee_config::Origin;
 
-use crate::similarity::Features;
+use crate::similarity::{FeatureCache, Features};
 
 /// Returns the index of the recording that corresponds to `call`.
 ///
 /// `recordings` yields one request's calls in production's order, each with whether it has already
 /// answered a call. The result is the unused recording with the same origin, method and route whose
 /// content is most similar, and among equally similar ones the first.
+///
+/// `cache` belongs to these recordings. Later calls may append recordings, but not reorder them.
 pub fn find_recording<'a>(
     call: &Request,
     recordings: impl IntoIterator<Item = (&'a Capture, bool), IntoIter: Clone>,
+    cache: &mut FeatureCache,
 ) -> Option<usize> {
     let indexed_recordings = recordings.into_iter().enumerate();
     let keep_unused = |(index, (recording, is_used)): (usize, (&'a Capture, bool))| {
@@ -28,9 +31,9 @@ pub fn find_recording<'a>(
             == (&call.target, &call.body, &call.method)
             && has_same_origin(request, call)
     });
-    find_most_similar(call, equal_calls).or_else(|| {
+    find_most_similar(call, equal_calls, cache).or_else(|| {
         let candidates = select_route(call, indexed_recordings, |(_, (recording, _))| recording);
-        find_most_similar(call, candidates.into_iter().filter_map(keep_unused))
+        find_most_similar(call, candidates.into_iter().filter_map(keep_unused), cache)
     })
 }
 
@@ -38,6 +41,7 @@ pub fn find_recording<'a>(
 fn find_most_similar<'a>(
     call: &Request,
     candidates: impl Iterator<Item = (usize, &'a Request)>,
+    cache: &mut FeatureCache,
 ) -> Option<usize> {
     let mut candidates = candidates.peekable();
     let first_candidate = candidates.next()?;
@@ -47,7 +51,7 @@ fn find_most_similar<'a>(
     let features = Features::extract(call);
     let (max_similarity, mut best) = (features.compare(&features), None);
     for (index, request) in [first_candidate].into_iter().chain(candidates) {
-        let similarity = features.compare(&Features::extract(request));
+        let similarity = cache.compare(&features, index, request);
         if similarity == max_similarity {
             return Some(index);
         }
@@ -58,20 +62,26 @@ fn find_most_similar<'a>(
 
 /// Keeps the items whose recording has the origin and method of `call` and the most specific
 /// template that matches its path. `/{}/{}` therefore never stands in for `/v1/charges`.
-pub fn select_route<T>(
+pub fn select_route<'a, T>(
     call: &Request,
     items: impl Iterator<Item = T>,
-    get_recording: impl Fn(&T) -> &Capture,
+    get_recording: impl Fn(&T) -> &'a Capture,
 ) -> Vec<T> {
     let mut selected_items = Vec::new();
     let mut best_literal_count = 0;
+    // Adjacent recordings usually have the same template.
+    let mut previous_match: Option<(&str, Option<usize>)> = None;
     for item in items {
         let recording = get_recording(&item);
         let request = &recording.exchange.request;
         if request.method != call.method || !has_same_origin(request, call) {
             continue;
         }
-        let Some(literal_count) = match_template(&recording.route, call.path()) else { continue };
+        previous_match.take_if(|(template, _)| *template != recording.route);
+        let (_, literal_count) = *previous_match.get_or_insert_with(|| {
+            (&recording.route, match_template(&recording.route, call.path()))
+        });
+        let Some(literal_count) = literal_count else { continue };
         if literal_count > best_literal_count {
             best_literal_count = literal_count;
             selected_items.clear();
@@ -130,8 +140,10 @@ pub(crate) mod tests {
 
     fn match_in_turn(recordings: &[Capture], calls: &[Request]) -> Vec<Option<usize>> {
         let mut used_flags = vec![false; recordings.len()];
+        let mut cache = FeatureCache::default();
         let match_call = |call| {
-            let index = find_recording(call, recordings.iter().zip(used_flags.iter().copied()))?;
+            let items = recordings.iter().zip(used_flags.iter().copied());
+            let index = find_recording(call, items, &mut cache)?;
             used_flags[index] = true;
             Some(index)
         };
@@ -175,7 +187,22 @@ pub(crate) mod tests {
             visit_count.set(visit_count.get() + 1);
             (recording, false)
         });
-        assert_eq!((find_recording(&call, items), visit_count.get()), (Some(0), 2));
+        let index = find_recording(&call, items, &mut FeatureCache::default());
+        assert_eq!((index, visit_count.get()), (Some(0), 2));
+    }
+
+    #[test]
+    fn each_recording_is_parsed_once_although_every_call_differs() {
+        const CALL_COUNT: usize = 200;
+        let build_charge = |id, nonce| build_call("/charges", &format!("id={id}&nonce={nonce}"));
+        let recordings = Vec::from_iter(
+            (0..CALL_COUNT).map(|id| build_recording("/charges", build_charge(id, "a"))),
+        );
+        let calls = Vec::from_iter((0..CALL_COUNT).rev().map(|id| build_charge(id, "b")));
+        let indices = match_in_turn(&recordings, &calls);
+        assert_eq!(indices, Vec::from_iter((0..CALL_COUNT).rev().map(Some)));
+        let extraction_count = crate::similarity::EXTRACTION_COUNT.get();
+        assert!(extraction_count <= 2 * CALL_COUNT, "{extraction_count} extractions");
     }
 
     #[test]

@@ -9,6 +9,14 @@ const MAX_COMPARED_BYTES: usize = 64 << 10;
 const IGNORED_HEADERS: [&str; 6] =
     ["baggage", "connection", "content-length", "date", "traceparent", "tracestate"];
 
+/// A `FeatureCache` stops growing at this size. Further recordings are parsed for each call.
+const MAX_CACHE_BYTES: usize = 32 << 20;
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static EXTRACTION_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// Greater is more similar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Similarity {
@@ -27,6 +35,8 @@ pub struct Features {
 impl Features {
     /// Extracts the features of a call.
     pub fn extract(request: &Request) -> Self {
+        #[cfg(test)]
+        EXTRACTION_COUNT.set(EXTRACTION_COUNT.get() + 1);
         let mut words = Vec::new();
         let mut previous_word: &[u8] = b"";
         for word in split_words(request) {
@@ -49,6 +59,46 @@ impl Features {
             shared_word_count: count_shared(&self.words, &other.words),
             is_identical: self.words == other.words,
             shared_header_count: count_shared(&self.headers, &other.headers),
+        }
+    }
+
+    fn get_byte_count(&self) -> usize {
+        (self.words.capacity() + self.headers.capacity()) * size_of::<u64>()
+    }
+}
+
+/// The features of one request's recordings, by index. Each is extracted when it is first compared.
+#[derive(Default)]
+pub struct FeatureCache {
+    entries: Vec<Option<Features>>,
+    byte_count: usize,
+}
+
+impl FeatureCache {
+    /// Returns how much `features` has in common with `request`, the call of the recording at `index`.
+    pub(crate) fn compare(
+        &mut self,
+        features: &Features,
+        index: usize,
+        request: &Request,
+    ) -> Similarity {
+        if let Some(Some(cached)) = self.entries.get(index) {
+            return features.compare(cached);
+        }
+        let extracted = Features::extract(request);
+        let similarity = features.compare(&extracted);
+        if self.byte_count < MAX_CACHE_BYTES {
+            self.byte_count += extracted.get_byte_count();
+            self.entries.resize_with(self.entries.len().max(index + 1), || None);
+            self.entries[index] = Some(extracted);
+        }
+        similarity
+    }
+
+    /// Frees the features of the recording at `index`.
+    pub fn remove(&mut self, index: usize) {
+        if let Some(features) = self.entries.get_mut(index).and_then(Option::take) {
+            self.byte_count -= features.get_byte_count();
         }
     }
 }
@@ -79,4 +129,23 @@ fn count_shared(mut left: &[u64], mut right: &[u64]) -> usize {
         right = &right[usize::from(right_hash <= left_hash)..];
     }
     shared_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_cache_stops_growing_and_gives_the_same_similarity() {
+        let request =
+            Request { body: "a ".repeat(MAX_COMPARED_BYTES / 2).into(), ..Request::default() };
+        let (features, mut cache) = (Features::extract(&request), FeatureCache::default());
+        let recording_count = MAX_CACHE_BYTES / features.get_byte_count() + 3;
+        for index in 0..recording_count {
+            assert_eq!(cache.compare(&features, index, &request), features.compare(&features));
+        }
+        assert!(cache.entries.len() < recording_count);
+        (0..recording_count).for_each(|index| cache.remove(index));
+        assert_eq!(cache.byte_count, 0);
+    }
 }

@@ -99,8 +99,11 @@ async fn run_calls(sandbox: &Sandbox, events: &mut InterceptorEvents, scheme: &s
                 event => panic!("expected a call, not {event:?}"),
             }
         };
-        let index =
-            find_recording(&call.request, recordings.iter().map(|recording| (recording, false)));
+        let index = find_recording(
+            &call.request,
+            recordings.iter().map(|recording| (recording, false)),
+            &mut Default::default(),
+        );
         let recording = &recordings[index.unwrap()];
         call.responder.answer(recording.header.id, &recording.exchange.outcome, Duration::ZERO);
     }

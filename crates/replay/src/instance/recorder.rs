@@ -14,7 +14,7 @@ use shadowtee_diff::{
     CallAnswer, Effect, ObservedCall, SessionState, echo_generated_values, get_idempotency_key,
 };
 use shadowtee_interceptor::{
-    InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
+    FeatureCache, InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
 };
 use shadowtee_verdict::Side;
 
@@ -40,6 +40,8 @@ pub(crate) struct OpenRequest {
     /// Production's calls with the request's context, then those without that the side has used.
     pub recordings: Vec<Capture>,
     is_used: Vec<bool>,
+    /// The features of the unused `recordings`.
+    feature_cache: FeatureCache,
     identifiers: Rc<RefCell<SessionState>>,
     /// Where calls that none of `recordings` answers may find another.
     pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
@@ -81,13 +83,14 @@ impl OpenRequest {
         }
     }
 
-    fn find_unused_index(&self, call: &Request) -> Option<usize> {
+    fn find_unused_index(&mut self, call: &Request) -> Option<usize> {
         // A side usually makes production's calls in production's order.
         let next_index = self.is_used.iter().position(|is_used| !is_used)?;
         if has_same_content(&self.recordings[next_index].exchange.request, call) {
             return Some(next_index);
         }
-        find_recording(call, self.recordings.iter().zip(self.is_used.iter().copied()))
+        let recordings = self.recordings.iter().zip(self.is_used.iter().copied());
+        find_recording(call, recordings, &mut self.feature_cache)
     }
 
     /// Returns the recording that answered the last earlier call that `is_same` accepts.
@@ -252,8 +255,8 @@ impl EffectRecorder {
         let is_exclusive = state.exclusive_request.is_some();
         let is_background =
             context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
-        let owner = state.get_owner(context).filter(|_| !is_background);
-        let index = owner.as_ref().and_then(|owner| owner.find_unused_index(&request));
+        let mut owner = state.get_owner(context).filter(|_| !is_background);
+        let index = owner.as_mut().and_then(|owner| owner.find_unused_index(&request));
         if index.is_none() {
             let time =
                 owner.as_ref().map_or(self.context.replay_position.get(), |owner| owner.timestamp);
@@ -284,6 +287,7 @@ impl EffectRecorder {
         match index {
             Some(index) => {
                 owner.is_used[index] = true;
+                owner.feature_cache.remove(index);
                 let (recording, identifiers) =
                     (&owner.recordings[index], owner.identifiers.borrow());
                 let comparator = &self.context.comparator;
