@@ -1,5 +1,7 @@
 # A request and its session's background tasks
 
+[Two stages](two-stage-replay.md) replaced this.
+
 ## The problem
 
 A replay skips think time. The worker waited for a late call only 100 ms longer than production had, and then 10 to 100 ms

@@ -1,5 +1,7 @@
 # Calls without context: choose the request and the recording together
 
+[Two stages](two-stage-replay.md) replaced this.
+
 ## The problem
 
 With `pantry` propagating no `baggage` header, 210 of 3,845 requests were false mismatches, although

@@ -1,5 +1,7 @@
 # Who is blamed for a call that timed out
 
+[Two stages](two-stage-replay.md) replaced this.
+
 ## The problem
 
 A heartbeat failed the sandbox after 10 s, and the worker excused its own stalls above 1 s. A client's

@@ -1,5 +1,7 @@
 # Other services' changes are applied to running overlays
 
+[Two stages](two-stage-replay.md) replaced this.
+
 Replaced by the [change log of all tables](change-log.md). Commit 2303358 has this design.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Which request wrote this row
 
+[Two stages](two-stage-replay.md) replaced this.
+
 ## The problem
 
 Rows are compared between the candidate and the control, request by request. The write-ahead log

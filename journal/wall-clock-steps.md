@@ -1,5 +1,7 @@
 # A wall-clock step restarts the partition
 
+[Two stages](two-stage-replay.md) replaced this.
+
 ## Problem
 
 Rows are attributed by commit time. PostgreSQL reports it on the wall clock, and the worker times

@@ -44,7 +44,9 @@ pub use input::{
     format_route, is_safe_method,
 };
 pub use reexecution::{Caveat, Measuring, Reexecution, RoundLimits};
-pub use round::{OTHER_PATH_DISTANCE, Round, RowAgreement, SessionIdentifiers};
+pub use round::{
+    OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement, SessionIdentifiers,
+};
 pub use rules::{matches_pattern, rule_applies};
 pub use screening::{EffectPairing, Screening};
 pub use timestamp::to_unix_seconds;

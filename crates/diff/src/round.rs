@@ -14,6 +14,8 @@ use crate::scope::{Notes, Scope};
 
 /// A lesser distance comes from changed values alone.
 pub const OTHER_PATH_DISTANCE: usize = 1 << 10;
+/// The least distance of a response with another status.
+pub const OTHER_STATUS_DISTANCE: usize = 1 << 20;
 
 /// What the earlier requests of a session generated on the sandboxes that execute a request.
 #[derive(Clone, Debug, Default)]
@@ -243,7 +245,7 @@ impl Comparator {
             scope.remove_production_noise(&mut findings);
             // Nothing else of a response is compared after its status.
             let weigh = |deviation: &Deviation| match deviation.channel {
-                _ if deviation.field == "status" => OTHER_PATH_DISTANCE << 10,
+                _ if deviation.field == "status" => OTHER_STATUS_DISTANCE,
                 Channel::Calls if deviation.is_structural() => OTHER_PATH_DISTANCE,
                 _ => 1,
             };

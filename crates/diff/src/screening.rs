@@ -89,6 +89,15 @@ impl Screening {
     }
 }
 
+/// The route, and the fields that deviate from production and between the sides. It has no values.
+impl std::fmt::Display for Screening {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [reference, candidate] = [&self.reference, &self.candidate]
+            .map(|findings| Vec::from_iter(findings.deviations.iter().map(|found| &found.field)));
+        write!(formatter, "{}: {reference:?}/{candidate:?}", self.route)
+    }
+}
+
 impl Comparator {
     /// Compares the responses and the calls so far, and adds their identifiers to `session`.
     pub fn screen_request(

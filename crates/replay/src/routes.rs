@@ -79,7 +79,7 @@ pub(crate) struct RouteHistory {
     pub long_waits: Backoff,
     /// Trying more than the likeliest states.
     pub wide_searches: Backoff,
-    /// Executing it in a lane, which it has made unusable before.
+    /// Executing it in a lane, which it has made unusable or which did not reproduce it.
     pub lane_executions: Backoff,
     /// Replaying its session after no state of production reproduced it.
     pub session_replays: Backoff,
@@ -102,8 +102,7 @@ impl RouteHistory {
 
     /// Whether to execute the match `id` again. That is done for the first `first_count` of a route.
     pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> bool {
-        let is_selected = self.is_always_verified
-            || self.verification_count < first_count
+        let is_selected = self.verification_count < first_count
             || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL);
         self.verification_count += u64::from(is_selected);
         is_selected

@@ -18,7 +18,7 @@ use shadowtee_diff::{Effect, KeyMap, Production, Screening};
 use shadowtee_verdict::{InconclusiveReason, Side, UncomparedKind};
 
 pub(crate) use self::pool::{Contention, EffectState};
-use self::pool::{EffectPool, PAIRING_DELAY, WindowId};
+use self::pool::{EffectPool, WindowId};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::instance::{
@@ -85,6 +85,8 @@ pub(crate) struct Environment {
     /// Whether a request has been sent since the last maintenance.
     has_sent_request: Cell<bool>,
     in_flight_count: Cell<usize>,
+    /// The profile's version at the last retry of pairing, and the earliest time of the next.
+    next_retry: Cell<(u64, Instant)>,
 }
 
 impl Environment {
@@ -111,6 +113,7 @@ impl Environment {
             read_at,
             has_sent_request: Cell::new(false),
             in_flight_count: Cell::new(0),
+            next_retry: Cell::new((0, Instant::now())),
         });
         for (&side, effects) in Side::ALL.iter().zip(startups) {
             for effect in effects {
@@ -133,6 +136,7 @@ impl Environment {
     /// Stores the services' output, and keeps time passing for a request that waits for it. Call it
     /// several times a second.
     pub fn run_maintenance(&self) {
+        self.retry_pairing();
         let is_waiting = !self.has_sent_request.take() && self.in_flight_count.get() > 0;
         for instance in &self.instances {
             instance.run_maintenance();
@@ -299,28 +303,40 @@ impl Environment {
             }
             return;
         }
-        let mut pair_effects = |[candidate, control]: [&UnownedEffect; 2]| {
-            if let Effect::Refusal(destination) = &candidate.effect {
-                Side::ALL.iter().for_each(|&side| context.count_refusals(side, destination, 1));
-                return Some(EffectState::Paired);
-            }
-            let pairing = context.comparator.pair_effects(
-                &mut self.keys.borrow_mut(),
-                [&candidate.effect, &control.effect],
-                candidate.recording.as_deref(),
-                context.replay_position.get(),
-            )?;
-            context.routes.borrow_mut().has_derived_effect |= pairing.has_derived_value;
-            let mut summary = context.summary.borrow_mut();
-            summary.add_schema_changes(&pairing.schema_changes);
-            summary.add_rule_usage(&pairing.used_rules);
-            // A later request of the session may read such a column in a lane.
-            Some(match pairing.schema_changes.is_empty() || !self.has_change_log() {
-                true => EffectState::Paired,
-                false => EffectState::PairedWithOtherColumns,
-            })
-        };
-        self.pool.borrow_mut().add_effect(side, unowned, &mut pair_effects);
+        self.pool.borrow_mut().add_effect(side, unowned, &mut |sides| self.pair_effects(sides));
+    }
+
+    fn pair_effects(&self, [candidate, control]: [&UnownedEffect; 2]) -> Option<EffectState> {
+        let context = &self.context;
+        if let Effect::Refusal(destination) = &candidate.effect {
+            Side::ALL.iter().for_each(|&side| context.count_refusals(side, destination, 1));
+            return Some(EffectState::Paired);
+        }
+        let pairing = context.comparator.pair_effects(
+            &mut self.keys.borrow_mut(),
+            [&candidate.effect, &control.effect],
+            candidate.recording.as_deref(),
+            context.replay_position.get(),
+        )?;
+        context.routes.borrow_mut().has_derived_effect |= pairing.has_derived_value;
+        let mut summary = context.summary.borrow_mut();
+        summary.add_schema_changes(&pairing.schema_changes);
+        summary.add_rule_usage(&pairing.used_rules);
+        // A later request of the session may read such a column in a lane.
+        Some(match pairing.schema_changes.is_empty() || !self.has_change_log() {
+            true => EffectState::Paired,
+            false => EffectState::PairedWithOtherColumns,
+        })
+    }
+
+    /// Pairs old effects again if the profile has grown. That takes at most a tenth of the time.
+    fn retry_pairing(&self) {
+        let ((old_version, due_at), now) = (self.next_retry.get(), Instant::now());
+        let version = self.context.comparator.profile_version();
+        if version != old_version && now >= due_at {
+            self.pool.borrow_mut().retry_pairing(&mut |sides| self.pair_effects(sides));
+            self.next_retry.set((version, now + now.elapsed() * 10));
+        }
     }
 
     /// Returns the requests whose call windows have closed, in their sessions' order.
@@ -333,11 +349,11 @@ impl Environment {
             context.replay_position.get(),
             &context.routes.borrow(),
         );
-        let delay = context.run.spec.replay.call_window + PAIRING_DELAY;
-        let is_due =
-            |request: &mut AnsweredRequest| request.answered_at + delay <= observed_through;
         let mut answered_requests = self.answered_requests.borrow_mut();
-        let due_requests = std::iter::from_fn(|| answered_requests.pop_front_if(is_due));
+        let due_count = answered_requests.partition_point(|request| {
+            pool.is_window_complete(request.answered_at, observed_through)
+        });
+        let due_requests = answered_requests.drain(..due_count);
         let close_request = |AnsweredRequest { mut screened, window, effect_counts, .. }| {
             screened.contentions = pool.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];

@@ -18,9 +18,11 @@ use crate::routes::{RouteKey, Routes, list_targets};
 use crate::values::{ValueHash, Values};
 
 /// An effect waits this long for its counterpart before it gets contenders.
-pub(super) const PAIRING_DELAY: Duration = Duration::from_millis(250);
+const PAIRING_DELAY: Duration = Duration::from_millis(250);
 /// How many effects of the other side are tried as the counterpart of a new one.
 const MAX_ATTEMPT_COUNT: usize = 96;
+/// How many effects of a side wait for a second attempt at pairing.
+const MAX_EXPIRED_COUNT: usize = 1 << 14;
 /// A value that more requests have links an effect to none of them.
 const MAX_HOLDER_COUNT: usize = 8;
 /// A request may make an effect this long after its response without any timer.
@@ -130,6 +132,8 @@ pub(crate) struct EffectPool {
     next_window: WindowId,
     /// Indexed by side, oldest first.
     pending: [VecDeque<PendingEffect>; 2],
+    /// The unpaired effects that preceded those, for as long as a contender has no verdict.
+    expired: [VecDeque<PendingEffect>; 2],
     /// The effects that need contenders although they are paired.
     paired_with_other_columns: Vec<PendingEffect>,
 }
@@ -142,8 +146,16 @@ fn hash_shape(unowned: &UnownedEffect) -> u64 {
 
 impl EffectPool {
     pub fn new(call_window: Duration, summary: Rc<RefCell<RunSummary>>) -> Self {
-        let (windows, pending, paired_with_other_columns) = Default::default();
-        Self { call_window, summary, windows, next_window: 0, pending, paired_with_other_columns }
+        let (windows, pending, expired, paired_with_other_columns) = Default::default();
+        Self {
+            call_window,
+            summary,
+            windows,
+            next_window: 0,
+            pending,
+            expired,
+            paired_with_other_columns,
+        }
     }
 
     pub fn open_window(&mut self, route: RouteKey, sent_at: Instant) -> WindowId {
@@ -211,6 +223,26 @@ impl EffectPool {
         }
     }
 
+    /// Pairs the expired effects again. Call it when more noise is known, since the first ones of a run
+    /// differ in values that nothing has measured yet.
+    pub fn retry_pairing(&mut self, pair_effects: &mut PairEffects) {
+        let [candidates, controls] = &mut self.expired;
+        candidates.retain(|candidate| {
+            let others =
+                controls.iter().enumerate().filter(|(_, other)| other.shape == candidate.shape);
+            let found = others.take(MAX_ATTEMPT_COUNT).find_map(|(index, other)| {
+                Some((index, pair_effects([&candidate.unowned, &other.unowned])?))
+            });
+            let Some((index, state)) = found else { return true };
+            let control = controls.remove(index).and_then(|control| control.contended);
+            for contended in candidate.contended.iter().chain(&control) {
+                contended.state.set(state);
+                contended.is_explained.set(true);
+            }
+            false
+        });
+    }
+
     /// Gives contenders to the effects that are overdue at `now`, and forgets those that can no longer
     /// be paired. `timestamp` is the replay's position.
     pub fn assign_contenders(&mut self, now: Instant, timestamp: Timestamp, routes: &Routes) {
@@ -227,7 +259,12 @@ impl EffectPool {
             let is_expired = |effect: &mut PendingEffect| {
                 effect.contended.is_some() && effect.unowned.interval.end + self.call_window < now
             };
-            while pending.pop_front_if(is_expired).is_some() {}
+            let expired = &mut self.expired[side as usize];
+            expired.extend(std::iter::from_fn(|| pending.pop_front_if(is_expired)));
+            expired.drain(..expired.len().saturating_sub(MAX_EXPIRED_COUNT));
+            expired.retain(|effect| {
+                effect.contended.as_ref().is_some_and(|shared| Rc::strong_count(shared) > 1)
+            });
             let waiting = pending.iter_mut().skip_while(|effect| effect.contended.is_some());
             effects.extend(
                 waiting
@@ -286,6 +323,17 @@ impl EffectPool {
         }
     }
 
+    /// Whether a request that was answered at `answered_at` can become no further effect's contender.
+    /// After a pause, an old effect has only just been read, and has no contenders yet.
+    pub fn is_window_complete(&self, answered_at: Instant, now: Instant) -> bool {
+        let end = answered_at + self.call_window;
+        let is_assigned = |pending: &VecDeque<PendingEffect>| {
+            let waiting = pending.get(pending.partition_point(|effect| effect.contended.is_some()));
+            waiting.is_none_or(|effect| effect.unowned.interval.start > end)
+        };
+        end + PAIRING_DELAY <= now && self.pending.iter().all(is_assigned)
+    }
+
     /// Reports the effects that are still unpaired, when no request is open any more.
     pub fn flush(&mut self, now: Instant, timestamp: Timestamp) {
         self.assign_contenders(
@@ -293,7 +341,7 @@ impl EffectPool {
             timestamp,
             &Routes::default(),
         );
-        self.pending = Default::default();
+        (self.pending, self.expired) = Default::default();
     }
 }
 
@@ -340,5 +388,78 @@ fn add_contentions(
     for (id, lateness, is_linked) in contenders {
         let contention = Contention { effect: effect.clone(), lateness, is_linked };
         windows.entry(id).and_modify(|window| window.contentions.push(contention));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::Request;
+    use shadowtee_diff::{CallAnswer, ObservedCall};
+
+    use super::*;
+
+    const CALL_WINDOW: Duration = Duration::from_secs(5);
+
+    /// Returns a pool in which a request has made one call on each side that did not pair, and the
+    /// request's contentions after its call window.
+    fn create_unpaired_calls() -> (EffectPool, Vec<Contention>) {
+        let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        let window = pool.open_window(1, start);
+        for &side in Side::ALL {
+            let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
+            let unowned = UnownedEffect {
+                effect: Effect::Call(call),
+                recording: None,
+                interval: start..start,
+            };
+            pool.add_effect(side, unowned, &mut |_| None);
+        }
+        pool.record_answer(window, start, Values::default());
+        for elapsed in [PAIRING_DELAY * 16, CALL_WINDOW * 2] {
+            pool.assign_contenders(start + elapsed, Timestamp(0), &Routes::default());
+        }
+        let contentions = pool.close_window(window);
+        (pool, contentions)
+    }
+
+    fn count_suspicions(contentions: &[Contention]) -> usize {
+        contentions.iter().filter(|found| found.is_plausible(1, &Routes::default())).count()
+    }
+
+    fn is_summary_empty(mut pool: EffectPool) -> bool {
+        pool.flush(Instant::now(), Timestamp(0));
+        pool.summary.take() == RunSummary::default()
+    }
+
+    #[test]
+    fn an_effect_that_no_contender_explains_is_reported() {
+        let (pool, contentions) = create_unpaired_calls();
+        assert_eq!(count_suspicions(&contentions), 2);
+        drop(contentions);
+        assert!(!is_summary_empty(pool));
+    }
+
+    #[test]
+    fn a_request_stays_open_for_an_effect_that_is_read_after_a_pause() {
+        let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        let (window, resumed_at) = (pool.open_window(1, start), start + CALL_WINDOW * 2);
+        pool.record_answer(window, start, Values::default());
+        let effect = Effect::Refusal("pay.test:443".into());
+        let unowned = UnownedEffect { effect, recording: None, interval: start..resumed_at };
+        pool.add_effect(Side::Candidate, unowned, &mut |_| None);
+        for (now, is_complete) in [(resumed_at, false), (resumed_at + PAIRING_DELAY, true)] {
+            pool.assign_contenders(now, Timestamp(0), &Routes::default());
+            assert_eq!(pool.is_window_complete(start, now), is_complete);
+        }
+        assert_eq!(pool.close_window(window).len(), 1);
+    }
+
+    #[test]
+    fn effects_pair_after_their_call_window_once_their_noise_is_known() {
+        let (mut pool, contentions) = create_unpaired_calls();
+        pool.retry_pairing(&mut |_| Some(EffectState::Paired));
+        assert_eq!(count_suspicions(&contentions), 0);
+        drop(contentions);
+        assert!(is_summary_empty(pool));
     }
 }

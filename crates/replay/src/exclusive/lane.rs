@@ -10,8 +10,8 @@ use shadowtee_capture::{GenerationId, RowChange, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_database::{ChangeLogDescription, ChangeLogReader, SequenceValues};
 use shadowtee_diff::{
-    Caveat, Measuring, Reexecution, Round, RoundLimits, RowPatch, SessionIdentifiers,
-    is_safe_method,
+    Caveat, Measuring, OTHER_STATUS_DISTANCE, Reexecution, Round, RoundLimits, RowPatch,
+    SessionIdentifiers, is_safe_method,
 };
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
@@ -390,6 +390,9 @@ impl Lane {
         let context = self.context.clone();
         let ChosenState { state, mut time, execution: Execution { round, caveats }, .. } = chosen;
         let has_rows = |round: &Round| round.get_reference().1.list_rows().next().is_some();
+        // No attempt of the search had production's status, so restarts would not show noise.
+        let has_other_status = context.comparator.measure_distance(&round) >= OTHER_STATUS_DISTANCE;
+        let measuring = if has_other_status { Measuring::Never } else { measuring };
         let (had_rows, limits) =
             (has_rows(&round), RoundLimits { max_round_count: MAX_ROUND_COUNT, measuring });
         let mut reexecution = Reexecution::new(&context.comparator, round, caveats, limits);

@@ -195,12 +195,18 @@ impl Partition {
                     context.scrub_text(&found.reexecution.to_string())
                 );
             }
+            // A lane cannot reproduce a request whose masked token is looked up by its hash, for example.
+            let is_useful = execution.as_ref().is_ok_and(|result| {
+                result.as_ref().is_none_or(|found| {
+                    found.reexecution.is_reproduced() || context.run.spec.control.is_none()
+                })
+            });
             context
                 .routes
                 .borrow_mut()
                 .get_mut(screened.route)
                 .lane_executions
-                .record_attempt(execution.is_ok());
+                .record_attempt(is_useful);
             let mut failure_counts = self.suspects.lane_failure_counts.borrow_mut();
             match execution {
                 Ok(found) => {
@@ -242,6 +248,8 @@ impl Partition {
                     .session
                     .has_unpatched_rows
                     .update(|had_them| had_them || screened.has_other_columns());
+                // A session replay is too dear for the lanes' sample of matches.
+                suspect.is_verified = false;
                 Some(suspect)
             }
         };

@@ -1,6 +1,5 @@
 //! Decides which screened requests are executed again, and which execution gives the verdict.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use shadowtee_diff::{Effect, Measuring, Reexecution, is_safe_method};
@@ -23,9 +22,7 @@ const PROBE_WAIT: Duration = Duration::from_millis(250);
 pub(super) struct Suspect {
     pub screened: ScreenedRequest,
     /// Whether it is executed again even if the concurrent replay shows a match.
-    is_verified: bool,
-    /// The lateness of an effect for which it has waited longer than its route's settle time.
-    awaited_lateness: Cell<Duration>,
+    pub is_verified: bool,
     /// Its execution in a lane, if that leaves the verdict open.
     pub lane_result: Option<Reexecution>,
     /// Whether a lane has failed while it executed the request.
@@ -45,7 +42,6 @@ impl Suspect {
         Self {
             screened,
             is_verified: false,
-            awaited_lateness: Cell::default(),
             lane_result: None,
             has_failed_lane: false,
         }
@@ -80,9 +76,20 @@ impl Partition {
         let is_suspected = has_contention(EffectState::Unpaired)
             || screened.may_lack_call
             || !context.comparator.is_screened_match(&mut screened.screening);
+        if is_suspected {
+            let unpaired = screened.contentions.iter().map(|found| &found.effect);
+            let unpaired = unpaired.filter(|effect| effect.state.get() == EffectState::Unpaired);
+            tracing::debug!(
+                "suspect {}, with unpaired effects on {:?}",
+                context.scrub_text(&screened.screening.to_string()),
+                std::collections::BTreeSet::from_iter(unpaired.map(|effect| &effect.targets))
+            );
+        }
         let may_have_derived_value = screened.screening.has_derived_value()
             || routes.has_derived_effect && may_write(screened);
         let history = routes.get_mut(screened.route);
+        // Where the concurrent replay has missed a mismatch, its match is no verdict at any lag.
+        let is_suspected = is_suspected || history.is_always_verified;
         suspect.is_verified = suspect.is_verified
             || has_other_columns
             || match has_lanes {
@@ -131,7 +138,8 @@ impl Partition {
             may_write(screened) && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
         let wait = match lateness > history.settle_time && history.long_waits.try_acquire() {
             true => {
-                suspect.awaited_lateness.set(lateness);
+                // A batch plans all of its waits at once, so each is useless until it finds an effect.
+                history.long_waits.record_attempt(false);
                 lateness + lateness / 4 + PROBE_WAIT
             }
             false if is_probe => PROBE_WAIT,
@@ -281,9 +289,6 @@ impl Partition {
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
         let history = routes.get_mut(screened.route);
-        if suspect.awaited_lateness.get() > history.settle_time {
-            history.long_waits.record_attempt(false);
-        }
         let round = reexecution.get_deciding_round();
         let targets: Vec<_> = round
             .list_observations()
