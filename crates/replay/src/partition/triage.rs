@@ -39,12 +39,7 @@ pub(super) enum Need {
 
 impl Suspect {
     pub fn new(screened: ScreenedRequest) -> Self {
-        Self {
-            screened,
-            is_verified: false,
-            lane_result: None,
-            has_failed_lane: false,
-        }
+        Self { screened, is_verified: false, lane_result: None, has_failed_lane: false }
     }
 }
 
