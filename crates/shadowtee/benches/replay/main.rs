@@ -25,6 +25,8 @@ use crate::cluster::{Cluster, build_command, find_processes, wait_until};
 use crate::workload::{POLICY, Traffic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a long replay prints the cluster's status, which has the reason if it cannot start.
+const STATUS_INTERVAL: Duration = Duration::from_mins(1);
 const MEMORY_BATCH_COUNT: u64 = 500_000;
 const SESSION_LIFETIME: Duration = Duration::from_hours(2);
 
@@ -185,11 +187,17 @@ fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Val
         if has_control { &["--control", "correct"][..] } else { &["--no-control"] };
     cluster.read_output(&[&["run", "start", "--range-of", "1"], control_arguments].concat());
     let started_at = Instant::now();
-    let mut interceptor_seconds = BTreeMap::new();
+    let (mut interceptor_seconds, mut status_printed_at) = (BTreeMap::new(), started_at);
     // The interceptors end with the run, so their time is sampled while it lasts.
     while cluster.read_json(&["run", "list"]).to_string().contains("running") {
         for id in find_processes(worker_id, "interceptor").iter().map(|process| process.pid) {
             interceptor_seconds.extend(read_cpu_seconds(id).map(|seconds| (id, seconds)));
+        }
+        if status_printed_at.elapsed() >= STATUS_INTERVAL {
+            status_printed_at = Instant::now();
+            let mut command = build_command(env!("CARGO_BIN_EXE_shadowtee"));
+            let output = command.arg("status").current_dir(cluster.path()).output().unwrap();
+            eprintln!("{}", String::from_utf8_lossy(&output.stdout));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
