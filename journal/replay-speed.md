@@ -150,6 +150,46 @@ On an idle VM, one run of a28c45d gave 10,245 with a control and 17,482 without.
 correctness fixes and the proxy's response reader but none of these changes, gave 8,968 and 13,003. So those may have
 cost more than these gained. An alternating run of the final code there timed out on both commits and gave no figure.
 
+## Two stages
+
+The two-stage worker (de146bc) against 2303358, in release builds, on 50,000 captures. The four benchmarks of a round
+ran at the same time, on a shared 32-vCPU VM at a load average of 9 to 24. The slowest finished after the others.
+Every run had the expected numbers of matches and mismatches.
+
+| Version | Mismatches | With a control | Without | Seconds, with a control |
+|---|---|---|---|---|
+| 2303358 | 0 | 6,684, 6,868, 6,896 | 9,276, 9,784, 10,460 | 15 to 16 |
+| de146bc | 0 | 5,359, 5,393, 5,446 | 8,210, 8,517, 9,259 | 16 |
+| 2303358 | 526 | 6,640, 6,720, 6,729 | 9,505, 9,523, 10,869 | 15 to 16 |
+| de146bc | 526 | 1,901, 1,952, 2,140 | 2,777, 3,176, 3,186 | 28 to 36 |
+
+With a control, a run without mismatches lost 21%, or 38 µs of the worker's time for each request. A mismatch costs
+about 32 ms of CPU in session replays, as much as 170 matches. Profiles of the partition's thread show these costs,
+which explain only a part of the loss:
+
+| Cost | Share | Build |
+|---|---|---|
+| `assign_contenders` scans all open windows every 50 ms for the oldest one in flight | 6% | Release |
+| Reading `/proc`, probably to detect an idle sandbox | 4% without mismatches, 8% with | Development |
+
+An alternating run on an idle VM, with 100,000 captures, gave no figure. Neither commit finished a replay within 170 s,
+and the cause is unknown. The benchmark now prints the cluster's status each minute.
+
+## A request with 10,000 calls
+
+If no call equals a recording, each is compared with every unused recording, and those were parsed again for each call.
+The recorder now keeps a request's features until their recording is used, up to 32 MiB. `select_route` also
+matches a run of equal templates once. One run each, in a development build on a loaded machine, with the calls in
+reverse order:
+
+| Version | Extractions | Seconds |
+|---|---|---|
+| Without the cache | 50,014,998 | 39.1 |
+| With it | At most 20,000 | 8.7 |
+
+Both rows have the change to `select_route`, which was not timed alone. The 50 million comparisons remain. An inverted
+index of the words would remove them, and was not built.
+
 ## What is left
 
 - The interceptors wake for each call and for each answer. Batching those needs a deliberate delay, which would slow
