@@ -15,14 +15,13 @@ from fleet.probes import PROBE_ROUTE, send_customer_probes, send_sessions
 from fleet.roles import Phases, start_echo_gateway
 from fleet.schedule import LOSS_SECONDS, Phase, get_end_time, sleep_until
 from fleet.topology import CHECKOUT_PORTS
-from tests.accuracy.scoring import Score
+from tests.accuracy.scoring import CHECKOUT_REGRESSIONS, Score, build_checkout_truth
 
 # A run covers this much time without traffic on each side of its phase.
 RUN_MARGIN_SECONDS = 3
 LEDGER_INTERVAL_SECONDS = 2
 STATUS_INTERVAL_SECONDS = 0.2
 RECOVERY_POLL_SECONDS = 25
-CHECKOUT_REGRESSIONS = {"wrong_total", "second_charge", "undeclared_host"}
 REPORT_KEYS = ["ledger", "verdicts", "inconclusive_reasons"]
 
 
@@ -202,7 +201,10 @@ class Observer:
         self.run_command("checkout", "run", "stop", "--wait")
         result = {"traffic": traffic, "finish_seconds": time.time() - stop_time}
         journal = map(json.loads, (machine.directory / "traffic.jsonl").read_text().splitlines())
-        truth = {request["request_id"]: request["regressions"] for request in journal}
+        truth = {
+            record["request_id"]: build_checkout_truth(record["step"], record["regressions"])
+            for record in journal
+        }
         lines = self.run_command("checkout", "report", "--format=jsonl").splitlines()
         score = Score()
         score.add_service("checkout", CHECKOUT_REGRESSIONS, truth, list(map(json.loads, lines)))

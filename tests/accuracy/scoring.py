@@ -12,6 +12,11 @@ MIN_RECALL = 0.99
 
 # One line of `report --format jsonl`.
 VerdictLine = dict[str, Any]
+CHECKOUT_REGRESSIONS = {
+    "wrong_total": r"response body\.total_cents",
+    "second_charge": r"calls POST \S+/v1/charges",
+    "undeclared_host": r"calls .*\.test\b.*",
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -147,6 +152,11 @@ def list_blamed_fields(line: VerdictLine | None) -> list[str]:
     """Return the fields for which a mismatch blames the candidate."""
     differences = line["differences"] if line and line["verdict"] == "mismatch" else []
     return [format_field(item) for item in differences if item["disposition"] == "regression"]
+
+
+def build_checkout_truth(step: str, regressions: list[str]) -> RequestTruth:
+    """`step` is from the example's traffic journal, and stands for the route."""
+    return RequestTruth(step, not step.startswith("get_"), regressions)
 
 
 def is_field_named(line: VerdictLine | None, pattern: str) -> bool:

@@ -10,7 +10,7 @@ from typing import Any
 from cluster import Service, format_address
 from host import Host, find_free_port
 from pantry import traffic as pantry_traffic
-from scoring import RequestTruth, Truth
+from scoring import CHECKOUT_REGRESSIONS, Truth, build_checkout_truth
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 SAMPLE_SECONDS = 10
@@ -18,11 +18,6 @@ SAMPLE_SECONDS = 10
 PYTHON_PREFIX = Path(sys.prefix).resolve()
 PYTHON_COMMAND = [str(PYTHON_PREFIX / "bin" / Path(sys.executable).name), "-m"]
 PYTHON_MOUNTS = sorted({str(SOURCE_DIRECTORY), str(PYTHON_PREFIX), sys.base_prefix} - {"/usr"})
-CHECKOUT_REGRESSIONS = {
-    "wrong_total": r"response body\.total_cents",
-    "second_charge": r"calls POST \S+/v1/charges",
-    "undeclared_host": r"calls .*\.test\b.*",
-}
 
 
 def build_service_config(
@@ -35,11 +30,6 @@ def build_service_config(
         "replay": {"candidate": "v2", "control": "v1"},
         "service": versions,
     }
-
-
-def build_checkout_truth(step: str, regressions: list[str]) -> RequestTruth:
-    """`step` is from the example's traffic journal, and stands for the route."""
-    return RequestTruth(step, not step.startswith("get_"), regressions)
 
 
 def start_checkout(
