@@ -75,6 +75,8 @@ pub(crate) struct RouteHistory {
     pub settle_time: Duration,
     /// Whether the concurrent replay has missed one of its mismatches.
     pub is_always_verified: bool,
+    /// Whether it has had a mismatch in a call or a row.
+    pub has_effect_mismatch: bool,
     /// Waiting longer than `settle_time`, because the request may own a late effect.
     pub long_waits: Backoff,
     /// Trying more than the likeliest states.
@@ -102,7 +104,8 @@ impl RouteHistory {
 
     /// Whether to execute the match `id` again. That is done for the first `first_count` of a route.
     pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> bool {
-        let is_selected = self.verification_count < first_count
+        let is_selected = self.is_always_verified
+            || self.verification_count < first_count
             || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL);
         self.verification_count += u64::from(is_selected);
         is_selected

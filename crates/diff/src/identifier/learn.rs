@@ -5,6 +5,7 @@
 //! which it was learned, whose deviations were found before.
 
 use foldhash::HashMap;
+use shadowtee_verdict::Side;
 
 use super::{FieldName, Generated, Namespace, NewMapping, SessionState, are_independent};
 use crate::deviation::{ChangedTerm, Deviation};
@@ -36,12 +37,27 @@ pub(crate) fn learn_identifiers(
         let values = candidate.credentials.iter().chain(&candidate.new_keys);
         counterparts.extend(values.map(|(control, candidate)| (&**control, &**candidate)));
     }
+    // The sides do not deviate in a value that is equal, or whose counterpart is known already.
+    let find_counterpart = |session: &SessionState, control: &str| {
+        let known = session
+            .find_by_side(Side::Control, control)
+            .map(|known| known.get_shadow_value(Side::Candidate));
+        let mut values = counterparts.get(control).copied().into_iter().chain(known);
+        values.find(|value| !value.is_empty()).unwrap_or(control).to_owned()
+    };
     // A value in a field of its own has a better name than the same value in a sentence.
     for is_whole in [true, false] {
         for deviation in &reference.deviations {
             for term in deviation.terms.iter().filter(|term| term.is_whole == is_whole) {
-                let candidate = counterparts.get(&*term.actual).copied().unwrap_or(&term.actual);
-                if let Some(mapping) = build_mapping(scope, production, deviation, term, candidate)
+                // In a masked text, a known serial has other digits, which may be a later row's key.
+                if !is_whole
+                    && is_digits(&term.reference)
+                    && session.find_by_side(Side::Control, &term.actual).next().is_some()
+                {
+                    continue;
+                }
+                let candidate = find_counterpart(session, &term.actual);
+                if let Some(mapping) = build_mapping(scope, production, deviation, term, &candidate)
                 {
                     session.learn(mapping);
                 }
@@ -50,8 +66,8 @@ pub(crate) fn learn_identifiers(
     }
     // The client returns production's form of a credential, in which even constant terms are masked.
     for (production, control) in &reference.credentials {
-        let candidate = counterparts.get(&**control).copied().unwrap_or(control);
-        session.learn(NewMapping::without_namespace(production, control, candidate));
+        let candidate = find_counterpart(session, control);
+        session.learn(NewMapping::without_namespace(production, control, &candidate));
     }
 }
 

@@ -326,3 +326,25 @@ fn a_token_that_only_the_candidate_gives_to_many_sessions_is_a_mismatch() {
         }
     }
 }
+
+#[test]
+fn the_token_of_a_known_serial_does_not_stand_for_a_later_key() {
+    let mut session = create_cart();
+    // Masking has turned production's `CART-7` into this.
+    let receipts = ["YBBQ-9", "CART-1000000001", "CART-1000000002"];
+    session.compare("GET /carts/7", receipts.map(|text| respond_with_text("receipt", text)));
+    assert_eq!(session.state.mapping_count(), 1);
+}
+
+#[test]
+fn a_second_name_of_a_known_token_keeps_the_candidates_counterpart() {
+    let mut session = Session::new();
+    let [first, second, control, candidate] =
+        [1, 2, 3, 4].map(|seed| Random(seed).draw_text(ALPHANUMERIC, 22));
+    for production in [&first, &second] {
+        let tokens = [production, &control, &candidate];
+        session.compare("POST /shares", tokens.map(|text| respond_with_text("token", text)));
+    }
+    let requests = session.rewrite(build_request(&format!("GET /shares/{second}"), ""));
+    assert_eq!(requests.candidate.target, format!("/shares/{candidate}"));
+}

@@ -50,6 +50,8 @@ pub(crate) struct ScreenedRequest {
     pub discontinuity: Option<InconclusiveReason>,
     /// Whether it may have overtaken work that an earlier request of its session left running.
     pub follows_late_work: bool,
+    /// Its route's settle time when it was answered.
+    pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
     pub may_lack_call: bool,
 }
@@ -262,6 +264,7 @@ impl Environment {
             refusals: Vec::new(),
             discontinuity,
             follows_late_work,
+            settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
         };
         let answered = AnsweredRequest { screened, window, answered_at, effect_counts };

@@ -84,7 +84,10 @@ impl Partition {
             || routes.has_derived_effect && may_write(screened);
         let history = routes.get_mut(screened.route);
         // Where the concurrent replay has missed a mismatch, its match is no verdict at any lag.
-        let is_suspected = is_suspected || history.is_always_verified;
+        // Nor is it where a late effect may have had no contender, because the settle time was unknown.
+        let is_suspected = is_suspected
+            || (has_lanes && history.is_always_verified)
+            || (history.has_effect_mismatch && history.settle_time > screened.settle_time * 2);
         suspect.is_verified = suspect.is_verified
             || has_other_columns
             || match has_lanes {
@@ -309,6 +312,7 @@ impl Partition {
                     .map(|to| (side, to.to_owned())),
             );
         }
+        let has_effect_deviation = reexecution.has_effect_deviation();
         let mut comparison =
             reexecution.finish(comparator, &mut screened.session.identifiers.borrow_mut());
         screened.screening.copy_measurements(&mut comparison);
@@ -319,8 +323,9 @@ impl Partition {
             {
                 comparison.unreproduced_sides.extend(screened.screening.find_lone_side());
             }
-            VerdictKind::Mismatch if need == Need::Verification => {
-                history.is_always_verified = true;
+            VerdictKind::Mismatch => {
+                history.is_always_verified |= need == Need::Verification;
+                history.has_effect_mismatch |= has_effect_deviation;
             }
             _ => {}
         }
