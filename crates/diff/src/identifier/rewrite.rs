@@ -20,7 +20,7 @@ use crate::value::is_digits;
 const UUID_LENGTH: usize = 36;
 /// An integer with this many digits is unlikely to equal another entity's key by chance.
 const DISTINCTIVE_DIGIT_COUNT: usize = 6;
-/// Each identifier that is not one term needs a search of its own, so only the newest get one.
+/// Each identifier that is not one term needs a search of its own, so only a few get one.
 const MAX_SEPARATED_COUNT: usize = 32;
 const ALIAS_BUCKET_COUNT: usize = 4096;
 const SKIPPED_HEADER_PREFIXES: &[&str] =
@@ -91,7 +91,7 @@ impl<'a> Rewriter<'a> {
             aliases,
             length_mask: session.data().map_or(0, |data| data.length_mask),
             namespaces: session.data().map_or(&[], |data| &data.namespaces),
-            separated_indexes: session.list_separated_indexes().take(MAX_SEPARATED_COUNT).collect(),
+            separated_indexes: session.list_separated_indexes(MAX_SEPARATED_COUNT).collect(),
             used_indexes: Vec::new(),
         }
     }

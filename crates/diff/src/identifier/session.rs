@@ -149,9 +149,12 @@ impl SessionState {
             .map(|offset| offset / TAG_LENGTH)
     }
 
-    /// Iterates over the indexes of the mappings that are not one term, newest first.
-    pub(crate) fn list_separated_indexes(&self) -> impl Iterator<Item = usize> {
-        self.find_tags(SEPARATED_COLUMN, SEPARATED_TAG)
+    /// Iterates over the indexes of the mappings that are not one term: the newest `count`, and as many
+    /// older ones that a request has used, as it does an access token.
+    pub(crate) fn list_separated_indexes(&self, count: usize) -> impl Iterator<Item = usize> {
+        let indexes = self.find_tags(SEPARATED_COLUMN, SEPARATED_TAG);
+        let older = indexes.clone().skip(count).filter(|&index| self.mappings()[index].was_used);
+        indexes.take(count).chain(older.take(count))
     }
 
     pub(crate) fn find_by_production(

@@ -330,9 +330,9 @@ fn a_token_that_only_the_candidate_gives_to_many_sessions_is_a_mismatch() {
 #[test]
 fn the_token_of_a_known_serial_does_not_stand_for_a_later_key() {
     let mut session = create_cart();
-    // Masking has turned production's `CART-7` into this.
-    let receipts = ["YBBQ-9", "CART-1000000001", "CART-1000000002"];
-    session.compare("GET /carts/7", receipts.map(|text| respond_with_text("receipt", text)));
+    // Masking has turned production's `INV-7` into this.
+    let numbers = ["INV-9", "INV-1000000001", "INV-1000000002"];
+    session.compare("GET /carts/7/invoice", numbers.map(|text| respond_with_text("number", text)));
     assert_eq!(session.state.mapping_count(), 1);
 }
 
@@ -347,4 +347,18 @@ fn a_second_name_of_a_known_token_keeps_the_candidates_counterpart() {
     }
     let requests = session.rewrite(build_request(&format!("GET /shares/{second}"), ""));
     assert_eq!(requests.candidate.target, format!("/shares/{candidate}"));
+}
+
+#[test]
+fn a_token_with_separators_that_requests_use_outlives_newer_ones() {
+    let mut session = Session::new();
+    let draw_token =
+        |seed| [0, 1].map(|part| Random(seed).fork(part).draw_text(ALPHANUMERIC, 22)).join(".");
+    for round in 0..40 {
+        let tokens = [1, 2, 3].map(|side| draw_token(round * 3 + side));
+        session.compare("POST /tokens", tokens.map(|text| respond_with_text("token", &text)));
+        let requests =
+            session.rewrite(build_request(&format!("GET /?token={}", draw_token(1)), ""));
+        assert_eq!(requests.control.target, format!("/?token={}", draw_token(2)), "{round}");
+    }
 }
