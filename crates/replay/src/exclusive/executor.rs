@@ -293,6 +293,11 @@ impl Executor {
             .list_observations()
             .flat_map(|side| &side.effects)
             .for_each(|effect| history.add_effect(effect));
+        // The task that makes a late call may also have written these rows.
+        let delay = subject.get_last_call_delay();
+        if delay > history.settle_time && round.get_reference().1.list_rows().next().is_some() {
+            history.add_late_effect(delay, context.run.spec.replay.call_window);
+        }
         let mut caveats = list_caveats(subject, &round, prepared.assumed_signature);
         caveats.extend(
             has_awaited_body.then_some(Caveat::Unequal(InconclusiveReason::IncompleteRecording)),

@@ -395,7 +395,7 @@ impl Pass<'_> {
     /// Returns how long to wait between `subject` and the `next` request. Work that stays in memory
     /// cannot be observed, so it gets production's time once a first pass has left doubt.
     fn get_think_time(&self, subject: &Subject, next: Option<&Step>) -> Duration {
-        let has_late_work = subject.has_late_call()
+        let has_late_work = !subject.get_last_call_delay().is_zero()
             || !self.context.routes.borrow().get_settle_time(subject.route).is_zero();
         let next = next.filter(|_| self.index > 0 || has_late_work);
         next.map_or(Duration::ZERO, |next| {

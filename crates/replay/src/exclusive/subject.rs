@@ -95,8 +95,13 @@ impl Subject {
         self.production.capture.header.timestamp
     }
 
-    /// Whether production made a call for it after the response.
-    pub fn has_late_call(&self) -> bool {
-        self.production.calls.iter().any(|call| call.header.timestamp > self.get_end())
+    /// How long after the response production's last call for it ended. Zero if that preceded it.
+    pub fn get_last_call_delay(&self) -> Duration {
+        let delays = self
+            .production
+            .calls
+            .iter()
+            .map(|call| call.header.timestamp.duration_since(self.get_end()));
+        delays.max().unwrap_or_default()
     }
 }
