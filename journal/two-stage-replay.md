@@ -42,7 +42,7 @@ customer's rows, which was true of our own workloads and of nothing else.
 ## Wrong guesses while building it
 
 - **Backoff counted attempts in flight.** Eight lanes used up the free attempts before any had returned. Recall on the
-  marketplace was 159 of 164 and 70 of 112, and is complete since only failures count.
+  marketplace was 159 of 164 and 70 of 112, and is 536 of 536 since only failures count. Long waits do count in flight, because a batch plans them all at once.
 - **A poller was a request's late effect.** It caused false mismatches and failed undos. Jobs are now found by watching a
   restarted service that gets no request.
 - **A job's effect was the request's if they shared an identifier.** The outbox row names the order, and on a loaded host
@@ -63,6 +63,21 @@ customer's rows, which was true of our own workloads and of nothing else.
   were false mismatches.
 - **A noisy field needs five restarts.** A choice among five values was undersampled, so it takes twelve.
 - **`unitPriceWithTax` looks random.** It became the key `{}`, and stale prices were blamed on masking.
+- **Any differing serial is a new key.** The token of `INV-103` was `YBB-126`, so order 126 became an older order, and a token
+  learned from that response gave a false mismatch. Digits in a text are no key if the control's value is already known.
+- **The newest 32 tokens with separators are enough.** A long session learned that many URLs, and lost its access token. With
+  both fixes, `pantry` against itself went from 68% to 100%.
+- **Every route that a sample caught is suspect.** Without lanes, that sent whole routes to session replays, and the promise check
+  timed out. It now holds only with lanes.
+- **Waiting for a recorded late call measures the settle time.** It did not, so the task's rows had no contender. Seven of 34 wrong late
+  rows were matches in a lagging run, and one of 30 and one of 24 after the fix.
+
+## Still wrong
+
+A live run that lags stops sampling matches, and then passes `undefined-undefined` in place of a random token (3 of 13). A retry that
+overtakes its request is executed in a lane before that request's patches exist (2 to 7 in 6,000 requests). Ordering a session's
+suspects by their start would fix the second. Session replays of a partition run one after the other, which limits `pantry` and
+every run without a change log.
 
 ## Costs
 
