@@ -128,7 +128,7 @@ fn up_fails_with_the_output_of_a_node_that_cannot_start() {
 }
 
 #[test]
-fn a_cluster_runs_without_its_output_log_files_and_metrics_address() {
+fn nodes_work_without_their_output_log_files_and_metrics_address() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
     initialize(directory);
