@@ -1,6 +1,6 @@
-.PHONY: deploy-test cgroup-test baseline deb soak accuracy fault-test format-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: deploy-test cgroup-test baseline deb soak accuracy fault-test format-test upgrade-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
-FAULT_TEST = PYTHONPATH=tests:tests/accuracy .tools/python/bin/python -B -m faults
+FAULT_TEST = PYTHONPATH=tests .tools/python/bin/python -B -m faults
 FORMAT_TEST = SHADOWTEE_LOG=error PYTHONPATH=tests unshare --net python3 -B -m formats
 BENCH_BUILD = cargo build --release --locked --workspace --lib --bins --example http_load \
 	--bench copy --bench shedding --bench capture_path --bench replay
@@ -21,16 +21,21 @@ deb: build
 test-dependencies:
 	@scripts/install-dependencies test
 	@scripts/install-test-packages
-	@scripts/install-newest-postgresql
+	@scripts/install-newest-servers
 
 test: build test-dependencies
 	cargo test --workspace --locked --no-fail-fast
 	PYTHONPATH=tests/accuracy .tools/python/bin/python -B -m unittest test_scoring
 	$(FORMAT_TEST)
 	$(FAULT_TEST) --size short
+	PYTHONPATH=tests .tools/python/bin/python -B tests/accuracy/run.py --short
 
 format-test: build
 	@$(FORMAT_TEST) $(ARGUMENTS)
+
+upgrade-test: build test-dependencies
+	@scripts/build-previous-release
+	@PYTHONPATH=tests unshare --net python3 -B -m upgrade $(ARGUMENTS)
 
 bench-build:
 	@scripts/install-dependencies bench
@@ -44,10 +49,10 @@ bench-gateway: bench-build
 	@PYTHONPATH=benches python3 -B -m gateway $(ARGUMENTS)
 
 accuracy: build test-dependencies
-	@.tools/python/bin/python tests/accuracy/run.py $(ARGUMENTS)
+	@PYTHONPATH=tests .tools/python/bin/python tests/accuracy/run.py $(ARGUMENTS)
 
 soak: build test-dependencies
-	@PYTHONPATH=tests/accuracy .tools/python/bin/python tests/soak/run.py $(ARGUMENTS)
+	@PYTHONPATH=tests:tests/accuracy .tools/python/bin/python tests/soak/run.py $(ARGUMENTS)
 
 fault-test: build test-dependencies
 	@$(FAULT_TEST) $(ARGUMENTS)
@@ -69,9 +74,9 @@ lint: test-dependencies
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	.tools/python/bin/ruff check
 	.tools/python/bin/ruff format --check
-	.tools/python/bin/mypy --strict benches tests/formats
-	MYPYPATH=tests/accuracy .tools/python/bin/mypy --strict tests/faults
+	.tools/python/bin/mypy --strict benches
+	.tools/python/bin/mypy --strict tests/faults tests/formats tests/upgrade
 	.tools/python/bin/mypy --strict tests/promises tests/deploy
-	.tools/python/bin/mypy --strict --follow-imports=silent tests/accuracy/*.py tests/accuracy/delivery
+	MYPYPATH=tests .tools/python/bin/mypy --strict --follow-imports=silent tests/accuracy/*.py tests/accuracy/delivery
 	.tools/node/node_modules/.bin/eslint
 	shellcheck .ci/run scripts/* crates/shadowtee/tests/languages/programs/start_production

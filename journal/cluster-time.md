@@ -112,3 +112,20 @@ and snapshots need one time across shards. Now the leader of the lowest shard th
 It cannot know that shard 0's leader is dead and not cut off. So agents look for a second reference every fifth measurement, and
 widen their bound to cover both. A margin of 3 ms in the handover covers the drift until then. That case has a unit test, and has
 not been run on a partitioned network.
+
+The other shards still needed shard 0 to be read, because only it had the compression dictionaries. Each leader now copies them
+within a second, and purges its copies with its own records. Pushing a dictionary to every shard before its first use would close that
+second, but one shard's outage would then stop the training for all.
+
+## The six faults, measured again
+
+One run each of `experiments/fault-costs/measure.py`, on development builds at a load average of 75 to 200. With each fix removed, its test fails.
+
+| Fault | Release 0.1.0 | Now |
+|---|---|---|
+| One host is cut off for 20 s | 2,504 of 31,304 dropped | 0 of 31,233 |
+| One agent is paused for 15 s | 1,260 of 28,864 | 0 of 28,872 |
+| All log nodes reboot | 7,697 of 28,872 | 0 of 28,960 |
+| An outage of 90 s at 4,000 requests/s ends | 25,050 shed in 16.8 s | 7,318 shed in 1.3 s |
+| A gateway host is destroyed | `gateway_lost` is 16,384 for 32 lost | The estimate is 111 for 40 lost, and the bound 16,255 |
+| Shard 0 is down for 300 s | 23,269 of 165,696 dropped | 0 of 165,624 |

@@ -17,8 +17,7 @@ which disagreed on `multipart/related`, and there were three route matchers.
 Identifier mapping edits bytes, which would have corrupted a length-prefixed string. It now edits the JSON.
 
 Protocol Buffers keys were first plain field numbers. The comparison reports a key of digits as data, so every
-difference was in `body.{key}`. They are `f1`, `f2` and so on. Descriptor sets are not read: the policy reaches agents as
-text, and the comparison has no schema for a route.
+difference was in `body.{key}`. They are `f1`, `f2` and so on. `grpc.md` has the reading with descriptor sets.
 
 ## GraphQL
 
@@ -47,4 +46,15 @@ The binary formats are measured by the size of their JSON.
 | MessagePack | 13 | 26 | 37 | 24 | 26 |
 | Protocol Buffers | 11 | 22 | 26 | 25 | 27 |
 
-Every value is tokenized there. A binary body whose values are all kept still pays for both conversions, which was not timed.
+Every value is tokenized there, which hides most of a codec's own cost. With kept values, `cargo bench -p shadowtee-masking -- codecs`
+gave these multiples of JSON's CPU time for 16,384 records, in three alternating runs at a load average near 90:
+
+| Codec | Before | After | Change |
+|---|---|---|---|
+| GraphQL | 2.31 to 3.36 | 1.72 to 1.78 | The lexer uses `memchr` and compares bytes, and a kept literal no longer goes through the JSON masker |
+| Event stream | 1.82 to 2.67 | 1.53 to 1.59 | Lines are split with `memchr`. The test for binary content, which GraphQL shares, is vectorized. |
+| MessagePack | 1.83 to 2.70 | 1.71 to 1.87 | Integers are no longer parsed and printed as 128 bits |
+| Protocol Buffers | 1.77 to 2.55 | 1.69 to 1.77 | The same parsing |
+
+The changes were timed together, not one by one. Returning the original bytes when nothing was masked was not done: it would
+help only a body without a single token.

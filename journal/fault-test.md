@@ -154,3 +154,35 @@ checker, which assumed that every ledger has the run; that is now a violation.
 
 `clock_unsynced` was the only drop reason. It is what a reboot of all
 log hosts costs: the copies that the agents queued meanwhile carry the old timeline.
+
+## Lanes
+
+The test had no snapshot node, so no run of it had a lane. `--snapshot-method follow` adds one. The first rule accepted a read
+that was either the saved writes or production's history, and passed, but showed little: a lane's rows are production's, so a
+lane that discards every shadow write passes too, and a verdict does not say which stage gave it. The report's count of lane
+verdicts is no tight bound either (3,429, against 1,822 reads that needed it). So the candidate now writes one column
+differently and discloses it, together with whether the row's serial ID is production's. Seven corruptions of the recorded
+reads, among them a lost differing write, a lane without a dropped write and a sandbox's own row with one, were each reported.
+
+Short size, seed 1, one run each, at a load average of about 50 on 32 cores, with a build from before the split of shards and so without that fault:
+
+| Method | Dropped copies | Without a verdict | For each dropped copy |
+|---|---|---|---|
+| `copy` | 1,842 | 1,766 `session_gap` | 0.96 |
+| `follow` | 1,777 | 559 `session_gap` | 0.31 |
+
+Neither had a violation or a wrong verdict. All 559 were captured after the kill of the snapshot node, which ends the change log, and
+before the next generation, 18 s later. The copies that were dropped before the kill cost no further verdict.
+
+Full size, on one 8-core VM each:
+
+| Method | Requests | Faults | Wrong verdicts | Violations | `budget` |
+|---|---|---|---|---|---|
+| `copy` | 1,011,153 | 492 | 0 | 0 | 2.48 for each dropped copy |
+| `follow`, first run | | | 0 | 785, of P4 | 86% of the verdicts |
+| `follow`, `b7439f5` | 1,007,367 | 553 | 0 | 28, of P4 | 88% of the verdicts |
+
+The 785 came from patches that a moved partition lacked, a write doubled by a generation that was cut during a session's first request, and
+verdicts that showed another attempt's state. The 28 are open. In the two requests that were read, a write's response and the next request
+were 23 and 42 µs apart, so the write's commit was inside the clocks' error. No attempt reproduced production, once because a call was
+not recorded, and the inconclusive verdict showed the state before the write. A session's order could exclude that state where the write was saved.

@@ -78,6 +78,22 @@ documents were sufficient: the first 12-host configuration written from them wor
   proxy. `--clock-tolerance` now allows for that. It is 0 on one machine.
 - One round of three runs never started, because its start time had already passed.
 
+## Review of the rules for lanes and for a killed database
+
+Three checks were changed to admit lanes and a kill of production's database. Each then passed evidence of a real violation.
+
+| Check | Passed | Now |
+|---|---|---|
+| Own writes | A lane that discards every shadow write, since the probes read only rows that equal production's. A sandbox outside a lane that has a dropped copy's row, since the quota counted every lane verdict of the route (508 in one run). | A probe shows the candidate's wrong `tax_cents`, and whether its rows have production's IDs. That selects the one expected read. |
+| Users succeed | A 503 during any 2 s gap in the production host's heartbeats, without a kill | Only a recorded kill exempts a request. |
+| Production's rows | A row of a request that started while the database was down, which only a shadow could have written | Only a write that was in flight at the kill may have a row. |
+
+Each has a corruption. The earlier code passed those of the last two on the same records; it could not observe the first.
+
+The stricter P4 failed on its first run (50 s, the follower, four faults): 6 of 267 probes lacked the candidate's own `tax_cents`.
+All were in a partition that had just moved to another worker. The new attempt executes a session's earlier requests again only in the
+concurrent replay, so its lanes have no patches for them. No verdict was wrong.
+
 ## Runs
 
 "Correct" is the share of all requests sent that got a right, conclusive verdict in the live run. It mostly measures how
@@ -127,3 +143,26 @@ dead: from -0.94 to +0.58 ms. Two gateways that did not mirror differed by -0.51
 On `a63b979`, on 6 cores at a load average above 20, the measurement was too noisy to confirm or refute the bound. The three
 healthy rounds had a p99 of 13 to 40 ms without mirroring, and gave +8.31, +2.77 and -2.33 ms, against a noise of -5.38, +0.24
 and +2.96 ms. The other nine rounds gave -0.73 to +0.37 ms.
+
+### With the two-stage worker
+
+On one 8-core VM, only `lost_generation.json` and the default with the follower passed. The default, `gateway_without_agent.json` and
+`lanes_follower_and_primary.json` had requests of 1.0 to 1.6 s, and the default had 9 refused connections. Both long schedules timed out.
+The lanes schedule also had 449 false mismatches without a control: a write had failed only in production, and the session's later
+requests were blamed for reading it (fixed in `e54ebc0`). The others looked like saturation. On 13 VMs for each run (`be70d0d`), none recurred:
+
+| Faults | Requests | Correct | Slowest request | Failed checks |
+|---|---|---|---|---|
+| 67, all roles | 29,912 | 92.7% | 257 ms | None |
+| The same, with the follower | 29,912 | 95.3% | 269 ms | None |
+| `long_outages.json` | 29,887 | 57.2% | 280 ms | None |
+| `long_sandbox_pauses.json` | 30,096 | 100% | 197 ms | None |
+| `gateway_without_agent.json` | 29,920 | 91.0% | 265 ms | None |
+| `lanes_follower_and_primary.json` | 29,625 | 96.8% | 88 ms | None |
+
+On `d683e7c`, the default and `long_outages.json` then ran at the same time on one 32-core machine, and both failed: requests took over 1 s, and
+`run stop --wait` timed out with 6,958 and 4,136 requests pending. No verdict was wrong. Contention is likely, but not proven.
+The default alone on that machine had no result when a limit of 470 s ended it, so it settles nothing.
+
+One earlier P4 failure was removed from view, not from the sandbox: after a request has gone unanswered, the concurrent replay continues
+its session without that write. Such a request's `budget` verdict now lists no differences, since they describe a state that production never had.

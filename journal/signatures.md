@@ -31,3 +31,17 @@ original bytes.
 - Under a virtual clock, sandboxes of one partition have different times. A cached JWT that was shifted for a later
   clock had an `iat` in the future for an earlier one, so the cache now checks that.
 - A digest needs no secret, so masking verifies it. A wrong one becomes zeros, which the worker leaves alone.
+
+## Encrypted cookies
+
+Rails's default session is encrypted, so no signature can be erased and added again: somebody must decrypt it.
+
+| Option | Result |
+|---|---|
+| Store production's ciphertext, and give the sandbox production's secret | Stores the personal data, and hands a candidate the secret. |
+| Give agents `secret_key_base` | It also derives every other key of the application. |
+| **Give agents the derived cookie key, in a file** | Chosen. An environment variable would reach every node that `up` starts. |
+
+The decrypted cookie is stored in the signed form, so the rest of masking is unchanged. With the session store of Action Pack 6.1
+and 40 users, half of whom had logged in before the capture, 180 of 180 requests matched. A wrong counter in the session was a
+mismatch in all 40 requests that read it. In a run in which no cookie could be decrypted, those 20 users' 80 requests were inconclusive.

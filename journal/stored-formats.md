@@ -22,7 +22,7 @@ after a small `retention_bytes` has sealed the segments and written index spans,
   checkpoint has a fixture in the crate instead.
 
 **Not covered.** The snapshot manifest is in the archive, but no command reads it without the cluster's
-files. The follower's state, the overlay journal and shared memory are recomputed or last for one boot.
+files. The follower's state and shared memory are recomputed or last for one boot.
 
 ## Upgrading one node at a time
 
@@ -36,4 +36,5 @@ The first change of a format marked every log entry as version 2. One upgraded l
 | **Ask peers with a method, mark each entry with the lowest version that can hold it, and postpone the others** | Chosen. Capturing needs only entries of version 1. |
 
 Only the chosen one was built. Going from 0.1.0 under 480 requests/s, node by node and without workers, saved all 59,168 requests.
+With workers and a live run, at 150 requests/s, all 13,159 requests were saved and matched.
 A snapshot of the shard's state is always of version 2, so an old follower that is far behind aborts, and must be upgraded first.

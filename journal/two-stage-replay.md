@@ -71,19 +71,30 @@ customer's rows, which was true of our own workloads and of nothing else.
   timed out. It now holds only with lanes.
 - **Waiting for a recorded late call measures the settle time.** It did not, so the task's rows had no contender. Seven of 34 wrong late
   rows were matches in a lagging run, and one of 30 and one of 24 after the fix.
+- **A lagging run can skip every verification.** It then passed `undefined-undefined` as a token, 3 times in 13. Only the 1% sample gives way now.
+- **One draw shows that a value is random.** A request that only a lane reproduces has one execution, so each partition's first constant passed.
+- **Order by start puts a write before its retry.** In a double submit the later request can take the lock. A request that wrote
+  nothing, or mismatched, is executed again after those that it overlaps, and a patch counts only from its commit time. The first
+  version withheld the patches of a write that was waiting for that, and 3 of 110 retries matched again.
+- **A value that differs at another time is noise.** A refund that depended on the order's age was production's at the request's end. It was
+  learned as derived, and the regression in it matched.
+- **A candidate with production's order is right.** The reverse of two addresses sorted by token is production's order half of the time.
+- **A stale cache cannot be reproduced.** It cost 0.05% of `delivery`. The response has the old value, which finds the update in the change log.
+- **Production's response is the reference.** While its database was down it answered 503, and a run without a control had 818 false
+  mismatches. After those were inconclusive, 449 remained in the same sessions, where the replay had made the failed write.
+- **A session starts at its first response.** A generation that was cut during that request had its row, which was then written twice.
+- **Two samples show a hash's characters.** Vendure's bcrypt hash at startup lacked `.` or `/` in both, and the gate failed against itself in two runs of three.
 
 ## Still wrong
 
-A live run that lags stops sampling matches, and then passes `undefined-undefined` in place of a random token (3 of 13). A retry that
-overtakes its request is executed in a lane before that request's patches exist (2 to 7 in 6,000 requests). Ordering a session's
-suspects by their start would fix the second. Session replays of a partition run one after the other, which limits `pantry` and
-every run without a change log.
+The first occurrence of a rare constant in a random field matches unless it is executed again. An outbox whose poller deletes its rows made
+lanes fail 81 times at a load average of 20 to 80; the likely cause is that it wins each of the four attempts to apply production's delete.
+Once a verified match turns out to be a mismatch, its whole route is suspect. With the fault test's single route, 86% of the verdicts were then `budget`.
 
 ## Costs
 
-A round of `delivery` takes 20 to 60 ms. The tail is in measurements that a partition makes once: on a loaded machine, 10 to
+[Its own entry](reexecution-throughput.md) has the work on throughput. A round of `delivery` takes 20 to 60 ms. The tail is in measurements that a partition makes once: on a loaded machine, 10 to
 20 s to start a lane or to confirm a field's first mismatch, and 2 minutes for Vendure, which takes 10 s to start.
 A later run measures again. Storing the profile would remove that, but a stored profile can outlive the behaviour that it excuses.
 
-`replay` shrank from 10,704 lines to about 10,000, and `diff` grew from 6,154 to about 7,200, so the result is not smaller.
-The rows come from one concrete type, and there is no `Store` trait, because a second store does not exist yet.
+`replay` and `diff` together are not smaller than the 16,900 lines that they had.

@@ -48,9 +48,25 @@ already told the client to keep its connection, and then closed it. It now reads
 With the same uWSGI service as production, candidate and control, 4,000 requests gave 14 false mismatches, 11 inconclusive
 verdicts and one drop before, and 4,000 matches after.
 
+## An unannounced limit on the requests of a connection
+
+No proxy can repeat a POST that may have arrived. nginx does so only with `proxy_next_upstream non_idempotent`, and Envoy
+only with a retry policy such as `retry_on: reset`, and both may then execute it twice. So the race has to be avoided. A new
+connection for every POST would do that, at the price of a handshake for each. The pool instead learns after how many
+responses the server closed, and retires connections there. It keeps one of them: if that stays open for 200 ms, the close was
+a restart or a crash, and the limit is dropped.
+
+One persistent client sent 2,000 POSTs to a server that closes after five responses, on a loaded machine. None was executed
+twice. Envoy was not measured.
+
+| Failed requests | Direct | nginx 1.22.1 | Gateway before | Gateway after |
+|---|---|---|---|---|
+| The close follows at once | 333 | 109 | 133 | 0 |
+| The close follows after 2 ms | 333 | 325 | 311 | 7 |
+
 ## What remains
 
 A request that cannot be repeated still fails if it reaches a persistent server between the decision to close and the
-`close` itself. For an idle timeout, the pool avoids that once it has seen one such close. It does not learn an unannounced
-limit on the requests of a connection. The same holds for a server that stays silent for more than 1 s after
+`close` itself. For an idle timeout, the pool avoids that once it has seen one such close. Each thread learns a limit on the
+requests of a connection from its first close, and cannot learn one that varies. Nor does it recognize a server that stays silent for more than 1 s after
 every response and then closes.

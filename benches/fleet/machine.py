@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from fleet.topology import Topology
-from tests.accuracy.host import Host
+from tests.harness.host import Host
 
 COMMAND_TIMEOUT_SECONDS = 20
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")

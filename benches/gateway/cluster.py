@@ -5,11 +5,11 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-from gateway.processes import HTTP_LOAD, SHADOWTEE, Process, run_process, wait_until
+from gateway.processes import HTTP_LOAD, SHADOWTEE, Process, run_process
+from tests.harness.cluster import Cluster
+from tests.harness.host import Host
 
 CONFIG = f"""
 [cluster]
@@ -45,10 +45,10 @@ table inet partition {
 """
 
 
-@dataclass(frozen=True)
-class Cluster:
-    directory: Path
-    log_nodes: list[Process]
+class BenchmarkCluster(Cluster):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(Host(directory), SHADOWTEE)
+        self.log_nodes: list[Process] = []
 
     @property
     def agent_socket(self) -> Path:
@@ -57,20 +57,6 @@ class Cluster:
     def build_command(self, *arguments: str) -> list[str | Path]:
         return [SHADOWTEE, *arguments, "--config", self.directory / "shadowtee.toml"]
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
-        return subprocess.run(self.build_command(*arguments), capture_output=True, check=False)
-
-    def query(self, command: str) -> Any:
-        """Returns the command's JSON output, as soon as the cluster can answer."""
-        outputs = []
-
-        def has_answered() -> bool:
-            outputs.append(self.run_command(command, "--json").stdout)
-            return bool(outputs[-1])
-
-        wait_until(has_answered, f"`shadowtee {command}`")
-        return json.loads(outputs[-1])
-
     def read_saved_count(self) -> int:
         return int(self.query("ledger")["cluster"]["saved"])
 
@@ -78,8 +64,7 @@ class Cluster:
         return int(self.query("report")["ledger"]["compared"])
 
     def start_run(self) -> None:
-        command = self.build_command("run", "start", "--no-control")
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        self.run_command("run start --no-control")
 
     def pause_log(self) -> None:
         for node in self.log_nodes:
@@ -91,11 +76,11 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(directory: Path, cores: list[int]) -> Iterator[Cluster]:
-    (directory / "shadowtee.toml").write_text(CONFIG)
-    (directory / "policy.toml").write_text(POLICY)
-    subprocess.run([SHADOWTEE, "init", directory], check=True, stdout=subprocess.DEVNULL)
-    cluster = Cluster(directory, [])
+def run_cluster(directory: Path, cores: list[int]) -> Iterator[BenchmarkCluster]:
+    cluster = BenchmarkCluster(directory)
+    cluster.write_file("shadowtee.toml", CONFIG)
+    cluster.write_file("policy.toml", POLICY)
+    cluster.run_command("init")
     with ExitStack() as stack:
         for name in ["controller-1", "log-1", "log-2", "log-3"]:
             role = name.partition("-")[0]
@@ -103,5 +88,5 @@ def run_cluster(directory: Path, cores: list[int]) -> Iterator[Cluster]:
             node = stack.enter_context(run_process(command, cores, directory / "output.log"))
             if role == "log":
                 cluster.log_nodes.append(node)
-        wait_until(lambda: cluster.run_command("apply").returncode == 0, "`shadowtee apply`")
+        cluster.repeat_command("apply")
         yield cluster

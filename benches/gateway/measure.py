@@ -13,7 +13,7 @@ from pathlib import Path
 
 from gateway import proxies
 from gateway.cases import BURST_RATE, FRONT_ENDS, Case
-from gateway.cluster import Cluster, run_cluster
+from gateway.cluster import BenchmarkCluster, run_cluster
 from gateway.processes import (
     HTTP_LOAD,
     Command,
@@ -22,8 +22,8 @@ from gateway.processes import (
     pin_command,
     run_process,
     wait_for_port,
-    wait_until,
 )
+from tests.harness.cluster import wait_until
 
 PROXY_PORT = 8080
 SAMPLE_SECONDS = 0.25
@@ -112,7 +112,7 @@ class Bench:
         options = [f"--rate={rate}", f"--seconds={request_count / rate}", "--warmup-seconds=0"]
         subprocess.run(self.build_load_command(*options), stdout=subprocess.DEVNULL, check=True)
 
-    def start_agent(self, cluster: Cluster) -> Process:
+    def start_agent(self, cluster: BenchmarkCluster) -> Process:
         command = cluster.build_command("agent", "--name", "local")
         agent = self.start_process(command, self.cores.agent or self.cores.proxy)
 
@@ -123,16 +123,16 @@ class Bench:
         if self.case.proxy == "recorder":
             time.sleep(2)  # Calls need no lease, so nothing in the ledger shows readiness.
         else:
-            wait_until(is_saving, "the first saved capture")
+            wait_until("the first saved capture", is_saving)
         return agent
 
     def wait_for_dictionary(self) -> None:
         """Only a cluster's first seconds have no compression dictionary, and they cost more CPU."""
         output_file = self.directory / "output.log"
-        wait_until(lambda: DICTIONARY_MESSAGE in output_file.read_text(), "a dictionary")
+        wait_until("a dictionary", lambda: DICTIONARY_MESSAGE in output_file.read_text())
         self.send_requests(1000)  # The agent learns of it from the reply to an append.
 
-    def enter_tee_state(self, cluster: Cluster, agent: Process) -> None:
+    def enter_tee_state(self, cluster: BenchmarkCluster, agent: Process) -> None:
         match self.case.state:
             case "healthy" | "shared_core" if self.case.proxy in FRONT_ENDS and self.case.rate:
                 self.wait_for_dictionary()
@@ -141,7 +141,7 @@ class Bench:
                 self.start_process(command, self.cores.downstream)
                 cluster.start_run()
                 self.send_requests(2000)
-                wait_until(lambda: cluster.read_compared_count() > 0, "the first verdict")
+                wait_until("the first verdict", lambda: cluster.read_compared_count() > 0)
             case "agent_paused":
                 agent.send_signal(signal.SIGSTOP)
             case "agent_killed":
@@ -177,7 +177,9 @@ class Bench:
         is_saving = self.case.proxy in FRONT_ENDS and self.case.state in SAVING_STATES
         return self.measure_load(processes, cluster if is_saving else None)
 
-    def measure_load(self, processes: dict[str, Process], cluster: Cluster | None) -> Result:
+    def measure_load(
+        self, processes: dict[str, Process], cluster: BenchmarkCluster | None
+    ) -> Result:
         saved_count = read_settled_saved_count(cluster) if cluster else 0
         command = self.build_load_command(
             f"--rate={self.case.rate}" if self.case.rate else "--threads=2",
@@ -205,7 +207,7 @@ class Bench:
         )
 
 
-def read_settled_saved_count(cluster: Cluster) -> int:
+def read_settled_saved_count(cluster: BenchmarkCluster) -> int:
     count = cluster.read_saved_count()
     while True:
         time.sleep(SETTLE_SECONDS)

@@ -4,17 +4,17 @@ import os
 import signal
 import socket
 import subprocess
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+from tests.harness.cluster import wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 RELEASE_DIRECTORY = REPOSITORY / "target/release"
 SHADOWTEE = RELEASE_DIRECTORY / "shadowtee"
 HTTP_LOAD = RELEASE_DIRECTORY / "examples/http_load"
-STARTUP_TIMEOUT_SECONDS = 60
 
 Command = Sequence[str | Path | int | float]
 
@@ -71,17 +71,9 @@ def run_process(command: Command, cores: list[int], output_file: Path) -> Iterat
         child.wait()
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {STARTUP_TIMEOUT_SECONDS} s for {description}")
-        time.sleep(0.05)
-
-
 def wait_for_port(port: int) -> None:
     def is_listening() -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    wait_until(is_listening, f"a listener on port {port}")
+    wait_until(f"a listener on port {port}", is_listening, interval=0.05)

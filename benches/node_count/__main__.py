@@ -8,33 +8,31 @@ import argparse
 import http.client
 import itertools
 import json
-import signal
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from fleet.machine import retry_until
 from gateway.processes import HTTP_LOAD, SHADOWTEE, Process
 
-from tests.accuracy.host import Host, find_free_port, show_progress
+from tests.harness.cluster import Cluster
+from tests.harness.host import Host, find_free_port, show_progress
 
 TOTAL_RATE = 600
-SETTLE_TIMEOUT_SECONDS = 180
 QUERY_REPEAT_COUNT = 5
 LOG_NODES = ["log-1", "log-2", "log-3"]
 
 
-class Cluster(Host):
-    def __init__(self, directory: Path, arguments: argparse.Namespace, host_count: int) -> None:
-        super().__init__(directory)
-        self.program, self.echo_program = arguments.program.resolve(), arguments.echo.resolve()
+class ManyHostCluster(Cluster):
+    def __init__(self, host: Host, arguments: argparse.Namespace, host_count: int) -> None:
+        super().__init__(host, arguments.program.resolve())
+        self.echo_program = arguments.echo.resolve()
         self.shard_count = arguments.shard_count
         self.gateway_ports = {f"edge-{index}": find_free_port() for index in range(host_count)}
         self.service_port, self.metrics_port, self.ui_port = (find_free_port() for _ in range(3))
@@ -74,38 +72,22 @@ class Cluster(Host):
 
     def start_nodes(self, role: str, names: list[str]) -> None:
         for name in names:
-            command = [self.program, role, "--name", name]
-            process = self.start(role, *command, stop_signal=signal.SIGKILL)
-            self.nodes.setdefault(role, {})[name] = process
-
-    def query(self, command: str) -> bytes:
-        arguments = [self.program, *command.split(), "--json"]
-        result = subprocess.run(arguments, cwd=self.directory, capture_output=True, check=False)
-        return result.stdout
-
-    def wait_for(self, command: str, condition: Callable[[Any], object]) -> Any:
-        """Returns the first JSON output of `command` that meets `condition`."""
-
-        def read_output() -> Any:
-            value = json.loads(self.query(command) or "null")
-            return value if value and condition(value) else None
-
-        return retry_until(time.time() + SETTLE_TIMEOUT_SECONDS, read_output, command)
+            self.nodes.setdefault(role, {})[name] = self.start_node(role, name)
 
     def start_all(self) -> None:
-        (self.directory / "shadowtee.toml").write_text(self.format_config())
-        (self.directory / "policy.toml").write_text('[inbound."POST /orders"]\n')
-        self.run(self.program, "init")
+        self.write_file("shadowtee.toml", self.format_config())
+        self.write_file("policy.toml", '[inbound."POST /orders"]\n')
+        self.run_command("init")
         address = f"127.0.0.1:{self.service_port}"
-        self.start("echo", self.echo_program, "serve", address, port=self.service_port)
+        self.host.start("echo", self.echo_program, "serve", address, port=self.service_port)
         self.start_nodes("log", LOG_NODES)
         self.start_nodes("controller", ["controller-1"])
-        self.wait_for("apply", bool)
+        self.repeat_command("apply")
         self.start_nodes("worker", ["worker-1"])
         for role in ("agent", "gateway"):
             self.start_nodes(role, list(self.gateway_ports))
-        self.run(self.program, "run", "start")
-        self.wait_for("status", lambda status: not status["problems"])
+        self.run_command("run start")
+        self.query("status", lambda status: not status["problems"])
 
     def restart_gateways(self) -> None:
         """Each restart leaves a finished producer in the ledger, as a deployment does."""
@@ -121,8 +103,8 @@ class Cluster(Host):
 
         # An agent's heartbeat may still count the previous gateway.
         time.sleep(2)
-        self.wait_for("status", lambda status: not status["problems"])
-        self.wait_for("ledger", has_new_producers)
+        self.query("status", lambda status: not status["problems"])
+        self.query("ledger", has_new_producers)
 
     def send_traffic(self, seconds: float) -> None:
         ports = self.gateway_ports.values()
@@ -158,18 +140,18 @@ def count_descriptors(process: Process) -> int:
     return len(list(Path(f"/proc/{process.pid}/fd").iterdir()))
 
 
-def time_query(query: Callable[[], bytes]) -> dict[str, float]:
+def time_query(query: Callable[[], Sized | None]) -> dict[str, float]:
     durations = []
     for _ in range(QUERY_REPEAT_COUNT):
         start_time = time.monotonic()
-        byte_count = len(query())
+        byte_count = len(query() or "")
         durations.append(time.monotonic() - start_time)
     return {"ms": round(statistics.median(durations) * 1e3), "kib": round(byte_count / 1024)}
 
 
-def measure_costs(cluster: Cluster, seconds: float) -> dict[str, Any]:
+def measure_costs(cluster: ManyHostCluster, seconds: float) -> dict[str, Any]:
     def read_log_bytes() -> int:
-        shards = cluster.wait_for("status", lambda status: all(status["shards"]))["shards"]
+        shards = cluster.query("status", lambda status: all(status["shards"]))["shards"]
         return sum(shard["stored_bytes"] for shard in shards)
 
     log_bytes, start_time = read_log_bytes(), time.monotonic()
@@ -180,7 +162,10 @@ def measure_costs(cluster: Cluster, seconds: float) -> dict[str, Any]:
     log_bytes = read_log_bytes() - log_bytes
     resident_mib = cluster.average_by_role(Process.read_resident_mib)
     descriptor_counts = cluster.average_by_role(count_descriptors)
-    queries = {name: partial(cluster.query, name) for name in ("status", "ledger", "report")}
+    queries: dict[str, Callable[[], Sized | None]] = {
+        name: partial(cluster.try_command, f"{name} --json")
+        for name in ("status", "ledger", "report")
+    }
     queries["/metrics"] = partial(cluster.fetch_page, cluster.metrics_port, "/metrics")
     for path in ("/nodes", "/runs/1"):
         queries[path] = partial(cluster.fetch_page, cluster.ui_port, path)
@@ -201,8 +186,9 @@ def measure_costs(cluster: Cluster, seconds: float) -> dict[str, Any]:
 def measure_size(arguments: argparse.Namespace, host_count: int) -> dict[str, Any]:
     with (
         tempfile.TemporaryDirectory(prefix="node-count-") as directory,
-        Cluster(Path(directory), arguments, host_count) as cluster,
+        Host(Path(directory)) as host,
     ):
+        cluster = ManyHostCluster(host, arguments, host_count)
         cluster.start_all()
         for _ in range(arguments.restart_count):
             cluster.restart_gateways()
@@ -214,7 +200,7 @@ def measure_size(arguments: argparse.Namespace, host_count: int) -> dict[str, An
             settled_count = ledger["compared"] + sum(ledger["dropped"].values())
             return bool(settled_count >= cluster.request_count)
 
-        report = cluster.wait_for("report", is_settled)
+        report = cluster.query("report", is_settled)
         figures |= {"verdicts": report["verdicts"], "dropped": report["ledger"]["dropped"]}
         return figures | {"request_count": cluster.request_count}
 

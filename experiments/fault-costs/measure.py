@@ -17,7 +17,7 @@ from pathlib import Path
 PROGRAM, SCENARIO, FIRST_PORT = sys.argv[1], sys.argv[2], int(sys.argv[3])
 UPSTREAM_PORT, RELAY_PORT = FIRST_PORT, FIRST_PORT + 19
 LOG_COUNT = {"cut_off": 1, "shard_0": 6}.get(SCENARIO, 3)
-HOST_COUNT, RATE = (1, 4000) if SCENARIO == "outage" else (2, 480)
+HOST_COUNT, RATE = (1, 4000) if SCENARIO in ("outage", "split") else (2, 480)
 LOG_NODES = [f"log-{number}" for number in range(1, LOG_COUNT + 1)]
 CONNECTION_COUNT = 8
 
@@ -116,6 +116,10 @@ async def inject_fault(cluster):
         cluster.processes["agent-1"].send_signal(signal.SIGSTOP)
         await asyncio.sleep(15)
         cluster.processes["agent-1"].send_signal(signal.SIGCONT)
+    elif SCENARIO == "split":
+        start_time = time.monotonic()
+        (await cluster.run_command("shard", "split", "--shard-count=4")).check_returncode()
+        print(f"the doubling took {time.monotonic() - start_time:.1f} s", file=sys.stderr)
     elif SCENARIO == "upgrade":
         cluster.program = sys.argv[4]
         for name in [*LOG_NODES, "controller-1", "agent-1", "agent-2"]:

@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import tomli_w
-from host import Host, find_free_port, show_progress, stop_process
+from harness.cluster import Cluster
+from harness.host import Host, find_free_port, show_progress, stop_process
 from scoring import RegressionFields, Truth, VerdictLine
 
 GATEWAY_COUNT = 3
@@ -58,11 +59,12 @@ def build_config(service: Service, gateway_count: int) -> dict[str, Any]:
         f"recorder-{port}": describe_proxy(port, provider_port, "service")
         for port, provider_port in service.provider_ports.items()
     }
+    origins = [f"http://{recorder['listen']}" for recorder in recorders.values()]
     return service.config | {
         "gateway": {name: describe_proxy(find_free_port(), service.port, name) for name in edges},
         "recorder": recorders,
         "agent": {name: {"idle_priority": False} for name in [*edges, "service"]},
-        "egress": {"origins": [f"http://{recorder['listen']}" for recorder in recorders.values()]},
+        "egress": service.config.get("egress", {}) | {"origins": origins},
         "log": describe_nodes("log", 3),
         "controller": describe_nodes("controller", 1),
         "worker": {"worker-0": {}, "worker-1": {}},
@@ -80,25 +82,20 @@ def apply_review(policy: dict[str, Any], review: dict[str, Any]) -> None:
             apply_review(policy.setdefault(key, {}), value)
 
 
-class Cluster:
+class ServiceCluster(Cluster):
     """The nodes that shadow `service`."""
 
     def __init__(
         self, host: Host, program: Path, service: Service, gateway_count: int = GATEWAY_COUNT
     ) -> None:
-        self.host, self.program, self.service = host, program, service
+        super().__init__(host, program)
+        self.service = service
         self.config = build_config(service, gateway_count)
         self.gateway_urls = [f"http://{node['listen']}" for node in self.config["gateway"].values()]
         self.write_config()
 
     def write_config(self) -> None:
         self.write_file("shadowtee.toml", tomli_w.dumps(self.config))
-
-    def write_file(self, name: str, text: str) -> None:
-        (self.host.directory / name).write_text(text)
-
-    def run_command(self, arguments: str) -> str:
-        return self.host.run(self.program, *arguments.split())
 
     def create_policy(self) -> None:
         """Draft the policy from a sample of live traffic and the database, and review it."""
@@ -143,13 +140,11 @@ class Cluster:
             show_progress("  drafting the policy")
             self.create_policy()
         show_progress("  starting the cluster")
-        nodes = self.host.start("up", self.program, "up", "--json", stdout=subprocess.PIPE)
-        if not (nodes.stdout and nodes.stdout.readline()):
-            raise RuntimeError((self.host.directory / "up.log").read_text())
+        self.start_all_nodes()
         return self.get_newest_run()
 
     def get_newest_run(self) -> int:
-        return max(int(run["id"]) for run in json.loads(self.run_command("run list --json")))
+        return max(int(run["id"]) for run in self.read_json("run list"))
 
     def start_run(self, arguments: str) -> int:
         self.run_command(f"run start {arguments}")
@@ -163,15 +158,13 @@ class Cluster:
                 show_progress(f"  runs {remaining_runs} did not finish in {timeout_seconds} s")
                 return
             time.sleep(0.5)
-            runs = json.loads(self.run_command("run list --json"))
+            runs = self.read_json("run list")
             remaining_runs -= {run["id"] for run in runs if run["state"] == "finished"}
 
     def read_verdicts(self, run_number: int, name: str) -> Iterator[VerdictLine]:
         """Save the run's verdicts as `verdicts-NAME.jsonl`, and yield them."""
-        path = self.host.directory / f"verdicts-{name}.jsonl"
-        command = [str(self.program), "report", f"--run={run_number}", "--format=jsonl"]
-        with path.open("wb") as output:
-            subprocess.run(command, cwd=self.host.directory, stdout=output, check=True)
+        arguments = f"report --run={run_number} --format=jsonl"
+        path = self.save_output(arguments, f"verdicts-{name}.jsonl", timeout=None)
         with path.open("rb") as lines:
             yield from map(json.loads, lines)
 

@@ -10,7 +10,7 @@ from cluster import Service, format_address
 from delivery import dataset, regressions
 from delivery.traffic.generator import Generator
 from delivery.traffic.providers import WEBHOOK_SECRET
-from host import Host, find_free_port
+from harness.host import Host, find_free_port
 from scoring import RequestTruth, Truth
 from services import PYTHON_COMMAND, PYTHON_MOUNTS, SOURCE_DIRECTORY, build_service_config
 

@@ -10,7 +10,7 @@ from delivery.features import DEFAULT_FEATURES, FEATURES
 
 # It is scored separately, and the targets do not apply to it.
 NO_CONTEXT = "pantry-no-context"
-SERVICES = ["delivery", "checkout", "pantry", NO_CONTEXT]
+SERVICES = ["delivery", "checkout", "pantry", "kiosk", NO_CONTEXT]
 RUNS = ["live-unchanged", "live-regressed", "later-unchanged", "later-regressed"]
 SELF_COMPARISON = "live-production"
 FULL_DEFAULTS = {"services": SERVICES, "runs": RUNS, "seconds": 120}
@@ -19,6 +19,9 @@ SHORT_DEFAULTS = {
     "runs": ["live-unchanged", "later-regressed"],
     "seconds": 12,
     "rate": 60,
+    "timeout": 1800,
+    # One partition measures each field once, and a slow machine may fall behind.
+    "settings": {"cluster": {"shard_count": 1}, "replay": {"max_lag": "1h"}},
 }
 
 
@@ -59,15 +62,17 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("--runs", nargs="+", choices=RUNS)
     add_option("--seed", type=int, default=1)
     add_option("--seconds", type=int, help="of traffic for each service; default: 120")
-    add_option("--rate", type=int, help="requests per second; default: 200, for `checkout` 500")
+    add_option(
+        "--rate", type=int, help="requests per second; default: 200, `checkout` 500, `kiosk` 10"
+    )
     add_option("--gateway-count", type=int, default=GATEWAY_COUNT)
     add_option("--program-directory", type=Path, default="target/release")
     add_option("--shadowtee", type=Path, help="the binary; default: in --program-directory")
     add_option("--keep", action="store_true", help="keeps the misses, reports, logs and data")
     add_option("--ports", type=parse_port_range, metavar="FIRST-LAST")
-    add_option("--timeout", type=int, default=900, help="seconds to wait for a run's verdicts")
+    add_option("--timeout", type=int, help="seconds to wait for a run's verdicts; default: 900")
     add_option("--group-count", type=int, default=40, help="groups of misses to print for a run")
-    add_option("--settings", type=read_settings, default={}, help="TOML to add to shadowtee.toml")
+    add_option("--settings", type=read_settings, help="TOML to add to shadowtee.toml")
     feature_options: dict[str, Any] = {"nargs": "*", "choices": FEATURES, "metavar": "FEATURE"}
     add_option("--only", **feature_options, help="the features to use in place of the defaults")
     add_option("--enable", **feature_options, default=[])
@@ -83,7 +88,7 @@ def parse_arguments() -> argparse.Namespace:
         if arguments.services or arguments.runs:
             parser.error("--self-comparison takes neither --services nor --runs")
         defaults = {"services": ["delivery"], "runs": [SELF_COMPARISON], "seconds": 0}
-    for name, value in defaults.items():
+    for name, value in ({"timeout": 900, "settings": {}} | defaults).items():
         if getattr(arguments, name) is None:
             setattr(arguments, name, value)
     base_features = DEFAULT_FEATURES if arguments.only is None else frozenset(arguments.only)

@@ -11,9 +11,10 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, Service
+from cluster import Service, ServiceCluster
 from delivery_service import start_delivery
-from host import Host, select_ports, show_progress
+from harness.host import Host, select_ports, show_progress
+from kiosk_service import start_kiosk
 from options import NO_CONTEXT, SELF_COMPARISON, parse_arguments
 from scoring import Score, Truth, check_gate, format_misses
 from services import start_checkout, start_pantry
@@ -43,6 +44,8 @@ def start_service(host: Host, name: str, arguments: Namespace) -> Service:
         return start_delivery(
             host, seed, seconds, **rate, request_count=request_count, features=features
         )
+    if name == "kiosk":
+        return start_kiosk(host, seed, seconds, **rate)
     if name == "checkout":
         return start_checkout(host, arguments.program_directory, seed, seconds, **rate)
     # Calls without context replay slowly, as unanswered ones are retried.
@@ -63,7 +66,7 @@ def get_candidate(service: Service, run_name: str) -> str:
     return candidates[run_name.partition("-")[2]]
 
 
-def execute_runs(cluster: Cluster, arguments: Namespace) -> tuple[Truth, dict[str, int]]:
+def execute_runs(cluster: ServiceCluster, arguments: Namespace) -> tuple[Truth, dict[str, int]]:
     """Send the traffic once, and return its truth and each run's number."""
     service = cluster.service
     # A later run takes its range from a live one.
@@ -105,7 +108,12 @@ def check_self_comparison(score: Score) -> list[str]:
 
 
 def score_run(
-    cluster: Cluster, name: str, run_name: str, run_number: int, truth: Truth, arguments: Namespace
+    cluster: ServiceCluster,
+    name: str,
+    run_name: str,
+    run_number: int,
+    truth: Truth,
+    arguments: Namespace,
 ) -> RunResult:
     """Score a run of the service `name`, print its misses, and save them as `misses-RUN.jsonl`."""
     service, is_regressed, score = cluster.service, run_name.endswith("regressed"), Score()
@@ -121,9 +129,10 @@ def score_run(
     gate = cluster.read_report(run_number, run_name)["gate"]
     if run_name == SELF_COMPARISON:
         failures = check_self_comparison(score)
+    elif arguments.short:
+        failures = score.list_short_run_failures()
     else:
-        # In a short run, a regression that depends on the clock may not occur.
-        failures = score.list_missed_targets(requires_every_regression=not arguments.short)
+        failures = score.list_missed_targets()
     racy_route = service.racy_route if is_regressed else None
     # A short run has about 30 requests on that route, too few for the gate's significance test.
     failures += check_gate(
@@ -152,7 +161,7 @@ def measure_service(name: str, arguments: Namespace) -> tuple[list[RunResult], l
     show_progress(f"{name}, in {directory}")
     with Host(directory) as host:
         service = start_service(host, name, arguments)
-        cluster = Cluster(host, arguments.shadowtee, service, arguments.gateway_count)
+        cluster = ServiceCluster(host, arguments.shadowtee, service, arguments.gateway_count)
         truth, runs = execute_runs(cluster, arguments)
         results = [score_run(cluster, name, *run, truth, arguments) for run in runs.items()]
         leaks = [] if arguments.self_comparison else cluster.find_unmasked_values()

@@ -9,6 +9,8 @@ from typing import Any
 MIN_CORRECT_RATIO = 0.999
 MIN_ROUTE_RATIO = 0.99
 MIN_RECALL = 0.99
+MIN_SHORT_CORRECT_RATIO = 0.99
+WRONG_OUTCOMES = ("false_mismatch", "missed_regression", "wrong_field")
 
 # One line of `report --format jsonl`.
 VerdictLine = dict[str, Any]
@@ -118,7 +120,7 @@ class Score:
             },
         }
 
-    def list_missed_targets(self, *, requires_every_regression: bool) -> list[str]:
+    def list_missed_targets(self) -> list[str]:
         """Describe each target that these counts miss."""
         ratios = [("correct", self.outcomes["correct"], self.outcomes.total(), MIN_CORRECT_RATIO)]
         ratios += [
@@ -128,7 +130,6 @@ class Score:
         ratios += [
             (f"recall of {name}", self.found_counts[name], total, MIN_RECALL)
             for name, total in sorted(self.planted_counts.items())
-            if total > 0 or requires_every_regression
         ]
         failures = [
             f"{label}: {count}/{total}, below {minimum}"
@@ -137,6 +138,15 @@ class Score:
         ]
         if false_mismatch_count := self.outcomes["false_mismatch"]:
             failures.append(f"false mismatches: {false_mismatch_count}, above 0")
+        return failures
+
+    def list_short_run_failures(self) -> list[str]:
+        """Like `list_missed_targets`, for too few requests to measure a share of 0.1%."""
+        counts = [(name, self.outcomes[name]) for name in WRONG_OUTCOMES]
+        failures = [f"{name}: {count}, above 0" for name, count in counts if count]
+        count, total = self.outcomes["correct"], self.outcomes.total()
+        if count < MIN_SHORT_CORRECT_RATIO * total:
+            failures.append(f"correct: {count}/{total}, below {MIN_SHORT_CORRECT_RATIO}")
         return failures
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import Service, format_address
-from host import Host, find_free_port
+from harness.host import Host, find_free_port
 from pantry import traffic as pantry_traffic
 from scoring import CHECKOUT_REGRESSIONS, Truth, build_checkout_truth
 

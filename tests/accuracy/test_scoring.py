@@ -68,7 +68,7 @@ class TargetTest(unittest.TestCase):
         score.merge(score_request(RequestTruth("GET /", False), build_line("mismatch", TOTAL)))
         score.outcomes["correct"] += 1_000_000
         self.assertEqual(
-            score.list_missed_targets(requires_every_regression=False),
+            [text for text in score.list_missed_targets() if not text.startswith("recall")],
             ["correct on shop POST /orders: 0/1, below 0.99", "false mismatches: 1, above 0"],
         )
 
@@ -77,9 +77,16 @@ class TargetTest(unittest.TestCase):
             RequestTruth("GET /", False, ["total"]), build_line("mismatch", TOTAL)
         )
         self.assertEqual(
-            score.list_missed_targets(requires_every_regression=True),
+            score.list_missed_targets(),
             ["recall of shop/stock: 0/0, below 0.99"],
         )
+
+    def test_short_run_allows_a_few_inconclusive_verdicts_and_no_wrong_one(self) -> None:
+        score = score_request(RequestTruth("GET /", False, ["total"]), build_line("match"))
+        score.outcomes.update({"correct": 990, "state": 9})
+        self.assertEqual(score.list_short_run_failures(), ["missed_regression: 1, above 0"])
+        score.outcomes.update({"state": 1})
+        self.assertEqual(score.list_short_run_failures()[1:], ["correct: 990/1001, below 0.99"])
 
     def test_gate_must_name_the_race_on_its_route_and_nowhere_else(self) -> None:
         def count_errors(route: str, failure: str, racy_route: str | None) -> int:

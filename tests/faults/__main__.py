@@ -19,14 +19,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from host import Host, show_progress
+from harness.host import Host, show_progress
 
 from faults import observation, records, workload
-from faults.checker import Checker, has_failed
+from faults.checker import has_failed
 from faults.clients import count_answers
 from faults.deployment import Deployment
-from faults.injection import AgentInjector, ControllerInjector, Fault, LogInjector, WorkerInjector
+from faults.follower import FollowerDeployment, SnapshotInjector
+from faults.injection import AgentInjector, ControllerInjector, Fault
+from faults.lane_checker import create_checker
 from faults.machines import enter_namespaces
+from faults.scaling import LogScaler, WorkerScaler
 
 # Dropping every copy would keep all five promises.
 MIN_COMPARED_RATIO = 0.25
@@ -48,12 +51,14 @@ SIZES = {
     "full": Size(3000 if len(os.sched_getaffinity(0)) >= 12 else 1200, 1_000_000, 100, 3),
     "short": Size(200, 5000, 10, 0),
 }
+DEPLOYMENTS = {"copy": Deployment, "follow": FollowerDeployment}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="faults", description=__doc__)
     parser.add_argument("--program", type=Path, default="target/release/shadowtee")
     parser.add_argument("--size", choices=SIZES, default="full")
+    parser.add_argument("--snapshot-method", choices=DEPLOYMENTS, default="copy")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, help="requests per second, instead of the size's")
     parser.add_argument("--request-count", type=int, help="instead of the size's")
@@ -66,8 +71,8 @@ class Scenario:
     def __init__(self, deployment: Deployment, size: Size) -> None:
         self.deployment, self.size, self.directory = deployment, size, deployment.host.directory
         self.faults: list[Fault] = []
-        self.log = LogInjector(deployment, "log", self.faults)
-        self.worker = WorkerInjector(deployment, "worker", self.faults)
+        self.log = LogScaler(deployment, "log", self.faults)
+        self.worker = WorkerScaler(deployment, "worker", self.faults)
         self.timings: dict[str, list[float]] = {}
         self.run_step = partial(records.run_step, deployment)
 
@@ -99,6 +104,8 @@ class Scenario:
             ControllerInjector(self.deployment, "controller", self.faults),
             AgentInjector(self.deployment, "agent", self.faults),
         ]
+        if "snapshot" in self.deployment.nodes:
+            injectors.append(SnapshotInjector(self.deployment, "snapshot", self.faults))
         with ThreadPoolExecutor(len(injectors)) as pool:
             list(pool.map(lambda item: self.run_step(item.run_schedule, is_finished), injectors))
 
@@ -130,7 +137,7 @@ class Scenario:
 
 
 def report_result(directory: Path, size: Size, timings: dict[str, Any]) -> int:
-    result = Checker(directory).check_promises() | timings
+    result = create_checker(directory).check_promises() | timings
     print(json.dumps(result))
     if has_failed(result):
         return 1
@@ -142,6 +149,9 @@ def report_result(directory: Path, size: Size, timings: dict[str, Any]) -> int:
         return 2
     if not result["disclosed_read_count"]:
         show_progress("no verdict has the candidate's `disclosed` field, so P4 was not checked")
+        return 2
+    if result.get("lane_verdict_count") == 0:
+        show_progress("`lane_verdict_count` is 0, so no lane was checked")
         return 2
     return 0
 
@@ -162,7 +172,8 @@ def main() -> int:
     directory.chmod(0o755)
     show_progress(f"seed {arguments.seed}; records and logs are in {directory}")
     with Host(directory) as host:
-        deployment = Deployment(host, arguments.program.resolve(), size.rate, arguments.seed)
+        create_deployment = DEPLOYMENTS[arguments.snapshot_method]
+        deployment = create_deployment(host, arguments.program.resolve(), size.rate, arguments.seed)
         scenario = Scenario(deployment, size)
         scenario.run()
     status = report_result(directory, size, scenario.timings)

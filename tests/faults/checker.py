@@ -9,6 +9,7 @@ from typing import Any
 
 from faults import workload
 from faults.clients import Request, format_customer, read_requests
+from faults.coverage import measure_coverage_loss
 from faults.injection import Fault
 
 PROMISES = ["P1", "P2", "P3", "P4", "P5"]
@@ -61,6 +62,7 @@ class Checker:
         self.saved_ids: set[str] = set()
         self.compared_ids: set[str] = set()
         self.control_ids: set[str] = set()
+        self.inconclusive_counts: Counter[str] = Counter()
         self.call_counts: Counter[str] = Counter()
 
     def read_lines(self, file_name: str) -> Iterator[str]:
@@ -182,6 +184,9 @@ class Checker:
         for line in self.read_lines("unmasked-files.txt"):
             self.require(False, "P3", "a file has an unmasked value", line)
 
+    def list_expected_regressions(self, step: str) -> set[str]:
+        return {"body.disclosed"} if step in workload.DISCLOSING_STEPS else set()
+
     def check_verdicts(self) -> None:
         """P3 and P4: each side reads its session's earlier writes, once each and in order."""
         observations: list[tuple[str, str, str]] = []
@@ -205,19 +210,28 @@ class Checker:
             }
             if verdict["verdict"] == "inconclusive":
                 kinds[f"inconclusive_{verdict['reason']}"] += 1
+                self.inconclusive_counts[verdict["reason"]] += 1
                 continue
-            is_disclosing = step in workload.DISCLOSING_STEPS
-            expected = ("mismatch", {"body.disclosed"}) if is_disclosing else ("match", set())
+            expected_regressions = self.list_expected_regressions(step)
+            expected = ("mismatch" if expected_regressions else "match", expected_regressions)
             is_correct = (verdict["verdict"], regressions) == expected
             kinds["correct" if is_correct else "wrong"] += 1
             evidence = f"{request_id} at {verdict['time']}: {verdict['differences']}"
             self.require(is_correct, VERDICTS, f"a {verdict['verdict']} is wrong", evidence)
         self.statistics["disclosed_read_count"] = kinds.pop("disclosed", 0)
         self.statistics["verdicts"] = dict(kinds)
+        self.check_reads(observations)
+
+    def list_saved_writes(self, request_id: str) -> str:
+        session, step = split_request_id(request_id)
+        writes = workload.list_writes(step)
+        return "".join(item for item in writes if f"{session}-{item}" in self.saved_ids)
+
+    def check_reads(self, observations: list[tuple[str, str, str]]) -> None:
+        """Each observation is a request ID, a side, and the `history` that the side read."""
         for request_id, side, history in observations:
             session, step = split_request_id(request_id)
-            writes = workload.list_writes(step)
-            saved = "".join(item for item in writes if f"{session}-{item}" in self.saved_ids)
+            writes, saved = workload.list_writes(step), self.list_saved_writes(request_id)
             if history == saved:
                 continue
             compared = {item for item in writes if f"{session}-{item}" in self.compared_ids}
@@ -323,6 +337,12 @@ class Checker:
             counts[promise] += len(examples)
             print(f"{promise}: {rule} ({len(examples)} times)")
             print("".join(f"    {text[:700]}\n" for text in examples[:MAX_EXAMPLE_COUNT]), end="")
+        # The ledger's `gateway_lost` is an upper bound, so the clients' records give this count.
+        dropped_copy_count = sum(
+            request.outcome != "no_response" and request_id not in self.saved_ids
+            for request_id, request in self.requests.items()
+        )
+        run = self.ledger["runs"]["1"]
         return {
             "request_count": len(self.requests),
             "fault_count": len(self.faults),
@@ -333,4 +353,5 @@ class Checker:
                 item["node"] for item in self.read_json_lines("exits.jsonl")
             ),
             **self.statistics,
+            **measure_coverage_loss(dropped_copy_count, self.inconclusive_counts, run),
         }

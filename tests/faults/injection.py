@@ -10,10 +10,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
-from host import show_progress
+from harness.cluster import wait_until
+from harness.host import show_progress
 
-from faults import workload
-from faults.cluster import SHARD_COUNT, list_hosts, wait_until
+from faults.cluster import list_hosts
 from faults.deployment import (
     CLOSING_LAG_SECONDS,
     MAX_UPTIME_OFFSET_SECONDS,
@@ -81,8 +81,8 @@ class Injector:
         for machine in receivers.values():
             machine.unblock_packets(self.role)
 
-    def kill_node(self) -> None:
-        with self.stop_nodes("kill", self.choose_node()):
+    def kill_node(self, node: Node | None = None) -> None:
+        with self.stop_nodes("kill", node or self.choose_node()):
             self.hold_fault()
 
     def kill_all_nodes(self) -> None:
@@ -99,10 +99,12 @@ class Injector:
     def pause_node_for_long(self) -> None:
         self.pause_node(seconds=LONG_SECONDS)
 
-    def partition_node(self, direction: str = "both", seconds: float | None = None) -> None:
-        node = self.choose_node()
+    def partition_node(
+        self, direction: str = "both", seconds: float | None = None, node: Node | None = None
+    ) -> None:
+        node = node or self.choose_node()
         # The path from a user to production is not shadowtee's, so it is never cut.
-        peers = [name for name in workload.HOST_NAMES if name != node.name]
+        peers = [name for name in self.deployment.machines if name != node.name]
         links = [(peer, node.name) for peer in peers if direction != "outbound"]
         links += [(node.name, peer) for peer in peers if direction != "inbound"]
         with self.record_fault(f"partition_{direction}", node), self.cut_links(links):
@@ -186,7 +188,9 @@ class ReplicaInjector(Injector):
     """For the roles that run Raft groups."""
 
     list_command: str
-    group_count: int
+
+    def count_groups(self) -> int:
+        return 1
 
     def find_leader(self) -> Node:
         raise NotImplementedError
@@ -198,14 +202,14 @@ class ReplicaInjector(Injector):
     def is_caught_up(self) -> bool:
         listing = self.deployment.query(self.list_command)
         replicas = list(itertools.chain.from_iterable(listing["replicas"].values()))
-        return len(replicas) == self.group_count * len(self.nodes) and all(
+        return len(replicas) == self.count_groups() * len(self.nodes) and all(
             replica["phase"] == "active" and replica["missing_entry_count"] == 0
             for replica in replicas
         )
 
     def wait_for_replicas(self) -> None:
         """A group tolerates the loss of one replica's data at a time."""
-        wait_until(self.is_caught_up, f"every {self.role} replica to catch up")
+        wait_until(f"every {self.role} replica to catch up", self.is_caught_up)
 
     def choose_node_to_erase(self) -> Node:
         self.wait_for_replicas()
@@ -244,21 +248,24 @@ class ReplicaInjector(Injector):
 
 
 class ControllerInjector(ReplicaInjector):
-    list_command, group_count = "controller list", 1
+    list_command = "controller list"
 
     def find_leader(self) -> Node:
         return self.deployment.nodes["controller"][self.deployment.query("status")["controller"]]
 
 
 class LogInjector(ReplicaInjector):
-    list_command, group_count = "shard list", SHARD_COUNT
+    list_command = "shard list"
+
+    def count_groups(self) -> int:
+        return self.deployment.shard_count
 
     def read_shards(self) -> list[dict[str, Any]]:
         def read_complete_list() -> list[dict[str, Any]]:
             shards = self.deployment.query("status")["shards"]
             return shards if all(shards) else []
 
-        return wait_until(read_complete_list, "a leader for every shard")
+        return wait_until("a leader for every shard", read_complete_list)
 
     def find_leader(self) -> Node:
         return self.deployment.nodes["log"][self.random.choice(self.read_shards())["leader"]]
@@ -377,5 +384,5 @@ class WorkerInjector(Injector):
 
     def wait_for_recovery(self) -> None:
         super().wait_for_recovery()
-        wait_until(self.deployment.is_replaying, "every partition to be replayed", interval=1)
+        wait_until("every partition to be replayed", self.deployment.is_replaying, interval=1)
         time.sleep(5)

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from host import Host
+from harness.host import Host
 
 from faults import workload
 
@@ -60,7 +60,7 @@ def copy_directory(source: Path, target: Path, allows_errors: bool = False) -> N
 class Machine:
     def __init__(self, host: Host, name: str, uptime_offset_seconds: int) -> None:
         self.host, self.name, self.uptime_offset_seconds = host, name, uptime_offset_seconds
-        self.address = workload.ADDRESSES[name]
+        self.address = workload.ALL_ADDRESSES[name]
         self.shared_memory = Path("/dev/shm") / name
         self.shared_memory.mkdir()
         self.clock_file = Path("/run") / f"{name}.clock"
@@ -102,7 +102,7 @@ class Machine:
 
     def block_packets(self, table: str, peers: Iterable[str]) -> None:
         """Silently drops the packets that arrive from `peers`."""
-        addresses = ", ".join(workload.ADDRESSES[peer] for peer in peers)
+        addresses = ", ".join(workload.ALL_ADDRESSES[peer] for peer in peers)
         chain = f"type filter hook input priority 0; ip saddr {{ {addresses} }} drop;"
         self.run_firewall_command(f"table ip cut_{table} {{\nchain cut {{ {chain} }}\n}}\n")
 
@@ -113,7 +113,8 @@ class Machine:
 class Node:
     """One shadowtee process."""
 
-    def __init__(self, machine: Machine, program: Path, role: str) -> None:
+    def __init__(self, machine: Machine, program: Path, role: str, *options: str) -> None:
+        self.options = options
         self.machine, self.host, self.program, self.role = machine, machine.host, program, role
         self.name = machine.name
         self.label = f"{role}/{self.name}"
@@ -126,8 +127,11 @@ class Node:
         self.process: subprocess.Popen[str] | None = None
         self.lock = threading.Lock()
 
+    def list_arguments(self) -> list[str]:
+        return [self.role, "--name", self.name, *self.options]
+
     def start(self) -> None:
-        command = [*self.machine.build_prefix(), self.program, self.role, "--name", self.name]
+        command = [*self.machine.build_prefix(), self.program, *self.list_arguments()]
         self.process = self.host.start(
             f"{self.role}.{self.name}", *command, stop_signal=signal.SIGKILL, start_new_session=True
         )

@@ -4,9 +4,9 @@ import threading
 import time
 from typing import Any
 
-from host import show_progress
+from harness.cluster import wait_until
+from harness.host import show_progress
 
-from faults.cluster import wait_until
 from faults.deployment import Deployment
 from faults.injection import LogInjector, WorkerInjector
 from faults.records import SAMPLE_INTERVAL_SECONDS, append_line
@@ -49,7 +49,7 @@ def measure_leader_loss(injector: LogInjector) -> tuple[float, float]:
             cluster = deployment.query("ledger")["cluster"]
             return bool(cluster["copied"] - cluster["in_flight"] >= copied_count)
 
-        wait_until(has_resumed, "appends to resume", interval=0.02)
+        wait_until("appends to resume", has_resumed, interval=0.02)
         seconds = time.monotonic() - start_time
         time.sleep(2)
         copied_after, dropped_after = count_copies(deployment.query("ledger"))
@@ -60,5 +60,5 @@ def measure_worker_loss(injector: WorkerInjector) -> float:
     """Kills a worker, and returns the seconds until the other one replays every partition."""
     with injector.stop_nodes("kill", injector.choose_node()):
         start_time = time.monotonic()
-        wait_until(injector.deployment.is_replaying, "the partitions to move")
+        wait_until("the partitions to move", injector.deployment.is_replaying)
         return time.monotonic() - start_time

@@ -11,20 +11,20 @@ import sys
 import time
 from pathlib import Path
 
-from host import Host, show_progress
+from harness.host import Host, show_progress
 
 from faults import records
 from faults.checker import Checker, has_failed
-from faults.cluster import Cluster, build_config, wait_until, write_config
+from faults.cluster import WorkloadCluster, build_config, write_config
 from faults.workload import PRODUCTION_ADDRESS
 
 SNAPSHOT_PORT = 7401
 
 
-class RemoteCluster(Cluster):
+class RemoteCluster(WorkloadCluster):
     def create_snapshot(self) -> None:
         self.host.start("snapshot", self.program, "snapshot", "serve")
-        wait_until(lambda: self.query("snapshot list"), "the first generation")
+        self.query("snapshot list", bool)
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -59,9 +59,12 @@ class Service:
             database = pq.PGconn.connect(
                 f"host={workload.PRODUCTION_ADDRESS} user=shop application_name={writer}".encode()
             )
-            database.prepare(b"write", WRITE_STATEMENT)
-            database.prepare(b"read", READ_STATEMENT)
+            self.prepare_connection(database)
             self.databases.put(database)
+
+    def prepare_connection(self, database: pq.abc.PGconn) -> None:
+        database.prepare(b"write", WRITE_STATEMENT)
+        database.prepare(b"read", READ_STATEMENT)
 
     def query_history(self, statement_name: bytes, *parameters: str) -> str:
         database = self.databases.get()
@@ -73,13 +76,16 @@ class Service:
             raise ConnectionError(result.error_message)
         return (result.get_value(0, 0) or b"").decode() if result.ntuples else ""
 
+    def write_history(self, customer: str, step: str, email: str) -> str:
+        return self.query_history(b"write", customer, step, email)
+
     def handle_request(self, request: Message) -> dict[str, Any]:
         request_id, customer = request.headers["x-request-id"], request.headers["x-customer-id"]
         step = request_id[-1]
         response: dict[str, Any] = {}
         if step in workload.WRITE_STEPS:
             email = json.loads(request.body)["email"]
-            response["history"] = self.query_history(b"write", customer, step, email)
+            response["history"] = self.write_history(customer, step, email)
             self.record(f"{request_id} {customer}")
         else:
             response["history"] = self.query_history(b"read", customer)
@@ -119,11 +125,11 @@ def serve_connection(stream: socket.socket, handler: Handler) -> None:
             connection.send_message("HTTP/1.1 200 OK", {}, json.dumps(response))
 
 
-def main(role: str) -> None:
+def main(role: str, service_class: type[Service] = Service) -> None:
     if role == "provider":
         port, handler = workload.PROVIDER_PORT, build_provider()
     else:
-        port, handler = workload.SERVICE_PORT, Service(role).handle_request
+        port, handler = workload.SERVICE_PORT, service_class(role).handle_request
     if role == "candidate":
         threading.Thread(target=probe_provider, daemon=True).start()
     listener = socket.create_server(("", port), backlog=1024, reuse_port=True)

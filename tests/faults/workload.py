@@ -8,11 +8,20 @@ HOST_NAMES = [
     *(f"{role}-{number}" for role in ("log", "controller", "edge") for number in (1, 2, 3)),
     *("egress", "worker-1", "worker-2"),
 ]
+# Only simulated machines have these. Their nodes are in no other node's configuration.
+SPARE_NAMES = {"log": "log-4", "worker": "worker-3"}
+# Only `--snapshot-method follow` has this machine.
+SNAPSHOT_NAME = "snapshot"
+# A custom parameter of production's database, which a snapshot does not copy.
+PRODUCTION_PARAMETER = "fault_test.is_production"
 # For separate machines: a JSON object with the IP address of `production` and of each host name.
 ADDRESSES_VARIABLE = "FAULT_TEST_ADDRESSES"
 ALL_ADDRESSES: dict[str, str] = json.loads(os.environ.get(ADDRESSES_VARIABLE, "null")) or {
     "production": "192.0.2.1",
-    **{name: f"192.0.2.{10 + index}" for index, name in enumerate(HOST_NAMES)},
+    **{
+        name: f"192.0.2.{10 + index}"
+        for index, name in enumerate([*HOST_NAMES, *SPARE_NAMES.values(), SNAPSHOT_NAME])
+    },
 }
 PRODUCTION_ADDRESS = ALL_ADDRESSES["production"]
 ADDRESSES = {name: ALL_ADDRESSES[name] for name in HOST_NAMES}
@@ -30,6 +39,8 @@ CALL_STEP = "g"
 # At these steps the candidate repeats `history` in a field that production lacks. The difference
 # carries the candidate's own record out of the sandbox, whatever the comparison of `history` says.
 DISCLOSING_STEPS = "ehl"
+# With lanes, the candidate stores this value in the column `writer` at this step, the last write.
+DIFFERING_STEP, DIFFERING_WRITER = "k", "candidate"
 
 SENSITIVE_VALUES = {
     "name": "Zanzibarquux",

@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from .cluster import Cluster
+from .cluster import StoredCluster
 from .writer import STATE_NAMES, write_fixture
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -33,10 +33,13 @@ def check_fixture(program: Path, scratch_directory: Path, archive: Path) -> None
     root = Path(tempfile.mkdtemp(dir=scratch_directory))
     subprocess.run(["tar", "-x", "-f", archive, "-C", root], check=True)
     for name in STATE_NAMES:
-        cluster = Cluster(program, root / name)
+        cluster = StoredCluster(program, root / name)
         expected = json.loads((cluster.directory / "expected.json").read_text())
         with cluster.run_nodes():
             loss = find_loss(expected, cluster.read_contents(), f"{archive.name} {name}")
+            if not loss:
+                cluster.run_command("shard split --shard-count 4")
+                loss = find_loss(expected, cluster.read_contents(), f"{name} after a split")
         if loss:
             sys.exit(loss)
         print(f"{archive.name} {name}: {len(expected['captures'])} captures are unchanged")

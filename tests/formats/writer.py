@@ -5,7 +5,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from .cluster import Cluster, wait_until
+from harness.cluster import wait_until
+
+from .cluster import StoredCluster
 
 DEMO_ARGUMENTS = ["--duration", "8s", "--customer-count", "300", "--restaurant-count", "20"]
 LONG_RETENTION = 'retention_age = "36500d"'
@@ -25,7 +27,7 @@ def run_demo(program: Path, scratch_directory: Path, output_directory: Path) -> 
     shutil.copytree(directory / "shadow", output_directory, ignore=omitted)
 
 
-def run_until_files_exist(cluster: Cluster, retention: str, patterns: list[str]) -> None:
+def run_until_files_exist(cluster: StoredCluster, retention: str, patterns: list[str]) -> None:
     """Runs the cluster with a short `retention`, which causes files that a demo does not have."""
 
     def has_files() -> bool:
@@ -40,7 +42,7 @@ def run_until_files_exist(cluster: Cluster, retention: str, patterns: list[str])
 
 def write_fixture(program: Path, scratch_directory: Path, archive: Path) -> None:
     root = scratch_directory / "fixture"
-    appended, sealed, purged = [Cluster(program, root / name) for name in STATE_NAMES]
+    appended, sealed, purged = [StoredCluster(program, root / name) for name in STATE_NAMES]
     run_demo(program, scratch_directory, appended.directory)
     appended.edit_config('credentials_directory = "credentials"\n', "")
     appended.edit_config("ui_listen", "# ui_listen")

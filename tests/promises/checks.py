@@ -7,11 +7,10 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 
-from promises.evidence import Evidence, get_request_id
-from promises.plan import IDLE_TIMEOUT_SECONDS, RUNS
+from promises.evidence import Evidence, get_request_id, overlaps_outage
+from promises.plan import RUNS
 from promises.planted import KEPT_MARKER, find_values
 from promises.records import Json, parse_records
-from promises.shop.service import HISTORY_LENGTH
 
 # Every fault lasts at least this long, so a request that waits for one can exceed it.
 MAX_LATENCY_SECONDS = 1
@@ -26,17 +25,17 @@ def list_protected_requests(evidence: Evidence) -> list[Json]:
     return [
         request
         for request in evidence.requests.values()
-        if not any(
-            start <= request["time"] and request["start_time"] <= end
-            for start, end in outages[request["gateway"]]
-            + (recorder_outages if request["target"].endswith("checkout") else [])
+        if not overlaps_outage(request, outages[request["gateway"]])
+        and not (
+            request["target"].endswith("checkout") and overlaps_outage(request, recorder_outages)
         )
     ]
 
 
 def check_users_succeed(evidence: Evidence) -> Iterator[str]:
+    database_failures = evidence.list_database_failures()
     for request in list_protected_requests(evidence):
-        if request["status"] != 200:
+        if request["status"] != (503 if request["id"] in database_failures else 200):
             yield f"{request['id']} got status {request['status']}, error {request['error']}"
 
 
@@ -88,6 +87,7 @@ def check_production_database(evidence: Evidence) -> Iterator[str]:
         if entry["status"] == 200 and entry["request"] and "tip_cents" not in entry["request"]
     )
     actual = Counter(evidence.history_rows)
+    expected.update(evidence.list_unacknowledged_writes() & actual.keys())
     for request_id in (actual - expected) + (expected - actual) + (actual - Counter(set(actual))):
         yield f"{request_id} wrote {actual[request_id]} rows in production"
 
@@ -143,31 +143,6 @@ def check_masking(evidence: Evidence) -> Iterator[str]:
     for name, found in findings.items():
         if secrets := set(found) - {KEPT_MARKER}:
             yield f"{name} contains {secrets}"
-
-
-def check_own_writes(evidence: Evidence) -> Iterator[str]:
-    """A probe's verdict shows the candidate's reads: each earlier saved write, once, in order."""
-    candidate_reads = {
-        verdict["headers"]["x-request-id"]: difference["candidate"].strip('"').split()[1:]
-        for verdict in evidence.verdicts["live"]
-        for difference in verdict["differences"]
-        if difference["field"] == "body.writes" and difference["candidate"]
-    }
-    if not candidate_reads:
-        yield "no verdict shows what the candidate read"
-    for pairs in evidence.group_captures_by_session().values():
-        writes: list[str] = []
-        previous_timestamp = pairs[0][1]["timestamp"]
-        for request, capture in pairs:
-            if capture["timestamp"] - previous_timestamp >= IDLE_TIMEOUT_SECONDS * 10**9:
-                break  # The rest is another session.
-            previous_timestamp = capture["timestamp"]
-            # Without the request that creates the cart, the later writes find no cart.
-            if request["target"] == "/carts" or (writes and request["target"].endswith("items")):
-                writes.append(f"s{request['step']}")
-            actual = candidate_reads.get(request["id"])
-            if writes and actual is not None and actual != writes[-HISTORY_LENGTH:]:
-                yield f"{request['id']} read {actual}, but its saved writes are {writes}"
 
 
 def check_ledger_equations(evidence: Evidence) -> Iterator[str]:

@@ -101,7 +101,7 @@ def write_plan(
     binary = str(arguments.binary.resolve())
     plan = Plan(
         *(str(directory), binary, str(data_directory), hosts),
-        *(arguments.seed, arguments.duration, arguments.session_rate),
+        *(arguments.seed, arguments.duration, arguments.session_rate, arguments.snapshot_method),
     )
     if arguments.faults:
         plan.faults = [Fault(**fault) for fault in json.loads(arguments.faults.read_text())]

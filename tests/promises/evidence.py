@@ -6,10 +6,18 @@ from pathlib import Path
 
 from promises.plan import RUNS, read_plan
 from promises.records import Json, parse_records, read_records
+from promises.shop.service import DATABASE_FAILURE
+
+# The requests that insert a row into `history`.
+WRITE_TARGET_SUFFIXES = ("/carts", "/items")
 
 
 def get_request_id(capture: Json) -> str:
     return str(dict(capture["request"]["headers"])["x-request-id"])
+
+
+def overlaps_outage(request: Json, outages: list[tuple[float, float]]) -> bool:
+    return any(start <= request["time"] and request["start_time"] <= end for start, end in outages)
 
 
 class Evidence:
@@ -49,8 +57,33 @@ class Evidence:
                 sessions.setdefault(request["session"], []).append((request, capture))
         return sessions
 
+    def list_database_failures(self, end_key: str = "time", margin_seconds: float = 1) -> set[str]:
+        """Returns the requests that production's service failed while its database was killed.
+
+        An outage lasts until `margin_seconds` after its event's `end_key`, by default the restart.
+        """
+        outages = [
+            (event["start_time"] - self.clock_tolerance, event[end_key] + margin_seconds)
+            for event in self.events
+            if (event["event"], event["role"]) == ("fault", "database")
+        ]
+        return {
+            request["id"]
+            for entry in self.service_requests
+            if entry["response"] == DATABASE_FAILURE and (request := self.requests.get(entry["id"]))
+            if overlaps_outage(request, outages)
+        }
+
+    def list_unacknowledged_writes(self) -> set[str]:
+        """Returns the failed writes that were in flight at a kill, and so may have committed."""
+        return {
+            request_id
+            for request_id in self.list_database_failures("exit_time", self.clock_tolerance)
+            if self.requests[request_id]["target"].endswith(WRITE_TARGET_SUFFIXES)
+        }
+
     def list_outages(self, host: str, role: str) -> list[tuple[float, float]]:
-        """Returns when a proxy itself was down or paused, with 1 s for its start."""
+        """Returns when the process of `role` itself was down or paused, with 1 s for its start."""
         outages = [
             (event["start_time"] - self.clock_tolerance, event["time"] + 1)
             for event in self.events

@@ -19,7 +19,7 @@ from promises.inject import inject_fault, save_old_disk
 from promises.node import Node
 from promises.plan import WARMUP_SECONDS, Plan, read_plan
 from promises.planted import scan_files
-from promises.production import run_sql, start_database
+from promises.production import Database, run_sql
 from promises.records import append_record
 
 SERVICE_PROCESS_COUNT = 4
@@ -29,13 +29,11 @@ def start_fixtures(plan: Plan, host: str, output_directory: Path) -> list[subpro
     providers = [sys.executable, "-m", "promises.providers", str(output_directory)]
     if host != "production":
         return [subprocess.Popen(providers)] if "worker" in plan.list_roles(host) else []
-    database_directory = Path(plan.data_directory, host, "database")
     service = [sys.executable, f"{plan.directory}/shop/service.py"]
     environment = {"SHOP_VERSION": "production", "SHOP_RECORD": f"{output_directory}/service.jsonl"}
     service_log = (output_directory / "service.txt").open("ab")
     return [
         subprocess.Popen([*providers, "--production"]),
-        start_database(database_directory, output_directory / "database.txt"),
         *(
             subprocess.Popen(service, env=environment, stderr=service_log)
             for _ in range(SERVICE_PROCESS_COUNT)
@@ -44,14 +42,13 @@ def start_fixtures(plan: Plan, host: str, output_directory: Path) -> list[subpro
 
 
 def follow_schedule(plan: Plan, node: Node, nodes: dict[str, Node]) -> None:
-    faults = [fault for fault in plan.faults if (fault.host, fault.role) == (node.host, node.role)]
-    faults = [fault for fault in faults if plan.start_time + fault.offset > time.time()]
+    faults = plan.list_pending_faults(node.host, node.role)
     delay = plan.start_time + WARMUP_SECONDS - 5 - time.time()
     if delay > 0 and any(fault.action == "old_disk" for fault in faults):
         time.sleep(delay)
         save_old_disk(node)
     for fault in faults:
-        time.sleep(max(0, plan.start_time + fault.offset - time.time()))
+        plan.sleep_until(fault.offset)
         inject_fault(plan, fault, nodes)
 
 
@@ -69,10 +66,15 @@ def main() -> None:
     boot = Boot(output_directory, has_sandboxes="worker" in roles or "snapshot" in roles)
     stopping = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopping.set())
+    database = None
+    if host == "production":
+        database = Database(Path(plan.data_directory, host, "database"), output_directory)
     fixtures = start_fixtures(plan, host, output_directory)
     nodes = {role: Node(plan, host, role, boot) for role in roles}
     executor = ThreadPoolExecutor()
     schedules = [executor.submit(follow_schedule, plan, node, nodes) for node in nodes.values()]
+    if database:
+        schedules.append(executor.submit(database.follow_schedule, plan))
     while not stopping.wait(0.5):
         # A hole in these records shows when the whole host was paused or without power.
         append_record(output_directory / "heartbeats.jsonl", host=host)
@@ -80,11 +82,12 @@ def main() -> None:
             node.restart_if_exited()
     for node in nodes.values():
         node.stop()
-    if host == "production":
-        request_ids = run_sql("shop", "SELECT request_id FROM history").split()
+    if database:
+        request_ids = run_sql("shop", "SELECT request_id FROM history ORDER BY id").split()
         append_record(output_directory / "history.jsonl", request_ids=request_ids)
+        database.stop()
     for fixture in fixtures:
-        fixture.send_signal(signal.SIGQUIT if "-D" in str(fixture.args) else signal.SIGKILL)
+        fixture.kill()
     paths = [*Path(plan.data_directory, host, "nodes").rglob("*"), *output_directory.glob("*.log")]
     errors = [repr(task.exception()) for task in schedules if task.done() and task.exception()]
     append_record(

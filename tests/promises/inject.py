@@ -6,8 +6,15 @@ import signal
 import socket
 import subprocess
 import time
+from collections import Counter
 
-from promises.node import Node, list_descendants, send_signal
+from promises.node import (
+    Node,
+    list_descendants,
+    read_network_namespace,
+    read_parent_id,
+    send_signal,
+)
 from promises.plan import CONTROLLER_PORT, SNAPSHOT_PORT, Fault, Plan
 
 SANDBOX_COMMANDS = {"database": "postgres: ", "helper": "shadowtee sandbox helper"}
@@ -28,6 +35,21 @@ def disturb_sandboxes(node: Node, fault: Fault) -> None:
         send_signal(process_ids[:2], signal.SIGKILL)
     else:
         pause_processes(process_ids[::3], fault.duration)
+
+
+def kill_lane(node: Node) -> None:
+    """Kills every process in the sandbox of the worker's oldest lane."""
+    parent_ids = map(read_parent_id, node.list_processes("postgres: shadowtee_admin "))
+    # Only a database that executes requests alone has further sessions, which undo their writes.
+    server_ids = [server_id for server_id, count in Counter(parent_ids).items() if count > 1]
+    if not any(server_ids):
+        raise LookupError(f"{node.host} has no lane; pass --snapshot-method follow")
+    network = read_network_namespace(min(filter(None, server_ids)))
+    process_ids = list_descendants(node.process.pid)
+    send_signal(
+        [process_id for process_id in process_ids if read_network_namespace(process_id) == network],
+        signal.SIGKILL,
+    )
 
 
 def cut_network(plan: Plan, fault: Fault) -> None:
@@ -100,6 +122,8 @@ def inject_fault(plan: Plan, fault: Fault, nodes: dict[str, Node]) -> None:
         pause_processes([node.process.pid, *list_descendants(node.process.pid)], fault.duration)
     elif action.endswith(tuple(SANDBOX_COMMANDS)):
         disturb_sandboxes(node, fault)
+    elif action == "kill_lane":
+        kill_lane(node)
     elif action == "drain":
         for arguments in (["--drain", fault.host], []):
             result = plan.run_command(fault.host, "shard", "rebalance", *arguments, timeout=20)

@@ -2,10 +2,12 @@
 
 import argparse
 import asyncio
+import contextlib
 import datetime
 import json
 import shutil
 import time
+import urllib.error
 import urllib.request
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -63,7 +65,9 @@ class Observer:
         url = f"http://{self.plan.hosts['production']}:{SERVICE_PORT}/menu/1"
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         while (start_time := time.time()) < self.plan.start_time + self.plan.duration:
-            opener.open(url).close()
+            # The service answers with status 503 while its database is down.
+            with contextlib.suppress(urllib.error.HTTPError):
+                opener.open(url).close()
             append_record(self.output_directory / "direct.jsonl", start_time=start_time)
             time.sleep(0.05)
 

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -35,6 +36,7 @@ class Plan:
     seed: int
     duration: float
     session_rate: float
+    snapshot_method: str
     faults: list[Fault] = field(default_factory=list)
     start_time: float = 0
 
@@ -52,6 +54,13 @@ class Plan:
             "snapshot": ["snapshot"],
             "observer": [],
         }[kind]
+
+    def list_pending_faults(self, host: str, role: str) -> list[Fault]:
+        faults = [fault for fault in self.faults if (fault.host, fault.role) == (host, role)]
+        return [fault for fault in faults if self.start_time + fault.offset > time.time()]
+
+    def sleep_until(self, offset: float) -> None:
+        time.sleep(max(0, self.start_time + offset - time.time()))
 
     def build_command(self, host: str, *arguments: str) -> list[str]:
         return [self.binary, *arguments, "--config", f"{self.directory}/{host}.toml"]

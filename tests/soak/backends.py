@@ -6,15 +6,14 @@ It prints one JSON object per replay. Set TMPDIR to a directory on XFS or Btrfs 
 import argparse
 import json
 import signal
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
 import tomli_w
-from cluster import Cluster
-from host import Host
+from cluster import ServiceCluster
+from harness.host import Host
 from production import CUSTOMER_COUNT, POLICY_PATH, Production
 from scoring import Score
 from services import start_checkout
@@ -33,13 +32,13 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def measure_replay(cluster: Cluster, production: Production, backend: str) -> dict[str, Any]:
+def measure_replay(cluster: ServiceCluster, production: Production, backend: str) -> dict[str, Any]:
     cluster.config["database"]["overlay_backend"] = backend
     cluster.write_file("shadowtee.toml", tomli_w.dumps(cluster.config))
     started_at, samples = time.monotonic(), []
     cluster.run_command("run start --range-of 1")
     while True:
-        ledger = json.loads(cluster.run_command("report --json"))["ledger"]
+        ledger = cluster.read_json("report")["ledger"]
         if ledger["compared"] > 0:
             samples.append((time.monotonic(), ledger["compared"]))
         if samples and ledger["pending"] == 0:
@@ -60,7 +59,7 @@ def measure_replay(cluster: Cluster, production: Production, backend: str) -> di
 def compare_backends(host: Host, arguments: argparse.Namespace) -> None:
     programs = arguments.program_directory.resolve()
     service = start_checkout(host, programs, seed=1, seconds=0)
-    cluster = Cluster(host, programs / "shadowtee", service)
+    cluster = ServiceCluster(host, programs / "shadowtee", service)
     database_url = service.config["database"]["source_url"]
     production = Production(host, programs / "shadowtee-example", database_url, seed=1)
     production.add_customers(arguments.customer_count / CUSTOMER_COUNT - 1)
@@ -68,13 +67,11 @@ def compare_backends(host: Host, arguments: argparse.Namespace) -> None:
     cluster.write_file("shadowtee.toml", tomli_w.dumps(cluster.config))
     cluster.write_file("policy.toml", POLICY_PATH.read_text())
     cluster.run_command("key generate masking.key")
-    supervisor = host.start("up", cluster.program, "up", "--json", stdout=subprocess.PIPE)
-    if not (supervisor.stdout and supervisor.stdout.readline()):
-        raise RuntimeError((host.directory / "up.log").read_text())
+    cluster.start_all_nodes()
     seconds = arguments.request_count / arguments.request_rate
     production.send_traffic(cluster.gateway_urls, arguments.request_rate, seconds)
     cluster.run_command("run stop --wait")
-    generation = json.loads(cluster.run_command("snapshot list --json"))[0]
+    generation = cluster.read_json("snapshot list")[0]
     print(json.dumps({"snapshot_bytes": generation["size_bytes"]}), flush=True)
     for _ in range(arguments.round_count):
         for backend in arguments.backends:

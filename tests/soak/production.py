@@ -5,7 +5,7 @@ import random
 import time
 from pathlib import Path
 
-from host import Host
+from harness.host import Host
 from scoring import Truth
 from services import build_checkout_truth
 

@@ -19,8 +19,8 @@ from pathlib import Path
 from typing import Any
 
 import tomli_w
-from cluster import Cluster
-from host import Host, show_progress
+from cluster import ServiceCluster
+from harness.host import Host, show_progress
 from production import POLICY_PATH, Production
 from resources import Usage, compute_growth, list_nodes, measure_usage
 from scoring import Score
@@ -73,7 +73,7 @@ class Soak:
         self.arguments = arguments
         programs = arguments.program_directory.resolve()
         self.service = start_checkout(host, programs, arguments.seed, seconds=0)
-        self.cluster = Cluster(host, programs / "shadowtee", self.service)
+        self.cluster = ServiceCluster(host, programs / "shadowtee", self.service)
         database_url = self.service.config["database"]["source_url"]
         example = programs / "shadowtee-example"
         self.production = Production(host, example, database_url, arguments.seed)
@@ -81,10 +81,7 @@ class Soak:
         self.verdict_lines: dict[str, dict[str, Any]] = {}
         self.generation_ids: set[int] = set()
         self.write_files()
-        command = [self.cluster.program, "up", "--json"]
-        self.supervisor = host.start("up", *command, stdout=subprocess.PIPE)
-        if not (self.supervisor.stdout and self.supervisor.stdout.readline()):
-            raise RuntimeError((host.directory / "up.log").read_text())
+        self.supervisor = self.cluster.start_all_nodes()
 
     def write_files(self) -> None:
         """Scale the default times with the day."""
@@ -100,9 +97,6 @@ class Soak:
         self.cluster.write_file("shadowtee.toml", tomli_w.dumps(config))
         self.cluster.write_file("policy.toml", POLICY_PATH.read_text())
         self.cluster.run_command("key generate masking.key")
-
-    def read_json(self, arguments: str) -> Any:
-        return json.loads(self.cluster.run_command(f"{arguments} --json"))
 
     def run_day(self, day: int) -> Usage:
         arguments = self.arguments
@@ -121,7 +115,7 @@ class Soak:
                 changes.result()
         usage = measure_usage(self.supervisor.pid, self.data_directory)
         self.collect_results()
-        ledger = self.read_json("report")["ledger"]
+        ledger = self.cluster.read_json("report")["ledger"]
         show_progress(f"day {day + 1}: {json.dumps(ledger)}\n  {json.dumps(vars(usage))}")
         return usage
 
@@ -147,7 +141,7 @@ class Soak:
         self.cluster.run_command("run stop --wait")
         self.collect_results()
         self.cluster.write_file("report.txt", self.cluster.run_command("report"))
-        ledger, truth = self.read_json("report")["ledger"], self.production.truth
+        ledger, truth = self.cluster.read_json("report")["ledger"], self.production.truth
         score = Score()
         score.add_service(
             "checkout", self.service.regressions, truth, [*self.verdict_lines.values()]

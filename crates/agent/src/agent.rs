@@ -164,6 +164,7 @@ impl Agent {
     /// It needs a current-thread runtime and nothing else.
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), AgentError> {
         let large_thread = LargeCaptureThread::start().map_err(AgentError::MaskingThread)?;
+        self.events.push(self.log.clone().follow_topology().map(|never| match never {}).boxed());
         tokio::select! {
             result = self.serve(&large_thread, false) => return result,
             () = shutdown => {}
@@ -253,7 +254,8 @@ impl Agent {
         self.refused_tees.retain_mut(|(reader, _)| !reader.poll_exit());
         // A shard must hear from an idle producer before it fences it, and before it closes the
         // timestamps since the last append.
-        let (shard_map, closing_lag) = (self.log.shard_map(), self.storage.closing_lag);
+        let (shard_map, closing_lag) =
+            (self.log.get_slot_table().initial_map(), self.storage.closing_lag);
         let silence_limit = self.storage.producer_timeout.min(closing_lag);
         let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(silence_limit / 4);
         loop {
@@ -352,13 +354,14 @@ impl Agent {
             (false, true) => Occasion::Flush,
             (false, false) => Occasion::Poll,
         };
-        let fingerprint = self.get_fingerprint();
+        let (fingerprint, slot_table) = (self.get_fingerprint(), self.log.get_slot_table());
         for (id, _) in self.producers.extract_if(.., |_, producer| producer.is_complete()) {
             CounterFile::remove(&self.socket_path, id);
         }
         for producer in self.producers.values_mut() {
+            producer.follow_splits(&slot_table);
             producer.update_report(&self.name, fingerprint, now, occasion);
-            let shards = self.log.shard_map().shards();
+            let shards = producer.list_shards().into_iter();
             let appends = shards.filter_map(|shard| producer.start_append(shard, now, is_flush));
             self.events.extend(appends.map(|append| send_append(&self.log, append)));
         }
@@ -371,12 +374,16 @@ impl Agent {
                 if let (ShardId(0), Ok(reply)) = (shard, &result.reply) {
                     self.fetch_dictionary(reply.dictionary);
                 }
+                let fingerprint = self.get_fingerprint();
                 let Some(producer) = self.producers.get_mut(&id) else { return };
                 let (now, has_succeeded) = (Instant::now(), result.reply.is_ok());
                 let was_reset = producer.was_reset();
                 producer.finish_append(result, now);
                 if producer.was_reset() && !was_reset {
                     CounterFile::remove(&self.socket_path, id);
+                }
+                if producer.needs_report() {
+                    producer.update_report(&self.name, fingerprint, now, Occasion::Poll);
                 }
                 if has_succeeded && let Some(append) = producer.start_append(shard, now, false) {
                     self.events.push(send_append(&self.log, append));
@@ -408,6 +415,10 @@ impl Agent {
     fn publish_heartbeat(&self) {
         let mut problems: Vec<_> = self.policy_error.iter().cloned().collect();
         let readers = self.producers.values().map(|producer| &producer.reader);
+        let paused_readers = readers.clone().filter(|reader| reader.probe_pause());
+        problems.extend(
+            paused_readers.map(|reader| format!("the process of tee {} is paused", reader.name())),
+        );
         problems.extend(readers.filter(|reader| reader.is_blocked_by_swap()).map(|reader| {
             let name = reader.name();
             format!(

@@ -72,6 +72,7 @@ impl Control {
                     () = gateway_reporter.report_gateways(&controller) => {}
                     () = track_downtime(log.clone(), &running_path, &has_resumed_gateway) => {}
                     () = follow_cluster_time(&log, &clock_sender, &clock_path, max_clock_wait) => {}
+                    _ = log.clone().follow_topology() => {}
                     () = clock_sender.closed() => {}
                 }
             });

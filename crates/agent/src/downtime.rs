@@ -7,16 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::future::join_all;
 use shadowtee_capture::ShardId;
-use shadowtee_log::{AppendHeader, LogClient};
+use shadowtee_log::{AppendHeader, LogClient, LogError};
 use tokio::time::sleep;
 
 use crate::agent::APPEND_TIMEOUT;
+use crate::every_shard::send_to_every_shard;
 
 /// A running tee connects within 50 ms.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 const TOUCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reports the time since `path` was last modified, unless a gateway was running throughout, and
@@ -26,8 +25,7 @@ pub(crate) async fn track_downtime(log: LogClient, path: &Path, has_resumed_gate
     if let Ok(stopped_at) = path.metadata().and_then(|metadata| metadata.modified()) {
         sleep(RECONNECTION_TIMEOUT).await;
         if !has_resumed_gateway.load(Relaxed) {
-            let shards = log.shard_map().shards();
-            join_all(shards.map(|shard| report_downtime(&log, shard, stopped_at))).await;
+            send_to_every_shard(&log, |shard| report_downtime(&log, shard, stopped_at)).await;
             tracing::info!("no gateway outlived the last agent; its downtime is an untraced gap");
         }
     }
@@ -39,13 +37,12 @@ pub(crate) async fn track_downtime(log: LogClient, path: &Path, has_resumed_gate
     }
 }
 
-async fn report_downtime(log: &LogClient, shard: ShardId, stopped_at: SystemTime) {
-    loop {
-        let agent_downtime = Some(stopped_at.elapsed().unwrap_or_default());
-        let header = AppendHeader { agent_downtime, ..AppendHeader::default() };
-        if log.append(shard, header, Bytes::new()).await.is_ok() {
-            return;
-        }
-        sleep(RETRY_DELAY).await;
-    }
+async fn report_downtime(
+    log: &LogClient,
+    shard: ShardId,
+    stopped_at: SystemTime,
+) -> Result<(), LogError> {
+    let agent_downtime = Some(stopped_at.elapsed().unwrap_or_default());
+    let header = AppendHeader { agent_downtime, ..AppendHeader::default() };
+    log.append(shard, header, Bytes::new()).await.map(drop)
 }

@@ -9,13 +9,17 @@ mod clock;
 mod control;
 mod downtime;
 mod encoder;
+mod every_shard;
 mod exited_tees;
 mod gateways;
 mod hardening;
 mod large;
 mod outbox;
 mod producer;
+mod queues;
 mod report;
+mod routing;
+mod sampler;
 #[allow(unsafe_code)]
 mod scheduling;
 mod sender;
@@ -23,3 +27,4 @@ mod shedding;
 
 pub use crate::agent::{Agent, AgentError};
 pub use crate::hardening::{harden_process, lower_thread_priority, protect_memory};
+pub use crate::sampler::TeeSampler;

@@ -14,7 +14,9 @@ use shadowtee_capture::{MonotonicTime, Timestamp};
 use shadowtee_log::Stamp;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 appends fields to the state, whose defaults are encoded as zero bytes.
+const FORMAT_VERSION: u32 = 2;
+pub(crate) const STATE_PADDING: [u8; 16] = [0; 16];
 const SLOT_BYTES: usize = 256 << 10;
 /// The checksum of the rest of the slot, then the length of the state.
 const SLOT_HEADER_BYTES: usize = 12;
@@ -22,7 +24,7 @@ const PAGE_BYTES: usize = 8 << 10;
 const LINK_BYTES: usize = 4;
 const LINKS_OFFSET: usize = 2 * SLOT_BYTES;
 const MAX_PAGE_COUNT: usize = 8192;
-const PAGES_OFFSET: usize = LINKS_OFFSET + MAX_PAGE_COUNT * LINK_BYTES;
+pub(crate) const PAGES_OFFSET: usize = LINKS_OFFSET + MAX_PAGE_COUNT * LINK_BYTES;
 const SEGMENT_HEADER_BYTES: usize = 80;
 /// A queue may grow to this multiple of the free space, so a stalled shard leaves room for others.
 const QUEUE_TO_FREE_RATIO: usize = 4;
@@ -119,8 +121,8 @@ where
         let (generation, (queues, state)): (_, (Vec<Queue>, _)) = match slots.max() {
             None => (0, (vec![Queue::default(); shard_count], State::default())),
             Some(((generation, version), content)) => {
-                let content =
-                    postcard::from_bytes(content).ok().filter(|_| version == FORMAT_VERSION);
+                let content = postcard::from_bytes(&[content, &STATE_PADDING].concat()).ok();
+                let content = content.filter(|_| (1..=FORMAT_VERSION).contains(&version));
                 let reason = || format!("cannot read agent state of version {version}");
                 (generation, content.ok_or_else(|| IncompatibleRegion(reason()))?)
             }
@@ -155,6 +157,12 @@ where
         self.commit();
     }
 
+    /// Adds empty queues until there are at least `shard_count`.
+    pub fn add_queues(&mut self, shard_count: usize) {
+        self.queues.resize(shard_count.max(self.queues.len()), Queue::default());
+        self.staged.resize(self.queues.len(), Staged::default());
+    }
+
     /// Adds `record` to the next [`Outbox::enqueue_staged`]. Returns false if there is no room.
     pub fn stage(&mut self, shard: usize, record: &[u8], is_inbound: bool) -> bool {
         let free_bytes = self.get_free_bytes();
@@ -176,12 +184,12 @@ where
     }
 
     /// Moves the staged records, which were all built under `stamp`, to their queues. Every
-    /// request that the tee had finished by `complete_through` must have been staged.
+    /// request of a shard that the tee had finished by its `get_complete_through` must be queued then.
     pub fn enqueue_staged(
         &mut self,
         stamp: Stamp,
         now: MonotonicTime,
-        complete_through: Timestamp,
+        get_complete_through: impl Fn(&State, usize) -> Timestamp,
     ) {
         for shard in 0..self.queues.len() {
             if self.staged[shard].record_count == 0 {
@@ -196,7 +204,7 @@ where
                 record_count,
                 inbound_sequence: self.queues[shard].inbound_count,
                 enqueued_at: now.0,
-                complete_through,
+                complete_through: get_complete_through(&self.state, shard),
             };
             let mut encoded_header = [0; SEGMENT_HEADER_BYTES];
             postcard::to_slice(&header, &mut encoded_header).expect("the largest header fits");
@@ -279,6 +287,19 @@ where
         oldest
     }
 
+    /// Returns the sequence numbers of the queued records of `shard`.
+    pub fn get_sequences(&self, shard: usize) -> Range<u64> {
+        let Queue { head: mut position, mut byte_count, first_sequence, .. } = self.queues[shard];
+        let mut sequences = first_sequence..first_sequence;
+        while byte_count > 0 {
+            let (header, records_position) = self.read_segment_header(position);
+            position = self.walk(records_position, header.byte_count, |_, _| {});
+            byte_count -= SEGMENT_HEADER_BYTES + header.byte_count;
+            sequences.end += header.record_count;
+        }
+        sequences
+    }
+
     pub fn get_queued_bytes(&self, shard: usize) -> usize {
         self.queues[shard].byte_count
     }
@@ -287,6 +308,12 @@ where
         let used_bytes =
             (self.page_count - self.free_pages.len()) * PAGE_BYTES + self.reserved_bytes;
         self.capacity.min(self.page_count * PAGE_BYTES).saturating_sub(used_bytes)
+    }
+
+    /// Returns what a new agent would find.
+    #[cfg(test)]
+    pub fn copy_region(&self) -> Vec<u8> {
+        self.region.to_vec()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -406,7 +433,7 @@ mod tests {
         if outbox.stage(shard, &record, true) {
             records.push_back(record);
         }
-        outbox.enqueue_staged(Stamp::default(), MonotonicTime(u64::MAX), Timestamp::MAX);
+        outbox.enqueue_staged(Stamp::default(), MonotonicTime(u64::MAX), |_, _| Timestamp::MAX);
     }
 
     #[test]
@@ -442,7 +469,7 @@ mod tests {
     fn a_stalled_shard_leaves_room_for_the_others() {
         let mut outbox = create_outbox(100);
         while outbox.stage(0, &[0; 600], true) {
-            outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), Timestamp(7));
+            outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), |_, _| Timestamp(7));
         }
         assert!(outbox.get_queued_bytes(0) > 70 * PAGE_BYTES);
         assert!(outbox.stage(1, &[0; 10 * PAGE_BYTES], true));
@@ -456,7 +483,7 @@ mod tests {
             outbox.enqueue_staged(
                 Stamp { timeline, ..Stamp::default() },
                 MonotonicTime(0),
-                Timestamp(7),
+                |_, _| Timestamp(7),
             );
         }
         let batch = outbox.read_batch(0, usize::MAX);
@@ -470,7 +497,7 @@ mod tests {
     fn a_reset_changes_the_shard_count_and_frees_every_page() {
         let mut outbox = create_outbox(4);
         assert!(outbox.stage(2, b"record", true));
-        outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), Timestamp(0));
+        outbox.enqueue_staged(Stamp::default(), MonotonicTime(0), |_, _| Timestamp(0));
         outbox.commit();
         let mut outbox = TestOutbox::open(outbox.region, 5).unwrap();
         assert_eq!(outbox.get_inbound_counts(), [0, 0, 1]);

@@ -1,13 +1,13 @@
 //! Everything that the agent does for one tee process.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shadowtee_capture::{
-    CaptureKind, DropReason, Fingerprint, MonotonicTime, ProducerId, RawCapture, RawOrigin,
-    RecordHeader, SessionHash, ShardId, ShardMap, Timestamp,
+    DropReason, Fingerprint, MonotonicTime, ProducerId, RawCapture, RawOrigin, RecordHeader,
+    SLOT_COUNT, SessionHash, ShardId, ShardMap, SlotTable, Split, Timestamp,
 };
 use shadowtee_log::{
     AppendHeader, AppendReply, ClockEstimate, LogError, ProducerReport, SessionGap, encode_gap,
@@ -17,6 +17,7 @@ use shadowtee_tee::{AgentRegion, DroppedRequest, TeeReader, read_monotonic_clock
 use crate::encoder::{EncodeError, Encoder};
 use crate::large::{LargeCaptureThread, LargeResult, is_large};
 use crate::outbox::Outbox;
+use crate::queues::FULL_QUEUE_ERROR;
 use crate::report::{Accounts, Occasion, PendingCapture, Reporter};
 use crate::scheduling::yield_expired_slice;
 use crate::sender::Sender;
@@ -52,7 +53,8 @@ pub(crate) struct Producer {
     shard_map: ShardMap,
     closing_lag: Duration,
     reporter: Reporter,
-    senders: Vec<Sender>,
+    /// One for each shard of the routing's table.
+    senders: BTreeMap<ShardId, Sender>,
     /// Every request that the tee had finished or dropped by this time is queued or counted.
     complete_through: Timestamp,
     /// One for each of `Accounts::deferred`.
@@ -90,23 +92,59 @@ impl Producer {
             shard_map,
             closing_lag,
             reporter: Reporter::new(Instant::now(), heartbeat_interval),
-            senders: vec![Sender::new(closing_lag); shard_count],
+            senders: BTreeMap::new(),
             complete_through: Timestamp(0),
         };
-        if producer.outbox.get_inbound_counts().len() != shard_count {
+        if !producer.outbox.check_shard_map(shard_map) {
             producer.reset();
         }
+        producer.add_senders();
         Ok(producer)
     }
 
     /// Continues as a new producer, because the log that had the earlier copies was removed.
     fn reset(&mut self) {
         tracing::info!(tee = self.reader.name(), "the log was replaced; counting from zero");
-        self.outbox.state.reset(self.reader.read_counters());
-        self.outbox.reset(self.senders.len());
-        self.senders.fill(Sender::new(self.closing_lag));
+        self.outbox.state.reset(self.reader.read_counters(), self.shard_map);
+        self.outbox.reset(self.shard_map.shard_count.into());
+        self.senders.clear();
+        self.add_senders();
         self.large_results.clear();
         self.reporter.reset();
+    }
+
+    fn add_senders(&mut self) {
+        for shard in self.outbox.state.routing.table.shards() {
+            self.senders.entry(shard).or_insert_with(|| Sender::new(self.closing_lag));
+        }
+    }
+
+    fn add_split(&mut self, split: Split) {
+        if self.outbox.add_split(split) {
+            self.add_senders();
+            self.reporter.reset();
+        }
+    }
+
+    /// Follows the splits in `table` whose parent has no queued record, and so need not be asked.
+    pub fn follow_splits(&mut self, table: &SlotTable) {
+        for &split in table.splits() {
+            if self.senders.contains_key(&split.parent)
+                && self.outbox.get_queued_bytes(split.parent.0.into()) == 0
+            {
+                self.add_split(split);
+            }
+        }
+    }
+
+    /// Returns the shards to which the producer appends.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        self.senders.keys().copied().collect()
+    }
+
+    /// Whether no append can start before the next [`Producer::update_report`].
+    pub fn needs_report(&self) -> bool {
+        self.reporter.latest().version == 0
     }
 
     fn get_id(&self) -> ProducerId {
@@ -172,7 +210,7 @@ impl Producer {
         self.complete_through = deferred_times.fold(self.complete_through, Timestamp::min);
         if (cursor, dropped_position) != (state.cursor, state.dropped_position) {
             (state.cursor, state.dropped_position) = (cursor, dropped_position);
-            self.outbox.enqueue_staged(encoder.get_stamp(clock), now, self.complete_through);
+            self.outbox.enqueue_records(encoder.get_stamp(clock), now, self.complete_through);
             self.outbox.commit();
             self.reader.release(cursor);
             self.reader.release_dropped_requests(dropped_position);
@@ -199,27 +237,13 @@ impl Producer {
             {
                 self.count_drop(pending, error);
             }
-            self.outbox.enqueue_staged(stamp, read_monotonic_clock(), self.complete_through);
+            self.outbox.enqueue_records(stamp, read_monotonic_clock(), self.complete_through);
             self.outbox.commit();
         }
     }
 
     fn stage_record(&mut self, header: RecordHeader, record: &[u8]) -> Result<(), EncodeError> {
-        let is_inbound = matches!(header.kind, CaptureKind::Inbound { .. });
-        let shards = match header.kind {
-            CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
-                let shard = usize::from(self.shard_map.get_shard(header.slot).0);
-                shard..shard + 1
-            }
-            _ => 0..self.senders.len(),
-        };
-        // A call that goes to every shard is counted by its fate in shard 0.
-        let mut results = shards.map(|shard| self.outbox.stage(shard, record, is_inbound));
-        let is_staged = results.next() == Some(true);
-        results.for_each(drop);
-        is_staged
-            .then_some(())
-            .ok_or(EncodeError { reason: DropReason::LogUnavailable, route: None })
+        self.outbox.stage_record(header.into(), record).then_some(()).ok_or(FULL_QUEUE_ERROR)
     }
 
     fn count_drop(&mut self, capture: PendingCapture, error: EncodeError) {
@@ -230,11 +254,9 @@ impl Producer {
     }
 
     fn stage_gap(&mut self, gap: SessionGap) {
-        let (shard_index, mut record) = (self.shard_map.get_shard(gap.slot).0.into(), Vec::new());
+        let mut record = Vec::new();
         encode_gap(gap, &mut record);
-        if !self.outbox.stage(shard_index, &record, false) {
-            *self.outbox.state.untraced_drop_counts.entry(shard_index).or_default() += 1;
-        }
+        self.outbox.stage_record(gap.into(), &record);
     }
 
     /// Builds a new report if one is due.
@@ -249,7 +271,7 @@ impl Producer {
             node_name: node_name.into(),
             tee_name: self.reader.name().into(),
             fingerprint,
-            enqueued: self.outbox.get_inbound_counts(),
+            enqueued: self.outbox.count_enqueued_requests(),
             is_final: self.reader.is_finished()
                 && self.outbox.is_empty()
                 && self.large_results.is_empty(),
@@ -270,8 +292,11 @@ impl Producer {
 
     /// Returns the append that is due for `shard`. `is_flush` sends even a small queue.
     pub fn start_append(&mut self, shard: ShardId, now: Instant, is_flush: bool) -> Option<Append> {
+        if self.needs_report() {
+            return None;
+        }
         let shard_index = usize::from(shard.0);
-        let (sender, report) = (&mut self.senders[shard_index], self.reporter.latest());
+        let (sender, report) = (self.senders.get_mut(&shard)?, self.reporter.latest());
         let needs_report = sender.reported_version < report.version;
         let min_bytes =
             if is_flush { 1 } else { FULL_BATCH_BYTES.min(sender.get_max_batch_bytes()) };
@@ -280,18 +305,20 @@ impl Producer {
             return None;
         }
         sender.is_in_flight = true;
-        let batch = self.outbox.read_batch(shard_index, sender.get_max_batch_bytes());
-        let untraced_count = self.outbox.state.untraced_drop_counts.get(&shard_index);
+        let batch =
+            self.outbox.build_batch(shard, sender.get_max_batch_bytes(), self.complete_through);
         let header = AppendHeader {
             producer: self.get_id(),
             known_timeline: self.outbox.state.known_timeline,
             stamp: batch.stamp,
             first_sequence: batch.first_sequence,
             inbound_sequence: batch.inbound_sequence,
-            complete_through: batch.complete_through.unwrap_or(self.complete_through),
-            untraced_drop_count: self.reader.count_untraced_drops() + untraced_count.unwrap_or(&0),
+            complete_through: batch.complete_through.unwrap_or_default(),
+            untraced_drop_count: self.reader.count_untraced_drops()
+                + self.outbox.count_untraced_drops(shard),
             tee_age: self.reader.get_age(),
             report: needs_report.then(|| report.clone()),
+            last_split_time: self.outbox.state.routing.table.get_last_split_time(shard),
             ..AppendHeader::default()
         };
         Some(Append { tee: self.reader.producer(), shard, header, batch: batch.records.into() })
@@ -301,8 +328,8 @@ impl Producer {
         if result.producer != self.get_id() {
             return;
         }
-        let shard_index = usize::from(result.shard.0);
-        let sender = &mut self.senders[shard_index];
+        let (shard, shard_index) = (result.shard, usize::from(result.shard.0));
+        let Some(sender) = self.senders.get_mut(&shard) else { return };
         let reply = match result.reply {
             Ok(reply) if reply.is_from_previous_log => return self.reset(),
             Ok(reply) => reply,
@@ -313,37 +340,48 @@ impl Producer {
                 return sender.record_failure(now, error.to_string(), error.is_transient());
             }
         };
-        if self.outbox.state.known_timeline < Some(reply.timeline) {
-            self.outbox.state.known_timeline = Some(reply.timeline);
-            self.commit_lease();
+        // The shard has applied neither the records nor the report of such an append.
+        let is_outdated = !reply.splits.is_empty();
+        let queued_bytes = self.outbox.get_queued_bytes(shard_index);
+        let moved_drop_counts = &mut self.outbox.state.routing.moved_drop_counts;
+        if reply.moved_drop_count > moved_drop_counts.get(&shard).copied().unwrap_or(0) {
+            moved_drop_counts.insert(shard, reply.moved_drop_count);
         }
-        let sender = &mut self.senders[shard_index];
-        let (mut delay, queued_bytes) = (Duration::ZERO, self.outbox.get_queued_bytes(shard_index));
-        if let Some(enqueued_at) = self.outbox.acknowledge(shard_index, reply.next_sequence) {
-            self.outbox.commit();
-            delay = Duration::from_nanos(read_monotonic_clock().0.saturating_sub(enqueued_at.0));
-        }
+        let acknowledged_at = read_monotonic_clock();
+        let acknowledgement =
+            self.outbox.settle_records(shard, reply.next_sequence, acknowledged_at);
+        let delay = acknowledgement.oldest_enqueued_at.map_or(Duration::ZERO, |enqueued_at| {
+            Duration::from_nanos(acknowledged_at.0.saturating_sub(enqueued_at.0))
+        });
         let remaining_bytes = self.outbox.get_queued_bytes(shard_index);
         let byte_count = queued_bytes - remaining_bytes;
         sender.shedder.record_acknowledgement(now, delay, byte_count, remaining_bytes);
         sender.record_success(reply.max_batch_bytes);
-        if reply.is_fenced {
+        if reply.is_fenced || is_outdated {
             sender.reported_version = 0;
         } else if let Some(version) = result.report_version {
             sender.reported_version = version;
         }
+        // A child must not receive a request that the newest report has in the parent's queue.
+        if acknowledgement.has_redirected {
+            self.reporter.reset();
+        }
+        reply.splits.into_iter().for_each(|split| self.add_split(split));
+        if !is_outdated && self.outbox.state.known_timeline < Some(reply.timeline) {
+            self.outbox.state.known_timeline = Some(reply.timeline);
+            self.commit_lease();
+        }
     }
 
     pub fn count_load_bound_queues(&self, now: Instant) -> usize {
-        self.senders.iter().filter(|sender| sender.shedder.is_queue_load_bound(now)).count()
+        self.senders.values().filter(|sender| sender.shedder.is_queue_load_bound(now)).count()
     }
 
     /// Returns how close the ring or the queues' shared memory is to losing copies, which begins at 1.
     pub fn get_pressure(&self, now: Instant) -> f64 {
-        let senders = self.senders.iter().enumerate();
-        let queued_bytes: usize = senders
+        let queued_bytes: usize = (self.senders.iter())
             .filter(|(_, sender)| sender.shedder.is_queue_load_bound(now))
-            .map(|(shard_index, _)| self.outbox.get_queued_bytes(shard_index))
+            .map(|(shard, _)| self.outbox.get_queued_bytes(shard.0.into()))
             .sum();
         let queue_fill =
             queued_bytes as f64 / (queued_bytes + self.outbox.get_free_bytes() + 1) as f64;
@@ -353,8 +391,19 @@ impl Producer {
 
     /// Makes the tee keep `host_ratio` of the sessions, and fewer of an overloaded shard's.
     pub fn set_keep_ratio(&self, host_ratio: f64) {
-        let shard_ratios = self.senders.iter().map(|sender| sender.shedder.keep_ratio());
-        self.reader.set_keep_ratios(shard_ratios.map(|ratio| ratio.min(host_ratio)));
+        let get_ratio = |sender: &Sender| sender.shedder.keep_ratio().min(host_ratio);
+        let table = &self.outbox.state.routing.table;
+        // The tee divides the slots evenly among the ratios, which splits do not.
+        if table.splits().is_empty() || self.senders.values().all(|it| get_ratio(it) == host_ratio)
+        {
+            return self.reader.set_keep_ratios(self.senders.values().map(get_ratio));
+        }
+        let mut slot_ratios = vec![host_ratio; SLOT_COUNT.into()];
+        for ownership in table.iter_current_ownerships() {
+            let slot_indexes = usize::from(ownership.slots.start)..ownership.slots.end.into();
+            slot_ratios[slot_indexes].fill(get_ratio(&self.senders[&ownership.shard]));
+        }
+        self.reader.set_keep_ratios(slot_ratios);
     }
 
     /// Whether the log has heard of the tee, and it is not a recorder.
@@ -366,7 +415,7 @@ impl Producer {
 
     /// Whether the tee has its configuration and a lease.
     pub fn is_copying(&self) -> bool {
-        self.senders.iter().any(|sender| sender.reported_version > 0)
+        self.senders.values().any(|sender| sender.reported_version > 0)
             && self.reader.is_configured()
             && !self.reader.is_finished()
     }
@@ -378,7 +427,7 @@ impl Producer {
             && self.large_results.is_empty()
             && self
                 .senders
-                .iter()
+                .values()
                 .all(|sender| !sender.is_in_flight && sender.reported_version == version)
     }
 
@@ -389,7 +438,7 @@ impl Producer {
 
     /// Returns why an append failed, if the last one to any shard did.
     pub fn get_append_error(&self) -> Option<&str> {
-        self.senders.iter().find_map(|sender| sender.error.as_deref())
+        self.senders.values().find_map(|sender| sender.error.as_deref())
     }
 }
 

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, MonotonicTime, ProducerId, Timestamp};
+use shadowtee_capture::{DropCounts, DropReason, MonotonicTime, ProducerId, ShardMap, Timestamp};
 use shadowtee_log::{ClockEstimate, MIN_LEASE_SIZE, ProducerReport, SessionGap};
 use shadowtee_tee::{Cursor, TeeCounters};
 
 use crate::encoder::EncodeError;
+use crate::routing::Routing;
 
 const MAX_ROUTE_COUNT: usize = 64;
 const MAX_ROUTE_BYTES: usize = 200;
@@ -56,6 +57,8 @@ pub(crate) struct Accounts {
     reset_count: u64,
     /// The tee's counters at the last reset, less the copies that were in the tee.
     baseline: ProducerReport,
+    /// An outbox of version 1 ends before this field.
+    pub routing: Routing,
 }
 
 fn subtract_drops(drops: &DropCounts, baseline: &DropCounts) -> DropCounts {
@@ -68,7 +71,7 @@ fn subtract_drops(drops: &DropCounts, baseline: &DropCounts) -> DropCounts {
 
 impl Accounts {
     /// Starts the accounts of a new producer, for a log that knows nothing of the earlier copies.
-    pub fn reset(&mut self, tee: TeeCounters) {
+    pub fn reset(&mut self, tee: TeeCounters, shard_map: ShardMap) {
         let TeeCounters { inbound, calls } = tee;
         let baseline = ProducerReport {
             copied: inbound.read + inbound.dropped.total(),
@@ -84,6 +87,7 @@ impl Accounts {
             dropped_position,
             reset_count: reset_count + 1,
             baseline,
+            routing: Routing::new(shard_map.into()),
             ..Self::default()
         };
     }

@@ -2,60 +2,138 @@
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::SqlContext;
-use shadowtee_masking::{ColumnMasker, ColumnType, Masker, SampledFields, format_table_name};
-use shadowtee_snapshot::{
-    Column, QualifiedName, Source, Table, ValueType, quote_identifier, read_schema,
+use shadowtee_masking::{
+    ColumnMasker, ColumnType, Masker, SampledFields, format_table_name, qualify_schema,
 };
+use shadowtee_snapshot::{
+    Column, ConstraintKind, QualifiedName, Source, Table, ValueType, quote_identifier, read_schema,
+};
+use tokio_postgres::Client;
 
 use crate::AuditError;
 
 /// Bounds the memory that a table with large values takes.
 const MAX_ROW_BYTES: usize = 64 << 10;
+/// Bounds the bytes that a sample reads from all databases.
+const MAX_SAMPLE_BYTES: usize = 1 << 30;
 
 /// Unmasked rows from production.
 pub struct DatabaseSample {
-    pub(crate) source: Source,
+    /// One for each database.
+    pub(crate) sources: Vec<Source>,
     /// Every table that is not a partition.
     pub(crate) tables: Vec<TableSample>,
 }
 
 pub(crate) struct TableSample {
+    /// Its names are those of the policy, which include the name of a named database.
     pub table: Table,
+    /// The index of its database in `sources`, and its name there.
+    pub origin: (usize, QualifiedName),
     /// The values of each column, in the order of `table.columns`.
     pub values: Vec<Vec<Option<String>>>,
 }
 
 impl DatabaseSample {
-    /// Reads the schema, and up to `row_count` rows of each table.
+    /// Reads the schema, and up to `row_count` rows of each table, of every PostgreSQL database.
+    /// A table has fewer rows if they exceed its share of `MAX_SAMPLE_BYTES`.
     pub async fn read(config: &DatabaseConfig, row_count: usize) -> Result<Self, AuditError> {
-        let source = Source::new(config)?;
-        let client = source.connect_for_rows().await?;
-        let mut tables = Vec::new();
-        for table in
-            read_schema(config).await?.tables.into_iter().filter(|table| !table.is_partition())
-        {
-            // `format` uses the type's output function, as `COPY` does. A cast to text does not.
-            let select_column = |column: &Column| {
-                format!(
-                    "CASE WHEN pg_catalog.num_nulls({0}) = 0 THEN pg_catalog.format('%s', {0}) END",
-                    quote_identifier(&column.name)
-                )
-            };
-            let columns: Vec<_> = table.columns.iter().map(select_column).collect();
-            let query = format!(
-                "SELECT {} FROM (SELECT * FROM {} LIMIT {row_count}) AS sampled_row \
-                 WHERE pg_catalog.pg_column_size(sampled_row.*) <= {MAX_ROW_BYTES}",
-                columns.join(", "),
-                table.name.quote(),
-            );
-            let rows =
-                client.query(&query, &[]).await.describe_sql(format!("sample {}", table.name))?;
-            let values = (0..columns.len())
-                .map(|index| rows.iter().map(|row| row.get(index)).collect())
-                .collect();
-            tables.push(TableSample { table, values });
+        let mut sample = Self { sources: Vec::new(), tables: Vec::new() };
+        let servers = config.list_servers();
+        let database_count = servers.iter().flatten().count();
+        for config in servers.iter().flatten() {
+            sample.add_database(config, row_count, MAX_SAMPLE_BYTES / database_count).await?;
         }
-        Ok(Self { source, tables })
+        Ok(sample)
+    }
+
+    async fn add_database(
+        &mut self,
+        config: &DatabaseConfig,
+        row_count: usize,
+        mut remaining_bytes: usize,
+    ) -> Result<(), AuditError> {
+        let source = Source::new(config)?;
+        let mut client = source.connect_for_rows().await?;
+        let mut tables = read_schema(config).await?.tables;
+        tables.retain(|table| !table.is_partition());
+        for (remaining_table_count, mut table) in (1..=tables.len()).rev().zip(tables) {
+            let max_bytes = remaining_bytes / remaining_table_count;
+            let result = read_values(&mut client, &table, row_count, max_bytes).await;
+            let (values, byte_count) = result.describe_sql(format!("sample {}", table.name))?;
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            let origin = (self.sources.len(), table.name.clone());
+            config.name.iter().for_each(|name| qualify_names(name, &mut table));
+            self.tables.push(TableSample { table, origin, values });
+        }
+        self.sources.push(source);
+        Ok(())
+    }
+}
+
+/// Returns a query of the first `row_count` rows of `table`, without those above `MAX_ROW_BYTES`.
+fn format_sample_query(table: &Table, row_count: usize) -> String {
+    let names = Vec::from_iter(table.columns.iter().map(|column| quote_identifier(&column.name)));
+    // `format` uses the type's output function, as `COPY` does. A cast to text does not.
+    let values = Vec::from_iter(names.iter().map(|name| {
+        format!(
+            "CASE WHEN pg_catalog.num_nulls({name}) = 0 THEN pg_catalog.format('%s', {name}) END"
+        )
+    }));
+    // The size of a whole row would fetch its TOAST values. That of a column reads only the pointer.
+    let sizes =
+        names.iter().map(|name| format!(" + COALESCE(pg_catalog.pg_column_size({name}), 0)"));
+    format!(
+        "SELECT {} FROM (SELECT * FROM {} LIMIT {row_count}) AS sampled_row \
+         WHERE 0::pg_catalog.int8{} <= {MAX_ROW_BYTES}",
+        values.join(", "),
+        table.name.quote(),
+        String::from_iter(sizes),
+    )
+}
+
+/// Returns the values of each column of `table`, and their total length. It stops after `row_count`
+/// rows, or with the fetch that reaches `max_bytes`.
+async fn read_values(
+    client: &mut Client,
+    table: &Table,
+    row_count: usize,
+    max_bytes: usize,
+) -> Result<(Vec<Vec<Option<String>>>, usize), tokio_postgres::Error> {
+    let transaction = client.transaction().await?;
+    let portal = transaction.bind(&format_sample_query(table, row_count), &[]).await?;
+    let mut values = vec![Vec::new(); table.columns.len()];
+    // The text of a compressed row can exceed `MAX_ROW_BYTES`.
+    let (mut byte_count, mut largest_row_bytes, mut fetch_count) = (0, MAX_ROW_BYTES, 1);
+    loop {
+        let rows = transaction.query_portal(&portal, fetch_count as i32).await?;
+        for row in &rows {
+            let mut row_bytes = 0;
+            for (index, column_values) in values.iter_mut().enumerate() {
+                let value: Option<String> = row.get(index);
+                row_bytes += value.as_ref().map_or(0, String::len);
+                column_values.push(value);
+            }
+            byte_count += row_bytes;
+            largest_row_bytes = largest_row_bytes.max(row_bytes);
+        }
+        if rows.len() < fetch_count || byte_count >= max_bytes {
+            transaction.commit().await?;
+            return Ok((values, byte_count));
+        }
+        fetch_count = ((max_bytes - byte_count) / largest_row_bytes).clamp(1, 2 * fetch_count);
+    }
+}
+
+/// Gives `table` and those that it references the names that they have in the policy.
+fn qualify_names(database_name: &str, table: &mut Table) {
+    let referenced =
+        table.constraints.iter_mut().filter_map(|constraint| match &mut constraint.kind {
+            ConstraintKind::ForeignKey { table, .. } => Some(table),
+            _ => None,
+        });
+    for name in referenced.chain([&mut table.name, &mut table.root_name]) {
+        name.schema = qualify_schema(database_name, &name.schema);
     }
 }
 

@@ -1,22 +1,29 @@
-//! The tools around the masker: `policy suggest`, `policy check` and `scan`.
+//! The tools around the masker: `setup`, `calibrate`, `policy suggest`, `policy check` and `scan`.
 //!
 //! They read unmasked data. None of it is stored, and none appears in a result or an error.
 
+mod calibrate;
 mod check;
 mod database;
+mod editing;
 mod joins;
 mod migration_history;
+mod reference_tables;
 mod sample;
 mod scan;
+mod setup;
 mod snapshots;
 mod suggest;
 
 use std::path::PathBuf;
 
+pub use calibrate::{Candidate, InputField, Trial, keep_fields, list_candidates};
 pub use check::{Finding, FindingKind, check_policy};
 pub use database::DatabaseSample;
-pub use sample::{Sample, read_har, read_openapi, record_live_samples};
+pub use editing::append_rule;
+pub use sample::{Sample, read_har, read_openapi};
 pub use scan::{Leak, Scanner};
+pub use setup::{complete_config, list_variables};
 pub use suggest::suggest_policy;
 
 /// An input that cannot be used.

@@ -7,7 +7,9 @@ use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{DatabaseError, DatabaseImage, ShadowDatabase, Snapshot, SqlContext};
+use shadowtee_database::{
+    DatabaseError, DatabaseImage, LogicalDatabase, ShadowDatabase, Snapshot, SqlContext,
+};
 use shadowtee_overlay::PathContext;
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 
@@ -49,13 +51,35 @@ impl Scanner {
     ) -> Result<(), DatabaseError> {
         let absolute_directory = directory.canonicalize().describe_path("open", directory)?;
         let snapshot = Snapshot::open(&absolute_directory)?;
-        let work_directory =
-            tempfile::tempdir().describe_path("create a directory in", &std::env::temp_dir())?;
-        let image = DatabaseImage::open(&snapshot, config, work_directory.path()).await?;
-        let (sandbox, _) = Sandbox::create(SandboxSpec::default()).await?;
-        let overlay_directory = work_directory.path().join("overlay");
-        let database = ShadowDatabase::start(&sandbox, &image, &overlay_directory).await?;
+        // A Redis store's file has its values as they are, so `scan_path` covers it.
+        let description = &snapshot.manifest().description;
+        let unnamed = description.cluster.iter().map(|_| None);
+        for name in unnamed.chain(description.named_clusters.keys().cloned().map(Some)) {
+            let mut servers = config.list_servers().into_iter().flatten();
+            let config = servers
+                .find(|server| server.name == name)
+                .unwrap_or_else(|| DatabaseConfig { name, ..config.clone() });
+            let work_directory = tempfile::tempdir()
+                .describe_path("create a directory in", &std::env::temp_dir())?;
+            let image = DatabaseImage::open(&snapshot, &config, work_directory.path()).await?;
+            let (sandbox, _) = Sandbox::create(SandboxSpec::default()).await?;
+            let overlay_directory = work_directory.path().join("overlay");
+            let server = ShadowDatabase::start(&sandbox, &image, &overlay_directory).await?;
+            for database in server.list_databases() {
+                self.scan_database(directory, database).await?;
+            }
+            server.discard().await;
+        }
+        Ok(())
+    }
+
+    async fn scan_database(
+        &mut self,
+        directory: &Path,
+        database: LogicalDatabase<'_>,
+    ) -> Result<(), DatabaseError> {
         let client = database.connect_as_admin().await?;
+        let prefix = database.name.map(|name| format!("{name}:")).unwrap_or_default();
         for row in client.query(TABLES_QUERY, &[]).await.describe_sql("list the tables")? {
             let table: &str = row.get(0);
             let statement = format!("COPY (TABLE ONLY {table}) TO STDOUT ({COPY_OPTIONS})");
@@ -74,12 +98,11 @@ impl Scanner {
                     break;
                 }
                 let location =
-                    format!("{}, table {table} from row {first_row}", directory.display());
+                    format!("{}, table {prefix}{table} from row {first_row}", directory.display());
                 self.scan_bytes(&location, &batch);
                 first_row += row_count;
             }
         }
-        database.discard().await;
         Ok(())
     }
 }

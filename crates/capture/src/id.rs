@@ -131,6 +131,11 @@ impl CaptureId {
     pub fn producer(self) -> ProducerId {
         ProducerId(self.0.as_chunks().0[0])
     }
+
+    /// The sequence number within the producer.
+    pub fn sequence(self) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[1])
+    }
 }
 
 /// An unkeyed hash of a session key, which the tee computes without the masking key.

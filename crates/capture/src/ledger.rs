@@ -85,6 +85,8 @@ define_reasons! {
         Unreplayable = "unreplayable",
         /// The exchange was large, and the agent had too many of those to mask or was restarted.
         MaskingBacklog = "masking_backlog",
+        /// A gRPC, gRPC-Web or Connect call was still open after 30 seconds.
+        StreamTooLong = "stream_too_long",
     }
 }
 

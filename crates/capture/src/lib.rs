@@ -10,6 +10,7 @@ mod ledger;
 mod record;
 mod row;
 mod slot;
+mod slot_table;
 mod time;
 
 pub use baggage::{BAGGAGE_HEADER, CallContext};
@@ -21,8 +22,9 @@ pub use id::{
 pub use ledger::{DropCounts, DropReason, IneligibleReason};
 pub use record::{
     Capture, CaptureKind, Dictionaries, DictionaryId, FormatError, PayloadDecoder, PayloadEncoder,
-    RawCapture, RawOrigin, Record, RecordHeader, get_dictionary_id,
+    RawCapture, RawOrigin, Record, RecordHeader, get_dictionary_id, get_payload_route,
 };
 pub use row::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};
+pub use slot_table::{Ownership, SlotTable, Split};
 pub use time::{MonotonicTime, Timestamp};

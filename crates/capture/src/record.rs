@@ -227,6 +227,12 @@ impl PayloadEncoder {
         Ok(Self { compressor: zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?, buffer: Vec::new() })
     }
 
+    /// Creates an encoder that hardly compresses, for records that are sent once and not stored.
+    pub fn with_fastest_level() -> Result<Self, FormatError> {
+        let compressor = zstd::bulk::Compressor::new(*zstd::compression_level_range().start())?;
+        Ok(Self { compressor, buffer: Vec::new() })
+    }
+
     /// Compresses later records with `dictionary`, which the log must already store.
     pub fn set_dictionary(&mut self, dictionary: &[u8]) -> Result<(), FormatError> {
         Ok(self.compressor.set_dictionary(COMPRESSION_LEVEL, dictionary)?)
@@ -236,16 +242,34 @@ impl PayloadEncoder {
     pub fn encode(&mut self, capture: &Capture) -> Result<Record, FormatError> {
         self.buffer.clear();
         postcard::to_io(&(&capture.route, capture.latency, &capture.exchange), &mut self.buffer)?;
-        let mut payload = Vec::with_capacity(1 + zstd::compress_bound(self.buffer.len()));
-        payload.push(PAYLOAD_VERSION);
-        let mut cursor = std::io::Cursor::new(payload);
-        cursor.set_position(1);
-        self.compressor.compress_to_buffer(&self.buffer, &mut cursor)?;
+        let payload = compress_payload(&mut self.compressor, &self.buffer)?;
         if self.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
             self.buffer = Vec::new();
         }
-        Ok(Record { header: capture.header, payload: cursor.into_inner().into() })
+        Ok(Record { header: capture.header, payload })
     }
+
+    /// Reverses [`PayloadDecoder::decompress`].
+    pub fn compress(&mut self, decompressed: &[u8]) -> Result<Bytes, FormatError> {
+        compress_payload(&mut self.compressor, decompressed)
+    }
+}
+
+fn compress_payload(
+    compressor: &mut zstd::bulk::Compressor,
+    decompressed: &[u8],
+) -> Result<Bytes, FormatError> {
+    let mut payload = Vec::with_capacity(1 + zstd::compress_bound(decompressed.len()));
+    payload.push(PAYLOAD_VERSION);
+    let mut cursor = std::io::Cursor::new(payload);
+    cursor.set_position(1);
+    compressor.compress_to_buffer(decompressed, &mut cursor)?;
+    Ok(cursor.into_inner().into())
+}
+
+/// Returns the route in the result of [`PayloadDecoder::decompress`].
+pub fn get_payload_route(decompressed: &[u8]) -> Option<&str> {
+    postcard::take_from_bytes(decompressed).ok().map(|(route, _)| route)
 }
 
 /// Decodes records, reusing one decompression context and buffer.

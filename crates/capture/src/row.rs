@@ -23,6 +23,9 @@ pub struct ColumnSchema {
     /// Whether the database generates its values: an identity column, or a default that calls a
     /// sequence or a random function.
     pub is_generated: bool,
+    /// What an insert that omits the column stores, if that is known to be a constant.
+    #[serde(skip)]
+    pub default_value: Option<ColumnValue>,
 }
 
 /// The shape of a table at the time of a change.

@@ -56,6 +56,21 @@ impl SlotRange {
         (self.start..self.end).contains(&slot.0)
     }
 
+    /// The number of slots.
+    pub fn slot_count(self) -> u16 {
+        self.end.saturating_sub(self.start)
+    }
+
+    /// Returns the slots that are in both ranges.
+    pub fn intersect(self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
+    }
+
+    /// Whether a slot is in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.intersect(other).slot_count() > 0
+    }
+
     /// The first slot of a range that is not empty.
     pub fn first(self) -> Slot {
         Slot::from_hash(self.start.into())
@@ -72,6 +87,12 @@ impl SlotRange {
             self.start + (length * u32::from(index)).div_ceil(part_count.into()) as u16
         };
         Self { start: get_boundary(part_index), end: get_boundary(part_index + 1) }
+    }
+}
+
+impl From<Slot> for SlotRange {
+    fn from(slot: Slot) -> Self {
+        Self { start: slot.0, end: slot.0 + 1 }
     }
 }
 
@@ -92,7 +113,8 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// Maps slots to shards. It is fixed for the life of a cluster.
+/// Maps equal, consecutive slot ranges to shards, as a [`SlotTable`](crate::SlotTable) does before
+/// its first split.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
     /// The number of shards, from 1 to [`SLOT_COUNT`].

@@ -82,7 +82,7 @@ pub struct Run {
     pub acceptances: Vec<Acceptance>,
     /// Whether workers still have work on it.
     pub state: RunState,
-    /// Disjoint slot ranges, each inside one shard.
+    /// They cover each slot and timestamp of the run once, each inside one period of one shard.
     pub partitions: Vec<Partition>,
 }
 
@@ -90,6 +90,23 @@ impl Run {
     /// Whether workers still have work on it.
     pub fn is_running(&self) -> bool {
         self.state == RunState::Running
+    }
+
+    /// Iterates over the unfinished partitions that wait for no partition from before a split.
+    pub fn iter_due_partitions(&self) -> impl Iterator<Item = &Partition> {
+        let iter_unfinished = || self.partitions.iter().filter(|partition| !partition.is_finished);
+        iter_unfinished().filter(move |partition| {
+            partition.after.is_none()
+                || iter_unfinished().all(|other| {
+                    other.after >= partition.after || !other.slots.overlaps(partition.slots)
+                })
+        })
+    }
+
+    /// Returns the inclusive end of the partition `slots`: that of the run, or an earlier split.
+    pub fn get_partition_end(&self, slots: SlotRange) -> Option<Timestamp> {
+        let partition = self.partitions.iter().find(|partition| partition.slots == slots);
+        partition.and_then(|partition| partition.through).into_iter().chain(self.end).min()
     }
 }
 
@@ -181,11 +198,17 @@ impl std::fmt::Display for RunState {
 pub struct Partition {
     /// Identifies the partition within its run.
     pub slots: SlotRange,
+    /// The time of the split that began the partition, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<Timestamp>,
+    /// The time of the split that ends it, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub through: Option<Timestamp>,
     /// Rises with every assignment.
     pub epoch: Epoch,
     /// The worker process that replays it.
     pub owner: Option<WorkerId>,
-    /// Whether the log's cursor has reached the end of the run.
+    /// Whether the log's cursor has reached the partition's end.
     pub is_finished: bool,
 }
 

@@ -19,13 +19,15 @@ pub struct Line<'t> {
 #[derive(Clone, Copy, Debug)]
 pub struct Event<'t>(&'t str);
 
+#[inline]
 fn read_line<'t>(text: &mut &'t str) -> Option<Line<'t>> {
     let length = memchr::memchr2(b'\r', b'\n', text.as_bytes()).unwrap_or(text.len());
     let (content, rest) = Some(text.split_at(length)).filter(|_| !text.is_empty())?;
     let terminator;
     (terminator, *text) =
         rest.split_at(if rest.starts_with("\r\n") { 2 } else { rest.len().min(1) });
-    let (name, rest) = content.split_at(content.find(':').unwrap_or(content.len()));
+    let (name, rest) =
+        content.split_at(content.bytes().position(|byte| byte == b':').unwrap_or(content.len()));
     let (separator, value) =
         rest.split_at(if rest.starts_with(": ") { 2 } else { rest.len().min(1) });
     Some(Line { name, separator, value, terminator })

@@ -6,13 +6,14 @@
 pub mod event_stream;
 pub mod graphql;
 pub mod image;
-mod json;
+pub mod json;
 mod media_type;
 mod message_pack;
 mod protobuf;
+pub mod protobuf_wire;
 pub mod route;
 
-pub use media_type::Format;
+pub use media_type::{Format, RpcFormat, RpcProtocol};
 
 /// The deepest nesting that is decoded.
 pub const MAX_DEPTH: usize = 256;
@@ -29,7 +30,8 @@ pub enum CodecError {
 }
 
 /// Returns the depth of a value inside one at `depth`.
-fn increment_depth(depth: usize) -> Result<usize, CodecError> {
+#[inline]
+pub fn increment_depth(depth: usize) -> Result<usize, CodecError> {
     (depth < MAX_DEPTH).then_some(depth + 1).ok_or(CodecError::OverLimit("256 levels of nesting"))
 }
 

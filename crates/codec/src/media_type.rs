@@ -43,7 +43,7 @@ impl Format {
         let media_type = content_type.split(';').next().unwrap_or_default();
         let media_type = media_type.trim().to_ascii_lowercase();
         let (main_type, subtype) = media_type.split_once('/').unwrap_or((&media_type, ""));
-        // These put a length before each message.
+        // These put a length before each message. See `RpcFormat`.
         if subtype.starts_with("grpc") || subtype.starts_with("connect+") {
             return Self::Binary;
         }
@@ -72,5 +72,57 @@ impl Format {
             Self::Protobuf => Some(&Protobuf),
             _ => None,
         }
+    }
+}
+
+/// How a call frames its messages, and where it has its status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RpcProtocol {
+    /// gRPC over HTTP/2. The status is in the trailers.
+    Grpc,
+    /// gRPC-Web. The trailers are the last frame of the body.
+    GrpcWeb,
+    /// gRPC-Web with a body in base64.
+    GrpcWebText,
+    /// A Connect stream. The last frame is JSON with the status.
+    ConnectStream,
+}
+
+/// The syntax of a body that puts a length before each message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RpcFormat {
+    /// The framing.
+    pub protocol: RpcProtocol,
+    /// [`Format::Protobuf`], [`Format::Json`], or [`Format::Binary`] for any other messages.
+    pub message_format: Format,
+}
+
+impl RpcFormat {
+    /// Returns the format of a `Content-Type` of gRPC, gRPC-Web or a Connect stream.
+    #[inline]
+    pub fn from_content_type(content_type: &[u8]) -> Option<Self> {
+        let (main_type, rest) = content_type.split_at_checked("application/".len())?;
+        if !matches!(rest, [b'g' | b'G' | b'c' | b'C', ..])
+            || !main_type.eq_ignore_ascii_case(b"application/")
+        {
+            return None;
+        }
+        let mut parts =
+            rest.split(|&byte| byte == b';').next()?.trim_ascii().splitn(2, |&byte| byte == b'+');
+        let (name, suffix) = (parts.next()?, parts.next().unwrap_or(b"proto"));
+        let protocols = [
+            ("grpc", RpcProtocol::Grpc),
+            ("grpc-web", RpcProtocol::GrpcWeb),
+            ("grpc-web-text", RpcProtocol::GrpcWebText),
+            ("connect", RpcProtocol::ConnectStream),
+        ];
+        let (_, protocol) =
+            protocols.into_iter().find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes()))?;
+        let message_format = match suffix {
+            _ if suffix.eq_ignore_ascii_case(b"proto") => Format::Protobuf,
+            _ if suffix.eq_ignore_ascii_case(b"json") => Format::Json,
+            _ => Format::Binary,
+        };
+        Some(Self { protocol, message_format })
     }
 }

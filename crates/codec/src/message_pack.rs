@@ -10,7 +10,8 @@ use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use crate::json::{
-    STRUCTURE_ERROR, parse_bytes, read_number, write_bytes, write_integer, write_string,
+    STRUCTURE_ERROR, parse_bytes, read_integer, read_number, write_bytes, write_integer,
+    write_string,
 };
 use crate::{BodyCodec, CodecError, increment_depth};
 
@@ -78,7 +79,7 @@ impl<'b> Reader<'b> {
         time.map(Token::Timestamp).map_err(|_| SYNTAX_ERROR)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_token(&mut self) -> Result<Token<'b>> {
         let byte = *self.0.split_off_first().ok_or(SYNTAX_ERROR)?;
         // The markers of one family are consecutive, and each doubles the size of the one before.
@@ -131,7 +132,8 @@ impl<'b> Reader<'b> {
         match self.read_token()? {
             Token::Nil => json.push_str("null"),
             Token::Boolean(value) => json.push_str(if value { "true" } else { "false" }),
-            Token::Integer(value) => write_integer(value, json),
+            Token::Integer(value @ 0..) => write_integer(value as u64, json),
+            Token::Integer(value) => write_integer(value as i64, json),
             Token::Float32(value) => write_float(value, value.is_finite(), json),
             Token::Float64(value) => write_float(value, value.is_finite(), json),
             Token::String(bytes) => write_text(bytes, json)?,
@@ -170,7 +172,7 @@ impl<'b> Reader<'b> {
         match self.read_token()? {
             Token::Nil => _ = (json.next_null()?, encode::write_nil(output)),
             Token::Boolean(_) => _ = encode::write_bool(output, json.next_bool()?),
-            Token::Integer(_) => encode_integer(read_number(json)?, output),
+            Token::Integer(_) => encode_integer(read_integer(json)?, output),
             Token::Float32(value) => {
                 _ = encode::write_f32(output, read_float(value, value.is_finite(), json)?)
             }

@@ -14,12 +14,13 @@ pub struct ClusterConfig {
     pub data_directory: PathBuf,
     /// The certificates for mutual TLS. Without them, nodes bind only to loopback.
     pub credentials_directory: Option<PathBuf>,
-    /// The number of log shards. It cannot change once the cluster has data.
+    /// The number of log shards with which the cluster is created. It cannot change once the cluster
+    /// has data; `shadowtee shard split` adds more.
     pub shard_count: u16,
 }
 
 impl ClusterConfig {
-    /// The mapping of slots to shards.
+    /// The mapping of slots to shards before the first split.
     pub fn shard_map(&self) -> ShardMap {
         ShardMap { shard_count: self.shard_count }
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InvalidValue, Origin, ServiceConfig};
+use crate::{InvalidValue, KafkaConfig, Origin, ServiceConfig};
 
 /// `[egress]`
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub struct EgressConfig {
     /// `[egress.service.NAME]`: disposable dependencies that run inside every sandbox.
     #[serde(rename = "service")]
     pub services: BTreeMap<String, ServiceConfig>,
+    /// `[egress.kafka.NAME]`: the Kafka clusters whose published messages are compared.
+    #[serde(rename = "kafka", skip_serializing_if = "BTreeMap::is_empty")]
+    pub kafka_clusters: BTreeMap<String, KafkaConfig>,
 }
 
 /// `[[egress.stub]]`: a fixed answer to a call that production never recorded.
@@ -68,6 +71,9 @@ impl EgressConfig {
         }
         for (name, service) in &self.services {
             service.validate(&format!("egress.service.{name}"))?;
+        }
+        for (name, cluster) in &self.kafka_clusters {
+            cluster.validate(&format!("egress.kafka.{name}"))?;
         }
         Ok(())
     }
@@ -115,6 +121,12 @@ mod tests {
             (
                 "stub = [{ url = 'http://a.test', headers.a = \"b\\nc\" }]".into(),
                 "`egress.stub[0].headers.a`",
+            ),
+            ("kafka.bus.addresses = []".into(), "`egress.kafka.bus.addresses`"),
+            ("kafka.bus.addresses = ['bus.test']".into(), "`egress.kafka.bus.addresses`"),
+            (
+                "kafka.bus = { addresses = ['bus.test:9092'], partition_count = 0 }".into(),
+                "`egress.kafka.bus.partition_count`",
             ),
             (service.to_owned(), "`egress.service.cache.port` has the value 0"),
             (

@@ -9,8 +9,11 @@ mod database;
 mod egress;
 mod endpoint;
 mod file;
+mod kafka;
 mod log;
+mod object_store;
 mod proxy;
+mod redis;
 mod replay;
 mod route;
 mod service;
@@ -28,8 +31,11 @@ pub use crate::database::*;
 pub use crate::egress::*;
 pub use crate::endpoint::*;
 pub use crate::file::{ConfigError, InvalidValue, parse_toml};
+pub use crate::kafka::*;
 pub use crate::log::*;
+pub use crate::object_store::*;
 pub use crate::proxy::*;
+pub use crate::redis::*;
 pub use crate::replay::*;
 pub use crate::route::RoutePattern;
 pub use crate::service::*;
@@ -125,8 +131,9 @@ impl Config {
             &mut self.masking.policy_file,
         ]
         .into_iter()
+        .chain(self.storage.object_store.iter_mut().map(|store| &mut store.credentials_file))
         .chain(&mut self.cluster.credentials_directory)
-        .chain(self.database.iter_mut().flat_map(|database| &mut database.bin_directory))
+        .chain(self.database.iter_mut().flat_map(DatabaseConfig::host_paths_mut))
         .chain(self.agents.values_mut().flat_map(|agent| &mut agent.socket))
         .chain(self.egress.services.values_mut().flat_map(ServiceConfig::host_paths_mut))
         .chain(self.gateways.values_mut().flat_map(|gateway| gateway.proxy.paths_mut()))

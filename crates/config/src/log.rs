@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Deserialize;
 
-use crate::InvalidValue;
+use crate::{InvalidValue, ObjectStoreConfig};
 
 /// `[log.NAME]`
 #[derive(Clone, Debug, Deserialize)]
@@ -51,7 +51,7 @@ pub struct StorageConfig {
     /// Captures older than this are purged.
     #[serde(with = "humantime_serde")]
     pub retention_age: Duration,
-    /// The oldest captures of a shard are purged when one replica of it exceeds this size.
+    /// The oldest captures of a shard are purged when one copy of it, in both tiers, exceeds this size.
     pub retention_bytes: ByteSize,
     /// A producer that no shard has heard from for this long, plus `closing_lag`, is fenced, and
     /// the rest of its lease is written off as `gateway_lost`.
@@ -60,6 +60,11 @@ pub struct StorageConfig {
     /// An agent drops captures as `clock_unsynced` while its clock's error bound exceeds this.
     #[serde(with = "humantime_serde")]
     pub max_clock_error: Duration,
+    /// Captures older than this are recompressed and moved from the Raft log into objects.
+    #[serde(with = "humantime_serde")]
+    pub tier_after: Duration,
+    /// Where new objects are stored. Without it, each replica has them in its own directory.
+    pub object_store: Option<ObjectStoreConfig>,
 }
 
 impl StorageConfig {
@@ -68,6 +73,7 @@ impl StorageConfig {
             ("closing_lag", self.closing_lag, Duration::from_millis(500)),
             ("retention_age", self.retention_age, self.closing_lag),
             ("producer_timeout", self.producer_timeout, Duration::from_secs(1)),
+            ("tier_after", self.tier_after, Duration::from_secs(1)),
             ("max_clock_error", self.max_clock_error, Duration::from_micros(100)),
         ];
         for (key, value, minimum) in durations {
@@ -78,6 +84,7 @@ impl StorageConfig {
                 format_args!("it must be at least {minimum:?}"),
             )?;
         }
+        self.object_store.iter().try_for_each(ObjectStoreConfig::validate)?;
         InvalidValue::check(
             self.retention_bytes >= ByteSize::mib(1),
             "storage.retention_bytes",
@@ -96,6 +103,8 @@ impl Default for StorageConfig {
             retention_bytes: ByteSize::gib(100),
             producer_timeout: Duration::from_secs(30),
             max_clock_error: Duration::from_millis(50),
+            tier_after: Duration::from_hours(2),
+            object_store: None,
         }
     }
 }

@@ -16,7 +16,7 @@ mod state;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join;
 use parking_lot::Mutex;
 use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{CONTROLLER_GROUP, Run, list_controllers};
@@ -135,7 +135,7 @@ impl Controller {
 
     /// Returns each shard's status, by shard index.
     async fn read_shards(&self) -> Vec<Result<ShardStatus, LogError>> {
-        join_all(self.log.shard_map().shards().map(|shard| self.log.get_shard_status(shard))).await
+        self.log.read_shard_statuses().await
     }
 
     async fn read_every_shard(&self) -> Result<Vec<ShardStatus>, Status> {

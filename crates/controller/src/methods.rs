@@ -201,9 +201,10 @@ impl Call {
         let shards = controller.read_every_shard().await?;
         let last_log_run_id =
             shards.iter().flat_map(|shard| shard.runs.keys().copied()).max().unwrap_or_default();
-        let (now, shard_map) = (controller.get_cluster_time().await?, controller.log.shard_map());
+        let (now, slot_table) =
+            (controller.get_cluster_time().await?, controller.log.get_slot_table());
         let action = format!("started a run of {}", request.spec.candidate.name);
-        let new_run = NewRun { request_id, request, now, shard_map, last_log_run_id };
+        let new_run = NewRun { request_id, request, now, slot_table, last_log_run_id };
         let id = self.propose_audited(action, Command::StartRun(Box::new(new_run))).await?;
         controller.get_run(Some(RunId(id))).await
     }

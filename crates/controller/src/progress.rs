@@ -1,7 +1,7 @@
 //! Detects that captures or verdicts have stopped although no node reports a failure. Nothing here
 //! is replicated, and the caller supplies the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropCounts, RunId, SlotRange, Timestamp};
@@ -101,13 +101,16 @@ impl ProgressMonitor {
         for (shard, run) in shards.iter().flat_map(|shard| runs.iter().map(move |run| (shard, run)))
         {
             let call_window = run.spec.replay.call_window;
+            let due_slots: BTreeSet<_> = run.iter_due_partitions().map(|it| it.slots).collect();
             for partition in shard.runs.get(&run.id).iter().flat_map(|status| &status.partitions) {
                 let (key, cursor) = ((run.id, partition.slots), partition.state.cursor);
                 let has_due_request = partition.pending > 0
                     && cursor + call_window < shard.health.closed
                     && run.spec.pace == Pace::Maximum;
                 let timeout = match is_replaying(run, partition.slots) {
-                    _ if partition.state.is_finished() => continue,
+                    _ if partition.state.is_finished() || !due_slots.contains(&partition.slots) => {
+                        continue;
+                    }
                     false => STALL_TIMEOUT,
                     true if has_due_request => STALL_TIMEOUT + closing_lag + call_window,
                     true => continue,

@@ -14,7 +14,7 @@ use shadowtee_rpc::Status;
 use crate::drop_times::DropTimes;
 use crate::placement::{PlacedPartition, plan_moves};
 use crate::registry::Registry;
-use crate::state::Command;
+use crate::state::{Command, build_partitions};
 use crate::{Controller, convert_log_error};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -37,8 +37,9 @@ impl Controller {
     }
 
     async fn reconcile(&self) {
-        let shards: Vec<_> = self.read_shards().await.into_iter().flatten().collect();
-        let has_every_shard = shards.len() == usize::from(self.log.shard_map().shard_count);
+        let results = self.read_shards().await;
+        let has_every_shard = results.iter().all(Result::is_ok);
+        let shards: Vec<_> = results.into_iter().flatten().collect();
         let ledger = has_every_shard.then(|| sum_ledgers(&shards));
         self.record_progress(&shards, ledger.as_ref());
         let results = tokio::join!(
@@ -88,13 +89,20 @@ impl Controller {
             let runs = state.runs.values().filter(|run| run.is_running() || lacks_end(run));
             (runs.cloned().collect::<Vec<_>>(), state.deleted_runs.clone())
         });
+        let slot_table = self.log.get_slot_table();
         for run in &runs {
+            // This comes first, or else the run would finish with the partitions that a split ends.
+            if run.is_running() && build_partitions(run, &slot_table) != run.partitions {
+                self.propose(Command::SplitPartitions {
+                    run: run.id,
+                    slot_table: slot_table.clone(),
+                })
+                .await?;
+            }
             let statuses = || shards.iter().map(|shard| shard.runs.get(&run.id));
             if statuses().any(|status| status.is_none()) {
-                let slots: Vec<_> =
-                    run.partitions.iter().map(|partition| partition.slots).collect();
                 self.log
-                    .open_run(run.id, run.start, run.end, &slots)
+                    .open_run(run.id, run.start, run.end, run.spec.replay.sandboxes_per_shard)
                     .await
                     .map_err(convert_log_error)?;
                 self.changed.notify_one();
@@ -232,7 +240,7 @@ impl Controller {
     }
 }
 
-fn find_partition(shards: &[ShardStatus], id: PartitionId) -> Option<PartitionState> {
+pub(crate) fn find_partition(shards: &[ShardStatus], id: PartitionId) -> Option<PartitionState> {
     let mut partitions =
         shards.iter().filter_map(|shard| shard.runs.get(&id.run)).flat_map(|run| &run.partitions);
     partitions.find(|partition| partition.slots == id.slots).map(|partition| partition.state)

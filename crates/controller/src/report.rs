@@ -2,9 +2,10 @@
 
 use shadowtee_capture::{DropReason, RunId, Timestamp};
 use shadowtee_cluster::{ReportLedger, Run, RunReport};
-use shadowtee_log::{Ledger, ShardStatus, sum_ledgers};
+use shadowtee_log::{Ledger, PartitionId, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
+use crate::reconcile::find_partition;
 use crate::state::Omissions;
 use crate::{Controller, convert_log_error};
 
@@ -68,12 +69,14 @@ fn sum_lost_bounds(run: &Run, ledger: &Ledger) -> u64 {
 
 /// Returns the time through which every capture of `run` is settled.
 pub fn find_earliest_cursor(run: &Run, shards: &[ShardStatus]) -> Timestamp {
-    let get_shard_cursor = |shard: &ShardStatus| {
-        shard.runs.get(&run.id)?.partitions.iter().map(|partition| partition.state.cursor).min()
-    };
-    shards
-        .iter()
-        .map(|shard| get_shard_cursor(shard).unwrap_or(run.start))
-        .min()
-        .unwrap_or(run.start)
+    let cursors = run.partitions.iter().filter_map(|partition| {
+        let state = find_partition(shards, PartitionId { run: run.id, slots: partition.slots });
+        let cursor =
+            state.map_or(run.start.max(partition.after.unwrap_or_default()), |it| it.cursor);
+        let is_succeeded = partition
+            .through
+            .is_some_and(|through| through <= cursor && run.end.is_none_or(|end| through < end));
+        (!is_succeeded).then_some(cursor)
+    });
+    cursors.min().unwrap_or(run.start)
 }

@@ -11,6 +11,7 @@
 mod changes;
 pub mod decoding;
 mod error;
+mod logical;
 mod migration;
 mod programs;
 pub mod replication;
@@ -25,6 +26,7 @@ mod writer;
 
 pub use crate::changes::{ChangeBatch, ChangeStream, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
+pub use crate::logical::LogicalDatabase;
 pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{
@@ -35,9 +37,9 @@ pub use crate::server_log::ConnectionCount;
 pub use crate::setup::{SequenceValues, SetupSession};
 pub use crate::shadow::{DatabaseImage, ShadowDatabase};
 pub use crate::store::{
-    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,
-    LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Snapshot, SnapshotDescription,
-    SnapshotStore,
+    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, ClusterDescription,
+    LoggedChange, LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Snapshot,
+    SnapshotDescription, SnapshotStore,
 };
 pub use crate::writer::{
     RowWriter, SourceWriter, StatementError, StoredRows, TriggerName, list_triggers,

@@ -13,6 +13,7 @@ use shadowtee_sandbox::Sandbox;
 use crate::error::{DatabaseError, Result};
 use crate::server::RELATIONS_DIRECTORY;
 use crate::standby::{Standby, add_primary_settings};
+use crate::store::STORES_DIRECTORY;
 use crate::*;
 
 const DATA_DIRECTORY: &str = "data";
@@ -52,7 +53,10 @@ pub struct DatabaseImage(Arc<ImageState>);
 struct ImageState {
     snapshot: Snapshot,
     programs: Programs,
-    database_name: String,
+    /// The configured name and the name in production of each database. The first has the change log.
+    databases: Vec<(Option<String>, String)>,
+    /// The configuration keys of the addresses of the server and of its standby.
+    address_keys: [String; 2],
     settings: BTreeMap<String, String>,
     change_log: Option<Arc<ChangeLogDescription>>,
     /// Each shadow database copies this, except the tables and indexes.
@@ -64,15 +68,22 @@ struct ImageState {
 }
 
 impl DatabaseImage {
-    /// Opens `snapshot` for shadow databases whose directories will be on the filesystem of
-    /// `work_directory`, which is created if it does not exist.
+    /// Opens the server of `snapshot` whose first database is `config`, for shadow databases whose
+    /// directories will be on the filesystem of `work_directory`, which is created if it does not exist.
     pub async fn open(
         snapshot: &Snapshot,
         config: &DatabaseConfig,
         work_directory: &Path,
     ) -> Result<Self> {
-        let description = snapshot.manifest().description.clone();
-        let data_directory = snapshot.get_data_directory();
+        let name = config.name.as_deref();
+        let description = snapshot.manifest().description.get_cluster(name).cloned();
+        let description = description.ok_or_else(|| DatabaseError::InvalidSnapshot {
+            directory: snapshot.directory().into(),
+            reason: format!("it has no server for {}", config.format_key("addresses")),
+        })?;
+        let data_directory = name
+            .map_or_else(|| snapshot.get_data_directory(), |name| snapshot.get_store_path(name));
+        let address_keys = ["addresses", "replica_addresses"].map(|key| config.format_key(key));
         let (snapshot, config, work_directory) =
             (snapshot.clone(), config.clone(), work_directory.to_owned());
         run_blocking(move || {
@@ -94,7 +105,10 @@ impl DatabaseImage {
             Ok(Self(Arc::new(ImageState {
                 snapshot,
                 programs,
-                database_name: description.database_name,
+                databases: std::iter::once((config.name, description.database_name))
+                    .chain(description.further_databases.into_iter().map(|it| (Some(it.0), it.1)))
+                    .collect(),
+                address_keys,
                 settings,
                 change_log: description.change_log.map(Arc::new),
                 data_directory,
@@ -146,7 +160,7 @@ impl Files {
         copy_directory(
             &image.0.data_directory,
             &storage.path().join(DATA_DIRECTORY),
-            Some(Path::new(RELATIONS_DIRECTORY)),
+            &[RELATIONS_DIRECTORY, STORES_DIRECTORY].map(Path::new),
             CopyMethod::Copy,
             get_file_owner(),
         )?;
@@ -173,8 +187,8 @@ impl Files {
             data_directory: &self.storage.path().join(DATA_DIRECTORY),
             relations: Some(&*self.overlay),
             socket_directory: &self.storage.path().join(SOCKET_DIRECTORY),
-            listen_address: primary
-                .map_or(sandbox.database_address(), |_| sandbox.replica_address()),
+            listen_address: sandbox
+                .get_store_address(&image.address_keys[usize::from(primary.is_some())]),
             settings,
         };
         Server::start_as(sandbox, spec, primary).await.inspect_err(|error| {
@@ -189,7 +203,8 @@ impl Files {
         Ok(DatabaseImage(Arc::new(ImageState {
             snapshot: image.snapshot.clone(),
             programs: image.programs.clone(),
-            database_name: image.database_name.clone(),
+            databases: image.databases.clone(),
+            address_keys: image.address_keys.clone(),
             settings: image.settings.clone(),
             change_log: image.change_log.clone(),
             data_directory: self.storage.path().join(DATA_DIRECTORY),
@@ -201,7 +216,7 @@ impl Files {
 }
 
 /// A server on a private overlay, at production's addresses in one sandbox. It has production's
-/// roles and database name, and accepts any password.
+/// roles and database names, and accepts any password.
 ///
 /// Dropping it kills the server and deletes the overlay, which blocks; [`discard`](Self::discard)
 /// does not block. No mount is visible on the host, so what a killed process leaves behind is a
@@ -211,7 +226,7 @@ pub struct ShadowDatabase {
     standby: Option<Standby>,
     /// Locked while it is measured.
     files: Arc<parking_lot::Mutex<Option<Files>>>,
-    database_name: String,
+    databases: Vec<(Option<String>, String)>,
     change_log: Option<Arc<ChangeLogDescription>>,
     snapshot: Snapshot,
 }
@@ -233,7 +248,8 @@ impl ShadowDatabase {
             let (image, directory) = (image.clone(), directory.with_added_extension(extension));
             run_blocking(move || Files::create(image, &directory)).await
         };
-        let (mut image, has_standby) = (image.clone(), sandbox.replica_address().is_some());
+        let (mut image, has_standby) =
+            (image.clone(), sandbox.get_store_address(&image.0.address_keys[1]).is_some());
         // A standby cannot start from a cluster that last ran with wal_level=minimal.
         if has_standby && image.0.storage.is_none() {
             let files = create_files(&image, "base").await?;
@@ -254,36 +270,25 @@ impl ShadowDatabase {
             server,
             standby,
             files: Arc::new(parking_lot::Mutex::new(Some(files))),
-            database_name: image.0.database_name.clone(),
+            databases: image.0.databases.clone(),
             change_log: image.0.change_log.clone(),
             snapshot: image.0.snapshot.clone(),
         })
     }
 
-    /// Starts reporting the transactions that commit from now on. It waits for open transactions
-    /// to end, so call it before the service starts.
-    pub async fn open_change_stream(&self) -> Result<ChangeStream> {
-        ChangeStream::open(&self.server, &self.database_name).await
+    /// Iterates over the server's databases.
+    pub fn list_databases(&self) -> impl Iterator<Item = LogicalDatabase<'_>> {
+        self.databases.iter().enumerate().map(|(index, (name, database_name))| LogicalDatabase {
+            name: name.as_deref(),
+            server: &self.server,
+            database_name,
+            change_log: self.change_log.as_ref().filter(|_| index == 0),
+        })
     }
 
-    /// Connects to the service's database as the superuser, with `search_path=pg_catalog`.
-    pub async fn connect_as_admin(&self) -> Result<tokio_postgres::Client> {
-        self.server.connector().connect(&self.database_name).await
-    }
-
-    /// Opens a session that applies production's changes and undoes the service's.
-    pub async fn open_row_writer(&self) -> Result<RowWriter> {
-        RowWriter::create(self.connect_as_admin().await?, self.change_log.clone()).await
-    }
-
-    /// Opens a session that prepares the execution of a request.
-    pub async fn open_setup_session(&self) -> Result<SetupSession> {
-        SetupSession::create(self.connect_as_admin().await?).await
-    }
-
-    /// Returns a command that runs the client program at `path` on the host, as the superuser.
-    pub fn create_client_command(&self, path: &Path) -> tokio::process::Command {
-        self.server.connector().create_client_command(path, &self.database_name)
+    /// Returns the database that the server is named after.
+    pub fn get_first_database(&self) -> LogicalDatabase<'_> {
+        self.list_databases().next().expect("a server has a database")
     }
 
     /// Returns the disk space of the overlay and the WAL in bytes, for `database.overlay_quota`. It

@@ -81,8 +81,12 @@ fn is_whole_call(difference: &Difference) -> bool {
     difference.field.matches(' ').count() < 2
 }
 
+/// Whether the field is a whole row or a whole store write.
 fn is_whole_row(difference: &Difference) -> bool {
-    difference.channel == Channel::Rows && difference.field.contains(' ')
+    match difference.channel {
+        Channel::Rows => difference.field.contains(' '),
+        channel => channel.is_whole_write(&difference.field),
+    }
 }
 
 /// Whether a missing or extra row can explain `difference`.

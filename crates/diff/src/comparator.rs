@@ -23,6 +23,8 @@ const MAX_EXAMPLE_GROUP_COUNT: usize = 4096;
 pub struct RunTraits {
     /// Whether their rows are observed.
     pub has_database: bool,
+    /// Whether their messages are observed.
+    pub has_message_sink: bool,
     /// Whether they see the capture's time.
     pub has_virtual_clock: bool,
 }
@@ -38,10 +40,11 @@ pub struct Comparator {
 impl Comparator {
     /// Creates a comparator that builds evidence only for the first examples of each group.
     pub fn new(config: &CompareConfig, masker: Arc<dyn TextMasker>, traits: RunTraits) -> Self {
-        let RunTraits { has_database, has_virtual_clock } = traits;
+        let RunTraits { has_database, has_message_sink, has_virtual_clock } = traits;
         let settings = Settings {
             masker,
             has_database,
+            has_message_sink,
             has_virtual_clock,
             ..Settings::without_masking(config)
         };

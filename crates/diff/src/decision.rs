@@ -6,9 +6,12 @@ use crate::deviation::Deviation;
 use crate::profile::{Profile, Variation};
 use crate::round::RoundResult;
 
-/// A mismatch is shown in at least this many rounds.
+/// A mismatch is shown at least this often. The concurrent replay can be one of those times.
 const MIN_MISMATCH_ROUND_COUNT: usize = 2;
-/// The first mismatch in a field is shown by this many new processes of each side. A choice between
+/// The first mismatch in a field is shown in this many. A choice between two paths that each request
+/// makes passes that by chance once in 65,000 times.
+const FIRST_MISMATCH_ROUND_COUNT: usize = 8;
+/// It is also shown by this many new processes of each side. A choice between
 /// two values that each process makes once passes that by chance once in 4,096 times.
 const FIRST_MISMATCH_PROCESS_COUNT: usize = 5;
 /// The same where the control varies, so that its values are sampled well enough to exclude one.
@@ -16,8 +19,6 @@ const NOISY_MISMATCH_PROCESS_COUNT: usize = 12;
 /// Where the control's own path varies, it must reproduce production this often while the candidate
 /// never does. That happens by chance once in a million times.
 const UNSTABLE_MISMATCH_ROUND_COUNT: usize = 20;
-/// The first reuse of a value is shown in this many rounds, in each of which the control has a new one.
-const REUSE_ROUND_COUNT: usize = 8;
 /// How many new processes may show that a field which the control does not reproduce is noise.
 const MEASUREMENT_PROCESS_COUNT: usize = 5;
 /// A candidate that differs in another way each time is given up after this many rounds.
@@ -45,6 +46,8 @@ pub(crate) struct Conditions<'a> {
     /// Whether to spend restarts on a control that does not reproduce production.
     pub(crate) is_measuring: bool,
     pub(crate) max_round_count: usize,
+    /// The fields in which the concurrent replay has shown a difference of the candidate alone.
+    pub(crate) shown_fields: &'a [String],
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -65,9 +68,12 @@ impl RoundResult {
         self.reference.is_empty()
     }
 
-    /// Whether the candidate has production's response and calls, although the control has not.
+    /// Whether the candidate has production's response and calls, although the control has not. An order
+    /// does not count, since the reverse of an order by tokens can be production's.
     pub(crate) fn is_candidate_reproduced(&self) -> bool {
-        !self.is_reproduced() && self.production.as_ref().is_some_and(Vec::is_empty)
+        !self.is_reproduced()
+            && self.production.as_ref().is_some_and(Vec::is_empty)
+            && self.reference.iter().all(|found| found.kind != DifferenceKind::Reordered)
     }
 
     fn is_match(&self) -> bool {
@@ -83,7 +89,10 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     let Conditions { profile, route, .. } = conditions;
     // An execution that does what production did shows that any difference was chance.
     if let Some(index) = results.iter().position(RoundResult::is_match) {
-        return Decision::Match(index);
+        return match results {
+            [only] if only.needs_second_draw => Decision::Repeat(Repetition::default()),
+            _ => Decision::Match(index),
+        };
     }
     let last_index = results.len() - 1;
     let repeat = |needs_new_processes: bool, needs_full_wait| {
@@ -111,10 +120,19 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             regressions.iter().any(|found| found.actual.as_deref() == Some("\"timeout\""));
         // A restart hides a value that each process of the candidate draws only once.
         let is_reused = regressions.iter().all(|found| is_reused_in_all(found, rounds()));
+        let is_shown = |found: &&Deviation| {
+            conditions.shown_fields.contains(&found.field)
+                && profile.get_variation(route, &found.field).is_none()
+                && !is_unstable(found)
+        };
+        let mut captured =
+            regressions.iter().filter(|found| found.channel.is_captured()).peekable();
+        let is_shown = !is_timeout && captured.peek().is_some() && captured.all(is_shown);
         let min_round_count = match regressions.iter().all(|found| is_unstable(found)) {
             true => UNSTABLE_MISMATCH_ROUND_COUNT,
-            false if is_reused && !is_known => REUSE_ROUND_COUNT,
-            false => MIN_MISMATCH_ROUND_COUNT,
+            false if is_known && is_shown => MIN_MISMATCH_ROUND_COUNT - 1,
+            false if is_known || is_timeout => MIN_MISMATCH_ROUND_COUNT,
+            false => FIRST_MISMATCH_ROUND_COUNT,
         };
         let is_sampled = |found: &&Deviation| {
             !found.terms.is_empty()
@@ -132,7 +150,12 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             && regressions.iter().any(|found| may_be_late(found))
             && !rounds().any(|round| round.has_full_wait);
         if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
-            return repeat(needs_new_processes, needs_full_wait && indexes.len() > 1);
+            // The rounds that need no restart come first, since they are far cheaper.
+            let is_restart_due = indexes.len() + min_process_count >= min_round_count;
+            return repeat(
+                needs_new_processes && is_restart_due,
+                needs_full_wait && indexes.len() > 1,
+            );
         }
         let fields = regressions.iter().map(|found| (found.channel, found.field.clone()));
         return Decision::Mismatch(index, fields.collect());
@@ -183,7 +206,7 @@ fn may_be_late(deviation: &Deviation) -> bool {
             deviation.kind,
             DifferenceKind::Missing | DifferenceKind::Extra | DifferenceKind::Repeated
         )
-        || deviation.channel == Channel::Rows
+        || !deviation.channel.is_captured()
 }
 
 /// Whether `deviations` include a path that the control takes in only some of its executions.

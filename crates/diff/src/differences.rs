@@ -1,9 +1,7 @@
 //! Turns deviations into the scrubbed, bounded differences of a verdict.
 
 use shadowtee_config::RuleAction;
-use shadowtee_verdict::{
-    Channel, Difference, DifferenceKind, Disposition, OVERFLOW_KEY, Side, Suspect,
-};
+use shadowtee_verdict::{Difference, DifferenceKind, Disposition, OVERFLOW_KEY, Side, Suspect};
 
 use crate::cause::Signature;
 use crate::deviation::Deviation;
@@ -76,9 +74,9 @@ impl Scope<'_> {
         for deviation in sides.candidate {
             let from_production =
                 find_at(sides.production, deviation).or(find_at(sides.reference, deviation));
-            let production = match deviation.channel {
-                Channel::Rows => &None,
-                _ => &from_production.unwrap_or(deviation).reference,
+            let production = match deviation.channel.is_captured() {
+                false => &None,
+                true => &from_production.unwrap_or(deviation).reference,
             };
             let values = [production, &deviation.reference, &deviation.actual];
             self.add_difference(&mut findings, deviation, get_disposition(deviation), values);

@@ -1,11 +1,15 @@
 //! Renders a request on all sides as scrubbed text, for the examples of a report.
 
 use shadowtee_capture::{Headers, Outcome, Request, RowChange, RowOperation};
+use shadowtee_grpc::get_status_name;
 use shadowtee_verdict::{CallView, Evidence, MessageView, SideView};
 
-use crate::channel::format_table_name;
+use crate::channel::{build_write_members, format_table_name};
+use crate::deviation::render_value;
 use crate::differences::scrub_and_truncate;
 use crate::input::{Effect, Observation, Production, TextMasker};
+use crate::value::Value;
+use crate::write::StoreWrite;
 
 /// The most bytes of a body that evidence shows.
 const MAX_BODY_BYTES: usize = 2048;
@@ -68,7 +72,10 @@ impl EvidenceBuilder<'_> {
     fn render_outcome(&self, outcome: &Outcome) -> MessageView {
         match outcome {
             Outcome::Response(response) => {
-                self.render_message(&response.status.to_string(), &response.headers, &response.body)
+                let start_line =
+                    get_status_name(response).map_or(response.status.to_string(), Into::into);
+                let fields = response.trailers.iter().chain(response.headers.iter()).collect();
+                self.render_message(&start_line, &fields, &response.body)
             }
             Outcome::Partial(partial) => {
                 let (response, failure) = (&partial.response, partial.failure);
@@ -92,6 +99,15 @@ impl EvidenceBuilder<'_> {
         }
     }
 
+    fn render_write(&self, write: &StoreWrite) -> CallView {
+        let StoreWrite { source, operation, target, .. } = write;
+        let prefix = CallView::WRITE_PREFIX;
+        CallView {
+            start_line: self.render_line(&format!("{prefix}{source} {operation} {target}")),
+            body: self.render_line(&render_value(&Value::Object(build_write_members(write)))),
+        }
+    }
+
     fn render_side(&self, side: &Observation) -> SideView {
         let calls = side.list_calls().map(|call| self.render_call(&call.request));
         let refusals =
@@ -99,10 +115,12 @@ impl EvidenceBuilder<'_> {
                 start_line: self.render_line(&format!("REFUSED {destination}")),
                 body: String::new(),
             });
+        let writes = side.effects.iter().filter_map(Effect::as_write).take(MAX_ITEM_COUNT);
+        let writes = writes.map(|write| self.render_write(write));
         let rows = side.list_rows().take(MAX_ITEM_COUNT);
         SideView {
             response: self.render_outcome(&side.outcome),
-            calls: calls.chain(refusals).take(MAX_ITEM_COUNT).collect(),
+            calls: calls.chain(refusals).take(MAX_ITEM_COUNT).chain(writes).collect(),
             rows: rows.map(|change| self.render_line(&format_change(change))).collect(),
         }
     }

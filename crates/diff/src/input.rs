@@ -1,5 +1,6 @@
 //! What the caller observed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shadowtee_capture::{Capture, Outcome, Request, Response, RowChange};
@@ -7,6 +8,7 @@ use shadowtee_masking::{Direction, Masker, REDACTED_TEXT};
 use shadowtee_verdict::Measurement;
 
 use crate::channel::Calls;
+use crate::write::StoreWrite;
 
 /// The masking functions that the comparison needs. Only the implementation has the key.
 pub trait TextMasker: Send + Sync {
@@ -154,6 +156,8 @@ pub enum Effect {
     Refusal(String),
     /// The rows of a committed transaction.
     Transaction(Vec<RowChange>),
+    /// A write to a store other than the database.
+    Write(Arc<StoreWrite>),
 }
 
 impl Effect {
@@ -165,6 +169,11 @@ impl Effect {
     /// The refused destination, if this is a refusal.
     pub fn as_refusal(&self) -> Option<&str> {
         if let Self::Refusal(destination) = self { Some(destination) } else { None }
+    }
+
+    /// The store write, if this is one.
+    pub fn as_write(&self) -> Option<&StoreWrite> {
+        if let Self::Write(write) = self { Some(write) } else { None }
     }
 
     /// The row changes. Only a transaction has any.

@@ -1,4 +1,5 @@
-//! Decides whether the candidate did what production did: response, outbound calls and rows.
+//! Decides whether the candidate did what production did: response, outbound calls, rows and
+//! writes to other stores.
 //!
 //! This crate does no I/O and reads no clock. Every comparison is between two executions (`pair`),
 //! and yields the deviations that masking, known identifiers and rules do not explain. The `profile`
@@ -32,6 +33,7 @@ mod text;
 mod timestamp;
 mod value;
 mod walk;
+mod write;
 
 pub use body::{DecodeError, Format};
 pub use channel::{RowPatch, format_table_name, get_idempotency_key};
@@ -50,3 +52,4 @@ pub use round::{
 pub use rules::{matches_pattern, rule_applies};
 pub use screening::{EffectPairing, Screening};
 pub use timestamp::to_unix_seconds;
+pub use write::{StoreWrite, WriteValue};

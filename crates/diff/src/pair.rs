@@ -46,7 +46,7 @@ pub(crate) enum Relation<'a> {
 pub(crate) enum TimeTolerance<'a> {
     /// Both saw the same instant.
     Nowhere,
-    /// In rows, and in these fields.
+    /// In rows and store writes, and in these fields.
     Fields(&'a [(Channel, String)]),
     Everywhere,
 }
@@ -61,6 +61,10 @@ pub(crate) struct Findings {
     pub(crate) generated_terms: HashSet<u64>,
     /// The keys of corresponding inserted rows, as the reference and the actual execution have them.
     pub(crate) new_keys: Vec<(String, String)>,
+    /// Whether a value was accepted as random that only another execution can show to be constant.
+    pub(crate) needs_second_draw: bool,
+    /// Whether the actual execution gave a column that only it has a value other than the default.
+    pub(crate) has_added_value: bool,
     /// Both values of each cookie, and of each long value that a rule declares generated.
     pub(crate) credentials: Vec<(String, String)>,
 }
@@ -339,7 +343,7 @@ impl<'a> Pair<'a> {
             }
             (_, TimeTolerance::Nowhere) => false,
             (_, TimeTolerance::Fields(fields)) => {
-                is_near && (channel == Channel::Rows || contains_field(fields, channel, field))
+                is_near && (!channel.is_captured() || contains_field(fields, channel, field))
             }
             (_, TimeTolerance::Everywhere) => is_near,
         }

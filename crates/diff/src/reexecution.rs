@@ -42,12 +42,14 @@ pub enum Measuring {
 }
 
 /// What a request may cost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct RoundLimits {
     /// After this many rounds, the verdict is final.
     pub max_round_count: usize,
     /// Whether to measure.
     pub measuring: Measuring,
+    /// The result of [`crate::Screening::list_candidate_fields`]. They need one round less.
+    pub shown_fields: Vec<String>,
 }
 
 /// The rounds of one request on one state.
@@ -107,6 +109,11 @@ impl Reexecution {
         self.is_measuring
     }
 
+    /// Whether the candidate has done all that the control did in some round.
+    pub fn are_sides_equal(&self) -> bool {
+        self.results.iter().any(|result| result.candidate.is_empty())
+    }
+
     /// Whether a call or a row has deviated in some round.
     pub fn has_effect_deviation(&self) -> bool {
         let mut deviations =
@@ -143,12 +150,18 @@ impl Reexecution {
         let mut is_repeated_exactly = false;
         if let Some(previous) = self.rounds.last() {
             is_repeated_exactly = previous.input_id == round.input_id;
-            scope.learn_variations(
-                &round.compare_repetition(&scope, previous),
-                if is_repeated_exactly { Inputs::Equal } else { Inputs::Different },
-                // Later rounds may wait longer for the session's earlier requests than the first two.
-                previous.has_new_processes && round.has_new_processes && self.rounds.len() != 2,
-            );
+            // A value is no noise if it follows from the time, and one of the two times gives production's.
+            let has_found_inputs = !is_repeated_exactly
+                && !self.is_reproduced()
+                && round.assess(&scope).is_reproduced();
+            if !has_found_inputs {
+                scope.learn_variations(
+                    &round.compare_repetition(&scope, previous),
+                    if is_repeated_exactly { Inputs::Equal } else { Inputs::Different },
+                    // Later rounds may wait longer for the session's earlier requests than the first two.
+                    previous.has_new_processes && round.has_new_processes && self.rounds.len() != 2,
+                );
+            }
         }
         scope.notes.take();
         let result = round.assess(&scope);
@@ -188,6 +201,7 @@ impl Reexecution {
                 can_blame: self.can_blame(),
                 is_measuring: self.is_measuring,
                 max_round_count: self.limits.max_round_count,
+                shown_fields: &self.limits.shown_fields,
             };
             decide_verdict(&self.results, conditions)
         });
@@ -214,7 +228,8 @@ impl Reexecution {
             Caveat::Unverified(_) => false,
         };
         !self.caveats.iter().any(is_excuse)
-            && (round.control.is_some() || !round.has_unrecorded_call())
+            && (round.control.is_some()
+                || !(round.has_unrecorded_call() || round.has_unreproduced_error()))
     }
 
     fn find_reason(
@@ -265,6 +280,9 @@ impl Reexecution {
         let find_first = |reasons: &[(bool, InconclusiveReason)]| {
             reasons.iter().find(|(applies, _)| *applies).map(|(_, reason)| *reason)
         };
+        if round.has_unreproduced_error() {
+            return InconclusiveReason::ProductionFailed;
+        }
         (find_caveat(true).or(find_first(&own_reasons[..2])))
             .or(find_caveat(false).filter(|&reason| reason != InconclusiveReason::State))
             .or(find_first(&own_reasons[2..]))

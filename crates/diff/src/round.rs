@@ -9,7 +9,7 @@ use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
 use crate::input::{CallAnswer, Observation, Production, format_route, get_status, is_safe_method};
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
-use crate::profile::Inputs;
+use crate::profile::{Inputs, ReuseCheck};
 use crate::scope::{Notes, Scope};
 
 /// A lesser distance comes from changed values alone.
@@ -58,8 +58,10 @@ pub(crate) struct RoundResult {
     pub(crate) production: Option<Vec<Deviation>>,
     /// Whether the control took production's path, so that it is a reference for the candidate.
     pub(crate) is_control_usable: bool,
-    /// Whether it makes no difference to the rows which path the control took.
+    /// Whether it makes no difference to the rows and messages which path the control took.
     pub(crate) is_read_only: bool,
+    /// As in [`Findings`].
+    pub(crate) needs_second_draw: bool,
     pub(crate) has_new_processes: bool,
     pub(crate) has_full_wait: bool,
     pub(crate) notes: Notes,
@@ -86,6 +88,26 @@ impl Round {
     /// Iterates over what the sides did.
     pub fn list_observations(&self) -> impl Iterator<Item = &Observation> {
         [&self.candidate].into_iter().chain(&self.control)
+    }
+
+    /// Whether the reference side wrote a row.
+    pub fn has_reference_rows(&self) -> bool {
+        self.get_reference().1.list_rows().next().is_some()
+    }
+
+    /// Whether production had a server error that the reference side did not have. Its cause, such as an
+    /// outage, is not recorded.
+    pub(crate) fn has_unreproduced_error(&self) -> bool {
+        let outcomes = [&self.production.capture.exchange.outcome, &self.get_reference().1.outcome];
+        let [production, reference] = outcomes.map(get_status);
+        production >= Some(500) && reference.is_some_and(|status| status < 500)
+    }
+
+    /// Whether the sides may have made a write that production failed to make.
+    pub fn may_have_unrecorded_write(&self) -> bool {
+        let exchange = &self.production.capture.exchange;
+        !is_safe_method(&exchange.request.method)
+            && (exchange.outcome.response().is_none() || self.has_unreproduced_error())
     }
 
     pub(crate) fn has_omitted_rows(&self) -> bool {
@@ -123,6 +145,7 @@ impl Round {
             production.get_calls_of(&control.effects),
             production.get_calls_of(&self.candidate.effects),
         );
+        pair.compare_writes(&control.effects, &self.candidate.effects);
         pair.findings
     }
 
@@ -139,16 +162,18 @@ impl Round {
             earlier.production.get_calls_of(&left.effects),
             self.production.get_calls_of(&right.effects),
         );
+        pair.compare_writes(&left.effects, &right.effects);
         pair.compare_rows(left.list_rows(), right.list_rows());
         pair.findings.deviations
     }
 
-    /// Whether the candidate wrote the rows that the control wrote in the round `other`.
+    /// Whether the candidate wrote the rows and the stores as the control did in the round `other`.
     pub(crate) fn has_rows_of(&self, scope: &Scope, other: &Self) -> bool {
         let mut pair = self.create_pair(scope, Relation::Sides);
         pair.time_tolerance = TimeTolerance::Everywhere;
         pair.compare_rows(other.get_reference().1.list_rows(), self.candidate.list_rows());
-        scope.remove_side_noise(&mut pair.findings, Inputs::Different, None);
+        pair.compare_writes(&other.get_reference().1.effects, &self.candidate.effects);
+        scope.remove_side_noise(&mut pair.findings, Inputs::Different, None, ReuseCheck::Skipped);
         pair.findings.deviations.is_empty()
     }
 
@@ -161,7 +186,12 @@ impl Round {
         let (mut candidate, mut production) = (Findings::default(), None);
         if let Some(control) = &self.control {
             candidate = self.compare_sides(scope, control);
-            scope.remove_side_noise(&mut candidate, Inputs::Equal, Some(&reference));
+            scope.remove_side_noise(
+                &mut candidate,
+                Inputs::Equal,
+                Some(&reference),
+                ReuseCheck::Full,
+            );
         }
         if !candidate.deviations.is_empty() {
             let mut findings =
@@ -174,7 +204,7 @@ impl Round {
             let is_at =
                 |list: &[Deviation], at: &Deviation| list.iter().any(|other| other.is_at(at));
             candidate.deviations.retain(|deviation| {
-                deviation.channel == Channel::Rows
+                !deviation.channel.is_captured()
                     || is_at(&findings.deviations, deviation)
                     || !is_at(&reference.deviations, deviation)
             });
@@ -182,6 +212,7 @@ impl Round {
         }
         let is_read = is_safe_method(&capture.exchange.request.method);
         RoundResult {
+            needs_second_draw: candidate.needs_second_draw,
             reference: reference.deviations,
             candidate: candidate.deviations,
             production,
@@ -190,7 +221,8 @@ impl Round {
                 && reference_observation
                     .list_calls()
                     .all(|call| call.answer != CallAnswer::Unanswered),
-            is_read_only: is_read || !scope.settings.has_database,
+            is_read_only: is_read
+                || !(scope.settings.has_database || scope.settings.has_message_sink),
             has_new_processes: self.has_new_processes,
             has_full_wait: self.has_full_wait,
             notes: scope.notes.take(),
@@ -250,6 +282,16 @@ impl Comparator {
                 _ => 1,
             };
             findings.deviations.iter().map(weigh).sum()
+        })
+    }
+
+    /// Returns production's and the reference side's value wherever they differ in `round`.
+    pub fn list_changed_values(&self, round: &Round) -> Vec<(String, String)> {
+        self.use_scope(round, |scope| {
+            let mut findings = round.compare_with_production(scope, round.get_reference());
+            scope.remove_production_noise(&mut findings);
+            let terms = findings.deviations.into_iter().flat_map(|found| found.terms);
+            terms.map(|term| (term.reference, term.actual)).collect()
         })
     }
 

@@ -21,6 +21,7 @@ pub(crate) struct Settings {
     pub(crate) rules: Rules,
     pub(crate) tolerance_seconds: u64,
     pub(crate) has_database: bool,
+    pub(crate) has_message_sink: bool,
     /// Whether the sides see the capture's time.
     pub(crate) has_virtual_clock: bool,
     pub(crate) profile: RefCell<Profile>,
@@ -34,6 +35,7 @@ impl Settings {
             rules: Rules::new(&config.rules),
             tolerance_seconds: config.clock_tolerance.as_secs(),
             has_database: true,
+            has_message_sink: false,
             has_virtual_clock: true,
             profile: RefCell::default(),
         }

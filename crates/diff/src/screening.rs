@@ -14,7 +14,7 @@ use crate::input::{
     CallAnswer, Effect, Observation, ObservedCall, Production, format_route, measure_outcome,
 };
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
-use crate::profile::Inputs;
+use crate::profile::{Inputs, ReuseCheck};
 use crate::scope::{Notes, Scope};
 
 /// A request with more deviations is executed again, whatever is learned about them.
@@ -66,6 +66,22 @@ impl Screening {
             }
             _ => None,
         }
+    }
+
+    /// Whether the candidate's response or calls differ from the control's.
+    pub fn do_sides_differ(&self) -> bool {
+        !self.candidate.deviations.is_empty()
+    }
+
+    /// Returns the fields in which the candidate differed while the control had production's values.
+    pub fn list_candidate_fields(&self) -> Vec<String> {
+        let deviations = self.candidate.deviations.iter().filter(|found| {
+            let is_at = |other: &Deviation| {
+                other.is_at(found) || other.is_structural() || other.field == "status"
+            };
+            !self.reference.deviations.iter().any(is_at)
+        });
+        deviations.map(|found| found.field.clone()).collect()
     }
 
     /// An estimate of the memory that the value holds.
@@ -225,8 +241,12 @@ impl Comparator {
         let scope = Scope::new(&self.settings, &screening.route, timestamp);
         scope.notes.replace(std::mem::take(&mut screening.notes));
         scope.remove_production_noise(reference);
-        screening.has_derived_value |=
-            scope.remove_side_noise(candidate, Inputs::Different, Some(reference));
+        screening.has_derived_value |= scope.remove_side_noise(
+            candidate,
+            Inputs::Different,
+            Some(reference),
+            ReuseCheck::Full,
+        );
         if let Some(findings) = candidate_from_production {
             scope.remove_production_noise(findings);
         }
@@ -283,18 +303,20 @@ impl Comparator {
         Comparison { production, candidate, control, ..comparison }
     }
 
-    /// Learns which values vary between the transactions of two starts of the control.
+    /// Learns which values vary between the transactions of two starts of the control. Returns whether any does.
     pub fn learn_from_startups(
         &self,
         startups: [&[Effect]; 2],
         timestamp: shadowtee_capture::Timestamp,
-    ) {
+    ) -> bool {
         let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
         let mut pair = Pair::new(&scope, Relation::Repetitions, &session);
         pair.time_tolerance = TimeTolerance::Everywhere;
         let [left, right] = startups.map(|effects| effects.iter().flat_map(Effect::as_rows));
+        pair.compare_writes(startups[0], startups[1]);
         pair.compare_rows(left, right);
         scope.learn_variations(&pair.findings.deviations, Inputs::Equal, true);
+        !pair.findings.deviations.is_empty()
     }
 
     /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that
@@ -317,6 +339,9 @@ impl Comparator {
                 }
                 pair.compare_rows(left.iter(), right.iter());
             }
+            (Effect::Write(_), Effect::Write(_), _) => {
+                pair.compare_writes(std::slice::from_ref(control), std::slice::from_ref(candidate));
+            }
             (Effect::Call(left), Effect::Call(right), Some(recording)) => {
                 let to_effects = |request: &Request| {
                     [Effect::Call(ObservedCall {
@@ -333,11 +358,18 @@ impl Comparator {
             _ => return None,
         }
         let mut findings = pair.findings;
-        let has_derived_value = scope.remove_side_noise(&mut findings, Inputs::Different, None);
+        let mut trial = Findings { deviations: findings.deviations.clone(), ..Findings::default() };
+        scope.remove_side_noise(&mut trial, Inputs::Different, None, ReuseCheck::Skipped);
+        if !trial.deviations.is_empty() {
+            return None;
+        }
+        let has_derived_value =
+            scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Tentative);
         findings.deviations.is_empty().then(|| {
             keys.extend(&findings.new_keys);
             let Notes { schema_changes, used_rules, .. } = scope.notes.take();
-            EffectPairing { schema_changes, used_rules, has_derived_value }
+            let has_added_value = findings.has_added_value;
+            EffectPairing { schema_changes, has_added_value, used_rules, has_derived_value }
         })
     }
 }
@@ -347,6 +379,8 @@ impl Comparator {
 pub struct EffectPairing {
     /// The columns that only one side has.
     pub schema_changes: Vec<String>,
+    /// Whether the candidate gave one of its own a value that production's write would not leave there.
+    pub has_added_value: bool,
     /// The names of the rules that applied.
     pub used_rules: Vec<std::sync::Arc<str>>,
     /// Whether they differ in a value that can be checked only when both sides have equal inputs.

@@ -16,7 +16,7 @@ pub(crate) fn is_field_kept(
     field: &str,
 ) -> bool {
     // A column's policy is not known here. Its value is compared both as it is and as a token.
-    if channel == Channel::Rows {
+    if !channel.is_captured() {
         return false;
     }
     if channel == Channel::Response {

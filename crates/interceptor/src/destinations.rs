@@ -24,6 +24,27 @@ pub struct Destinations {
     pub origins: BTreeSet<Endpoint>,
     /// The endpoints of forward proxies.
     pub proxies: BTreeSet<Endpoint>,
+    /// The Kafka clusters.
+    pub kafka_clusters: Vec<KafkaCluster>,
+}
+
+/// A Kafka cluster for which the server stands in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KafkaCluster {
+    /// Its name in the configuration.
+    pub name: String,
+    /// Its bootstrap addresses.
+    pub endpoints: BTreeSet<Endpoint>,
+    /// The one that clients are told to use.
+    pub advertised_endpoint: Endpoint,
+    /// How many partitions each topic has.
+    pub partition_count: u8,
+}
+
+impl KafkaCluster {
+    pub(crate) fn has_endpoint(&self, endpoint: &Endpoint) -> bool {
+        contains_endpoint(&self.endpoints, endpoint)
+    }
 }
 
 impl Default for Destinations {
@@ -32,6 +53,7 @@ impl Default for Destinations {
             hosts: BTreeMap::from([("localhost".into(), Ipv4Addr::LOCALHOST)]),
             origins: BTreeSet::new(),
             proxies: BTreeSet::new(),
+            kafka_clusters: Vec::new(),
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request};
+use shadowtee_kafka::Message;
 
 use crate::channel::{Inbox, Receiver, Sender, open_channel};
 use crate::protocol::{Reply, ServerMessage, WireContext};
@@ -39,6 +40,15 @@ pub enum InterceptorEvent {
     /// The destination of a packet that the kernel has just refused. The kernel's counters include it.
     /// The process does not wait for this event, and gets none for a flood of packets.
     PacketRefused(String),
+    /// A client has opened a connection to a Kafka cluster.
+    KafkaConnected,
+    /// Kafka messages that have become visible, in order.
+    Published {
+        /// The name in `egress.kafka`.
+        cluster: String,
+        /// The messages of one request or transaction.
+        messages: Vec<Message>,
+    },
 }
 
 /// A call that waits for an answer.
@@ -48,6 +58,10 @@ pub struct PendingCall {
     pub request: Request,
     /// The request that caused the call, if the call carried one in its baggage.
     pub context: Option<CallContext>,
+    /// Whether `request` is the start of a gRPC or Connect stream that the client has not ended. Refuse
+    /// it with [`RefusalReason::UnsupportedProtocol`] unless it is a two-way stream. Whatever the answer,
+    /// the whole request follows as another event.
+    pub is_open: bool,
     /// Answers the call.
     pub responder: Responder,
 }
@@ -154,11 +168,11 @@ impl InterceptorEvents {
             |context: WireContext| context.map(|(parent, slot)| CallContext { parent, slot });
         loop {
             return Some(match self.receiver.receive().await? {
-                ServerMessage::Call { call_id, request, context } => {
+                ServerMessage::Call { call_id, request, context, is_open } => {
                     self.replies.unanswered_count.fetch_add(1, Ordering::SeqCst);
                     let responder = Responder { call_id, replies: Some(self.replies.clone()) };
                     let context = to_context(context);
-                    InterceptorEvent::Call(PendingCall { request, context, responder })
+                    InterceptorEvent::Call(PendingCall { request, context, is_open, responder })
                 }
                 ServerMessage::Stubbed { request, context } => {
                     InterceptorEvent::Stubbed { request, context: to_context(context) }
@@ -173,6 +187,10 @@ impl InterceptorEvents {
                 }
                 ServerMessage::PacketRefused(destination) => {
                     InterceptorEvent::PacketRefused(destination)
+                }
+                ServerMessage::KafkaConnected => InterceptorEvent::KafkaConnected,
+                ServerMessage::Published { cluster, messages } => {
+                    InterceptorEvent::Published { cluster, messages }
                 }
                 ServerMessage::NameAssigned(name) => {
                     self.undeclared_names.lock().assign_address(name);

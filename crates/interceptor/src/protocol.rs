@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request, Slot, define_reasons};
 use shadowtee_config::Endpoint;
+use shadowtee_kafka::Message;
 
 define_reasons! {
     /// Why a call or a connection got no recorded answer.
@@ -15,10 +16,14 @@ define_reasons! {
         NoRecording = "no_recording",
         /// The client rejected the sandbox's certificate; add its CA bundle to `egress.ca_bundle_paths`.
         TlsHandshakeFailed = "tls_handshake_failed",
-        /// Only whole HTTP/1.1 and HTTP/2 requests are answered, not WebSocket or two-way streams; run other servers as `[egress.service.NAME]`.
+        /// Only whole HTTP/1.1 and HTTP/2 requests and the two-way streams in `descriptor_sets` are answered, not WebSocket; run other servers as `[egress.service.NAME]`.
         UnsupportedProtocol = "unsupported_protocol",
         /// The request body exceeds 64 MiB, or the bodies in flight exceed 256 MiB.
         BodyTooLarge = "body_too_large",
+        /// The Kafka request is malformed, or needs an API, a version or a SASL mechanism that the sink lacks; it has PLAIN and OAUTHBEARER.
+        InvalidKafkaRequest = "invalid_kafka_request",
+        /// The Kafka request exceeds 16 MiB, or its decompressed messages or the open transactions exceed 64 MiB.
+        KafkaRequestTooLarge = "kafka_request_too_large",
     }
 }
 
@@ -44,12 +49,14 @@ pub(crate) type WireContext = Option<(CaptureId, Slot)>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Call { call_id: u64, request: Request, context: WireContext },
+    Call { call_id: u64, request: Request, context: WireContext, is_open: bool },
     Stubbed { request: Request, context: WireContext },
     Refused { destination: String, reason: RefusalReason, call: Option<(Request, WireContext)> },
     BodyAwaited { recording_id: CaptureId, context: WireContext },
     PacketRefused(String),
     NameAssigned(String),
+    KafkaConnected,
+    Published { cluster: String, messages: Vec<Message> },
 }
 
 /// `O` is a reference when encoding and an [`Outcome`] when decoding.
@@ -57,4 +64,12 @@ pub(crate) enum ServerMessage {
 pub(crate) enum Reply<O = Outcome> {
     Recorded { recording_id: CaptureId, outcome: O, latency: Duration },
     Refused(RefusalReason),
+}
+
+impl Reply {
+    /// Whether it is a recorded response with a body.
+    pub(crate) fn has_messages(&self) -> bool {
+        let Self::Recorded { outcome, .. } = self else { return false };
+        outcome.received_response().is_some_and(|response| !response.body.is_empty())
+    }
 }

@@ -30,6 +30,43 @@ pub fn encode_gap(gap: SessionGap, batch: &mut Vec<u8>) {
     BatchItem::Gap { gap, replaces_late_request: false }.append_to(batch);
 }
 
+/// What decides the shards of an encoded record or gap, and how the ledger counts it.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordPosition {
+    /// Its timestamp.
+    pub timestamp: Timestamp,
+    /// `None` for a call without a parent, which every shard gets.
+    pub slot: Option<Slot>,
+    /// `None` for a gap.
+    pub kind: Option<CaptureKind>,
+}
+
+impl From<RecordHeader> for RecordPosition {
+    fn from(RecordHeader { timestamp, slot, kind, .. }: RecordHeader) -> Self {
+        let slot = (RecordClass::from(kind) != RecordClass::Broadcast).then_some(slot);
+        Self { timestamp, slot, kind: Some(kind) }
+    }
+}
+
+impl From<SessionGap> for RecordPosition {
+    fn from(SessionGap { timestamp, slot, .. }: SessionGap) -> Self {
+        Self { timestamp, slot: Some(slot), kind: None }
+    }
+}
+
+/// Iterates over what [`encode_record`] and [`encode_gap`] appended to `batch`, with the encodings.
+pub fn iter_records(batch: &[u8]) -> impl Iterator<Item = (RecordPosition, &[u8])> {
+    let mut rest = batch;
+    decode_batch(batch).map_while(move |(item, length)| {
+        let position = match item {
+            BatchItem::Record(header, _) => header.into(),
+            BatchItem::Gap { gap, .. } => gap.into(),
+            BatchItem::Refused(..) => return None,
+        };
+        Some((position, rest.split_off(..length)?))
+    })
+}
+
 /// One sequence number of a batch, borrowed from its encoding.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum BatchItem<'a> {

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
 use crate::protocol::{AppendHeader, EncodedCommit, Management};
+use crate::state::SplitStep;
+use crate::tier::ObjectInfo;
 use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRange};
 
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
-/// From version 2, a commit's summary has a version of its own.
+/// From version 2, a commit's summary has a version of its own, and an append is followed by
+/// [`AppendHeader::last_split_time`].
 const ENTRY_VERSION: u8 = 2;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with
@@ -28,6 +31,8 @@ pub(crate) enum Command {
     PurgeDictionaries(Timestamp),
     Retire(Box<RetiredProducers>),
     ReportExit(Box<ExitReport>),
+    Split(Box<SplitStep>),
+    Tier(Box<TierChange>),
 }
 
 /// Advances a shard's time.
@@ -62,6 +67,14 @@ pub(crate) struct PurgedRanges {
 pub(crate) struct PurgedCounts {
     pub saved: u64,
     pub pending: u64,
+}
+
+/// Replaces the oldest entries with a verified object, and counts tiered captures.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TierChange {
+    pub object: Option<ObjectInfo>,
+    /// The inbound captures in the first part of some `ShardState::list_uncounted_ranges`.
+    pub counts: Vec<(PartitionId, TimeRange, u64)>,
 }
 
 /// An entry or a snapshot that this release cannot read.
@@ -102,7 +115,8 @@ impl Command {
     /// Returns the earliest entry version that can hold this command.
     pub fn get_version(&self) -> u8 {
         match self {
-            Self::Commit(_) | Self::ReportExit(_) => ENTRY_VERSION,
+            Self::Append(header) if header.last_split_time > Timestamp(0) => ENTRY_VERSION,
+            Self::Commit(_) | Self::ReportExit(_) | Self::Split(_) | Self::Tier(_) => ENTRY_VERSION,
             Self::Append(_)
             | Self::Tick(_)
             | Self::Manage(_)
@@ -115,13 +129,22 @@ impl Command {
 
     /// Encodes an entry. `batch` is empty unless the command is an append.
     pub fn encode(&self, batch: &[u8]) -> Bytes {
-        let mut entry = encode_versioned(self.get_version(), self, batch.len());
+        let mut entry = match (self, self.get_version()) {
+            (Self::Append(header), version @ 2..) => {
+                encode_versioned(version, &(self, header.last_split_time), batch.len())
+            }
+            (_, version) => encode_versioned(version, self, batch.len()),
+        };
         entry.extend_from_slice(batch);
         entry.into()
     }
 
     /// Returns the command and the batch of `entry`.
     pub fn decode(entry: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        decode_versioned(ENTRY_VERSION, entry)
+        let (mut command, mut batch) = decode_versioned(ENTRY_VERSION, entry)?;
+        if let (Self::Append(header), 2..) = (&mut command, entry[0]) {
+            (header.last_split_time, batch) = postcard::take_from_bytes(batch)?;
+        }
+        Ok((command, batch))
     }
 }

@@ -70,6 +70,10 @@ impl RangeSet {
         self.find_last(timestamp) == Some(timestamp)
     }
 
+    pub(crate) fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|range| self.insert(range));
+    }
+
     pub(crate) fn purge(&mut self, through: Timestamp) {
         self.0.retain(|range| range.through > through);
     }

@@ -4,6 +4,7 @@
 //! data or the masking key.
 
 mod batch;
+mod checked_file;
 mod client;
 mod clock;
 mod command;
@@ -12,14 +13,17 @@ mod index;
 mod ledger;
 mod producer;
 mod protocol;
+mod retention;
 mod run;
 mod server;
 mod state;
 mod status;
 #[cfg(test)]
 mod tests;
+mod tier;
+mod topology;
 
-pub use crate::batch::{encode_gap, encode_record};
+pub use crate::batch::{RecordPosition, encode_gap, encode_record, iter_records};
 pub use crate::client::{
     Chunk, FallbackReference, LogClient, LogError, Lookup, MergedReader, Reader, VerdictJoin,
     VerdictPage,
@@ -38,4 +42,6 @@ pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };
 pub use crate::server::{LogServer, ServerError, build_group_options};
-pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus};
+pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus, TierStatus};
+pub use crate::tier::{SpanStore, TierError, list_store_prefixes};
+pub use crate::topology::check_partition_count;

@@ -1,27 +1,34 @@
 //! The log's RPC methods and their messages.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
     CaptureId, DictionaryId, DropCounts, Epoch, Fingerprint, ProducerId, RecordHeader, RunId,
-    SessionId, ShardId, Slot, SlotRange, Timestamp,
+    SessionId, ShardId, Slot, SlotRange, Split, Timestamp,
 };
+use shadowtee_replication::Member;
 use shadowtee_rpc::{Method, Role, WithPayloads};
 use shadowtee_verdict::RunSummary;
 
 use crate::clock::Handover;
+use crate::tier::{ObjectId, ObjectInfo};
+use crate::topology::Topology;
 use crate::{
     ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerActivity,
-    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardStatus, TimeRange,
+    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardStatus, TierStatus, TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
 const OBSERVERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
 const STATUS_READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin, Role::Log];
 const MANAGERS: &[Role] = &[Role::Controller, Role::Admin];
+
+/// Starts the refusal of a read that reaches past a split.
+pub(crate) const MOVED_PREFIX: &str = "a split moved the slots";
 
 /// A method that the leader of the named shard executes.
 pub(crate) type ShardMethod<Request, Response> = Method<(ShardId, Request), Response>;
@@ -41,14 +48,16 @@ pub(crate) const OFFER_TIME: Method<Option<TimeOffer>, Option<u64>> =
 /// Returns the node's wall clock, which matters only for the start of a timeline.
 pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
     Method::new("log.get_wall_time", &[Role::Log]).idempotent();
-/// The only payload is the batch.
-pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
+/// The only payload is the batch. The timestamp is [`AppendHeader::last_split_time`].
+pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader, Timestamp)>, AppendResponse> =
+    Method::new("log.append.2", &[Role::Agent]).idempotent();
+/// What release version 1 has instead of [`APPEND`].
+pub(crate) const APPEND_1: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
     Method::new("log.append", &[Role::Agent]).idempotent();
 pub(crate) const REPORT_EXIT: ShardMethod<ExitReport, ()> =
     Method::new("log.report_exit", &[Role::Agent]).idempotent();
 pub(crate) const GET_DICTIONARY: ShardMethod<DictionaryId, Option<Bytes>> =
-    Method::new("log.get_dictionary", &[Role::Agent, Role::Worker, Role::Controller, Role::Admin])
-        .idempotent();
+    Method::new("log.get_dictionary", &Role::ALL).idempotent();
 pub(crate) const READ: ShardMethod<ReadRequest, RecordPage> =
     Method::new("log.read", READERS).idempotent();
 pub(crate) const LOOK_UP: ShardMethod<LookupRequest, RecordPage> =
@@ -61,9 +70,23 @@ pub(crate) const MANAGE: ShardMethod<Management, ()> =
     Method::new("log.manage", MANAGERS).idempotent();
 pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
     Method::new("log.retire", &[Role::Log]).idempotent();
+/// Answered by any node. It may lack the latest splits.
+pub(crate) const GET_KNOWN_TOPOLOGY: Method<(), Topology> =
+    Method::new("log.get_known_topology", &Role::ALL).idempotent();
+pub(crate) const GET_TOPOLOGY: ShardMethod<(), Topology> =
+    Method::new("log.get_topology", &Role::ALL).idempotent();
+pub(crate) const SPLIT: ShardMethod<(Topology, Vec<Member>), Option<String>> =
+    Method::new("log.split", &[Role::Admin]).idempotent();
+/// Returns the first dictionary that is not among the IDs and expires after the timestamp.
+pub(crate) const FIND_DICTIONARY: ShardMethod<
+    (Vec<DictionaryId>, Timestamp),
+    Option<StoredDictionary>,
+> = Method::new("log.find_dictionary", &[Role::Log]).idempotent();
+pub(crate) const ACTIVATE: ShardMethod<Option<Bytes>, ()> =
+    Method::new("log.activate", &[Role::Log]).idempotent();
 pub(crate) const GET_STATUS: ShardMethod<
     (),
-    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>),
+    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>, Topology, TierStatus),
 > = Method::new("log.get_status.2", STATUS_READERS).idempotent();
 /// What release version 1 has instead of [`GET_STATUS`].
 pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
@@ -79,6 +102,18 @@ pub(crate) const FIND_VERDICTS: ShardMethod<
     (RunId, Slot, Timestamp),
     WithPayloads<Option<Timestamp>>,
 > = Method::new("log.find_verdicts", OBSERVERS).idempotent();
+/// Answered by any replica: a range of its copy of an object, unverified.
+pub(crate) const READ_OBJECT: ShardMethod<(ObjectId, Range<u64>), Bytes> =
+    Method::new("log.read_object", &[Role::Log]).idempotent();
+/// Answered by any replica, once it can read the object without a peer.
+pub(crate) const ACQUIRE_OBJECT: ShardMethod<ObjectInfo, ()> =
+    Method::new("log.acquire_object", &[Role::Log]).idempotent();
+/// Answered by any replica that has a copy of every object through the timestamp.
+pub(crate) const CHECK_COPIES: ShardMethod<Timestamp, ()> =
+    Method::new("log.check_copies", &[Role::Log]).idempotent();
+/// Succeeds if the named node may delete its copies of the objects.
+pub(crate) const CHECK_REPLICAS: ShardMethod<String, ()> =
+    Method::new("log.check_replicas", &[Role::Log]).idempotent();
 
 /// The masking and the time scale under which records were built.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,10 +150,14 @@ pub struct AppendHeader {
     pub received_bytes: usize,
     /// The producer's counters. A committed report grants the lease that it requests.
     pub report: Option<ProducerReport>,
+    /// The time of the shard's latest split that the producer has applied to the batch, or 0. The
+    /// wire and the entry have it after the header, from version 2.
+    #[serde(skip)]
+    pub last_split_time: Timestamp,
 }
 
 /// A shard's committed answer to an append.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendReply {
     /// Every record before this sequence number is saved or counted as dropped.
     pub next_sequence: u64,
@@ -126,12 +165,28 @@ pub struct AppendReply {
     pub is_fenced: bool,
     /// The producer's share of the bytes that may be in flight to the shard. It limits the next batch.
     pub max_batch_bytes: usize,
-    /// The compression dictionary for new records. Only shard 0 names one.
+    /// The compression dictionary for new records. Only shard 0's counts.
     pub dictionary: Option<ActiveDictionary>,
     /// The shard's timeline.
     pub timeline: u64,
     /// The append was ignored because the producer's counters belong to a log that was removed.
     pub is_from_previous_log: bool,
+    /// If not empty, the append was ignored because the producer lacks one of these splits of the shard.
+    #[serde(skip)]
+    pub splits: Vec<Split>,
+    /// Rises when the shard drops a request from before a split without a gap that the split's child
+    /// can see. The producer adds it to [`AppendHeader::untraced_drop_count`] of the descendants.
+    #[serde(skip)]
+    pub moved_drop_count: u64,
+}
+
+/// An [`AppendReply`] with the fields that release version 1 lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AppendResponse {
+    pub reply: AppendReply,
+    pub moved_drop_count: u64,
+    /// Set in place of [`AppendReply::splits`].
+    pub topology: Option<Topology>,
 }
 
 /// A dictionary that agents may compress with.
@@ -142,6 +197,9 @@ pub struct ActiveDictionary {
     /// No later record may use it, because it is purged with the records up to this timestamp.
     pub expires_at: Timestamp,
 }
+
+/// A dictionary with its content.
+pub(crate) type StoredDictionary = (ActiveDictionary, Bytes);
 
 /// One reading of a node's cluster clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,7 +279,13 @@ pub(crate) struct EncodedCommit {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Management {
     ActivateFingerprint(ActiveFingerprint),
-    OpenRun { run: RunId, start: Timestamp, end: Option<Timestamp>, partitions: Vec<SlotRange> },
+    /// `partitions` cover the shard's first slots. Each later period gets as many.
+    OpenRun {
+        run: RunId,
+        start: Timestamp,
+        end: Option<Timestamp>,
+        partitions: Vec<SlotRange>,
+    },
     RaiseEpoch(PartitionId, Epoch),
     SetRunEnd(RunId, Timestamp),
     DeleteRun(RunId),

@@ -1,7 +1,7 @@
 //! What a shard knows about a run.
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Epoch, RunId, SlotRange, Timestamp};
+use shadowtee_capture::{DropCounts, Epoch, Ownership, RunId, SlotRange, Timestamp};
 use shadowtee_verdict::{RunSummary, Verdict};
 
 /// The timestamps `t` with `after < t <= through`.
@@ -33,12 +33,18 @@ impl TimeRange {
     }
 }
 
+impl From<Ownership> for TimeRange {
+    fn from(Ownership { after, through, .. }: Ownership) -> Self {
+        Self { after, through }
+    }
+}
+
 /// One slot range of a run: the unit of assignment, epoch and cursor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartitionId {
     /// The run.
     pub run: RunId,
-    /// The slots, all in one shard.
+    /// The slots, all in one shard. A split ends the partition, and its successors have fewer.
     pub slots: SlotRange,
 }
 
@@ -48,9 +54,9 @@ pub struct PartitionState {
     /// The highest epoch that was raised or committed. It starts at 0.
     pub epoch: Epoch,
     /// Every inbound capture of the run at or before this timestamp has an outcome. It starts at
-    /// the run's start.
+    /// the run's start, or at the split that began the partition.
     pub cursor: Timestamp,
-    /// The run's inclusive end, or `None` while the run is live.
+    /// The inclusive end: that of the run, or the shard's next split. `None` while there is neither.
     pub end: Option<Timestamp>,
 }
 
@@ -121,4 +127,7 @@ pub struct PartitionStatus {
     pub state: PartitionState,
     /// The run's inbound captures after the cursor, counted in the shard's index.
     pub pending: u64,
+    /// The partition covers the timestamps after this one. Only the shard's index needs it.
+    #[serde(skip)]
+    pub(crate) start: Timestamp,
 }

@@ -21,10 +21,24 @@ pub struct ShardStatus {
     /// The request rates of `producers`. The wire has them after the status, from release version 2.
     #[serde(skip)]
     pub activity: BTreeMap<ProducerId, ProducerActivity>,
+    /// The second storage tier. The wire has it after `activity`.
+    #[serde(skip)]
+    pub tier: TierStatus,
     /// The terms of the producers that are no longer listed.
     pub retired: RetiredProducers,
     /// The terms of each run's ledger.
     pub runs: BTreeMap<RunId, RunStatus>,
+}
+
+/// The spans that a shard has moved from its Raft log into objects.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierStatus {
+    /// The retained captures at or before this timestamp are in objects.
+    pub through: Timestamp,
+    /// The size of one copy of the objects.
+    pub stored_bytes: u64,
+    /// Why the leader cannot write, read or delete objects.
+    pub problems: Vec<String>,
 }
 
 /// A masking fingerprint and the version of the settings that activated it.

@@ -68,6 +68,11 @@ pub fn format_table_name(schema: &str, table: &str) -> String {
     if schema == "public" { table.into() } else { format!("{schema}.{table}") }
 }
 
+/// Returns the name that policies and reports have for `schema` of `[database.postgresql.NAME]`.
+pub fn qualify_schema(name: &str, schema: &str) -> String {
+    format!("{name}:{schema}")
+}
+
 impl ColumnMasker {
     pub(crate) fn new(
         mut masker: Masker,
@@ -259,10 +264,7 @@ impl<'a> Column<'a> {
         let bytes = value.strip_prefix("\\x").and_then(|digits| hex::decode(digits).ok());
         let mut bytes =
             bytes.ok_or_else(|| MaskError::undecodable("bytea is not in hex format"))?;
-        let is_text = |text: &&str| {
-            !text.contains(|symbol: char| symbol.is_control() && !symbol.is_whitespace())
-        };
-        if let Some(text) = str::from_utf8(&bytes).ok().filter(is_text) {
+        if let Some(text) = crate::redis::to_text(&bytes) {
             let mut masked = String::new();
             walker.write_value(self.cursor, text, &mut masked)?;
             bytes = masked.into();

@@ -27,6 +27,12 @@ impl MaskError {
         })
     }
 
+    /// Adds which body failed: `request` or `response`.
+    pub(crate) fn add_body_name(mut self: Box<Self>, name: &str) -> Box<Self> {
+        self.detail = format!("{name} body: {}", self.detail);
+        self
+    }
+
     pub(crate) fn over_limit(detail: String) -> Box<Self> {
         Box::new(Self { reason: DropReason::MaskingLimit, route: String::new(), detail })
     }

@@ -53,6 +53,8 @@ pub struct SampledFields {
     pub leaves: Vec<FieldSample>,
     /// The unmasked keys of every field, also of objects, empty arrays and nulls.
     pub key_paths: BTreeSet<Vec<String>>,
+    /// The unmasked keys of each field that holds a GraphQL document.
+    pub document_paths: Vec<Vec<String>>,
     /// The unmasked keys of each body or part for which an agent drops the exchange, and why.
     pub undecodable_fields: Vec<(Vec<String>, String)>,
 }
@@ -85,6 +87,12 @@ impl FieldLog {
     pub fn record_key_path(&mut self, path: &str) {
         if let Some(samples) = &mut self.samples {
             samples.key_paths.insert(split_raw_keys(path));
+        }
+    }
+
+    pub fn record_document(&mut self, path: &str) {
+        if let Some(samples) = &mut self.samples {
+            samples.document_paths.push(split_raw_keys(path));
         }
     }
 

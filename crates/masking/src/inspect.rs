@@ -72,6 +72,12 @@ fn is_written_as_card(text: &str, range: &Range<usize>) -> bool {
 }
 
 impl Masker {
+    /// Returns the value of `token`, if that has only words, numbers and times. An email address, a
+    /// phone number, a card and a JSON Web Token give `None`.
+    pub fn reveal_token(&self, token: &str) -> Option<String> {
+        self.tokenizer.invert_text(token).filter(|value| self.tokenize_text(value) == token)
+    }
+
     /// Lists the unmasked leaves of `exchange`, with their actions.
     pub fn list_fields(
         &mut self,

@@ -9,6 +9,7 @@ use shadowtee_capture::{
     PartialResponse, PayloadEncoder, RawCapture, RawOrigin, Record, RecordHeader, Request,
     Response, SessionHash, SessionId, Slot, Timestamp,
 };
+use shadowtee_grpc::Call;
 
 use crate::cache::Caches;
 use crate::error::Result;
@@ -16,6 +17,7 @@ use crate::fields::FieldLog;
 use crate::format::body::find_complete_prefix;
 use crate::format::coding::decode_content;
 use crate::format::header::Message;
+use crate::format::rpc::restore_method_name;
 use crate::policy::{Route, get_template};
 use crate::token::Tokenizer;
 use crate::walker::Walker;
@@ -72,6 +74,8 @@ pub struct Masker {
     pub(crate) caches: Caches,
     /// Created by the first call of [`Masker::mask_capture`].
     encoder: Option<PayloadEncoder>,
+    /// The named database whose columns it masks.
+    database_name: Option<String>,
 }
 
 impl Clone for Masker {
@@ -82,6 +86,7 @@ impl Clone for Masker {
             tokenizer,
             policy,
             fingerprint: self.fingerprint,
+            database_name: self.database_name.clone(),
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -102,6 +107,7 @@ impl Masker {
             tokenizer,
             policy: policy.clone(),
             fingerprint,
+            database_name: None,
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -258,6 +264,11 @@ impl Masker {
         result.map_or_else(|_| REDACTED_TEXT.into(), |()| output)
     }
 
+    /// Returns a masker for the tables of `[database.postgresql.NAME]`, which have their own sections.
+    pub fn for_database(&self, name: &str) -> Self {
+        Self { database_name: Some(name.into()), ..self.clone() }
+    }
+
     /// Returns the masker of one column. For a partition, pass the name of its root table.
     pub fn create_column_masker(
         &self,
@@ -266,7 +277,14 @@ impl Masker {
         column: &str,
         column_type: ColumnType,
     ) -> ColumnMasker {
-        ColumnMasker::new(self.clone(), schema, table, column, column_type)
+        let qualified = self.database_name.as_ref().map(|name| crate::qualify_schema(name, schema));
+        ColumnMasker::new(
+            self.clone(),
+            qualified.as_deref().unwrap_or(schema),
+            table,
+            column,
+            column_type,
+        )
     }
 }
 
@@ -290,6 +308,10 @@ impl<'a> Walker<'a> {
         self.write_text(&request.method, true, &mut method)?;
         self.write_authority(&request.authority, &mut authority)?;
         self.write_target(route, &request.target, &mut target)?;
+        let call = self.policy.detect_call(request);
+        if call.as_ref().is_some_and(Call::is_declared) {
+            restore_method_name(request, &mut target);
+        }
         let root = self.policy.create_cursor(route);
         let message = Message {
             root,
@@ -297,16 +319,25 @@ impl<'a> Walker<'a> {
             masked_target: &target,
             body: None,
             original_bodies: [&[]; 2],
+            is_rpc: false,
         };
-        let (headers, body) =
-            self.mask_message(message, "request", &request.headers, &request.body, false)?;
+        let decoded = call.as_ref().map(|call| call.decode_request(request, false));
+        let masked =
+            decoded.map_or(Ok(None), |it| self.mask_rpc_message(message, "request", it))?;
+        let (headers, body) = match masked {
+            Some(Response { headers, body, .. }) => (headers, body),
+            None => {
+                self.mask_message(message, "request", &request.headers, &request.body, false)?
+            }
+        };
         let outcome = match &exchange.outcome {
             Outcome::Failure(failure) => Outcome::Failure(*failure),
             Outcome::Response(response) => {
-                Outcome::Response(self.mask_response(message, response, false)?)
+                Outcome::Response(self.mask_response(message, call.as_ref(), response, false)?)
             }
             Outcome::Partial(partial) => {
-                let response = self.mask_response(message, &partial.response, true)?;
+                let response =
+                    self.mask_response(message, call.as_ref(), &partial.response, true)?;
                 Outcome::Partial(Box::new(PartialResponse { response, ..**partial }))
             }
         };
@@ -317,9 +348,15 @@ impl<'a> Walker<'a> {
     fn mask_response(
         &mut self,
         message: Message<'a, '_>,
+        call: Option<&Call>,
         response: &Response,
         is_truncated: bool,
     ) -> Result<Response> {
+        if let Some(decoded) = call.map(|call| call.decode_response(response, is_truncated))
+            && let Some(masked) = self.mask_rpc_message(message, "response", decoded)?
+        {
+            return Ok(masked);
+        }
         let (headers, body) = self.mask_message(
             message,
             "response",
@@ -364,10 +401,7 @@ impl<'a> Walker<'a> {
             };
         }
         let cursor = self.enter_root(message.root, root_name);
-        let add_context = |mut error: Box<MaskError>| {
-            error.detail = format!("{root_name} body: {}", error.detail);
-            error
-        };
+        let add_context = |error: Box<MaskError>| error.add_body_name(root_name);
         let content = content.map_err(add_context)?;
         let masked = self.mask_body(cursor, &content, &content_type).map_err(add_context)?;
         let message = Message { body: Some(&masked), original_bodies: [body, &content], ..message };

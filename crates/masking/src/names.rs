@@ -1,8 +1,9 @@
 //! Judges a key by its text: whether it names a sensitive field, and whether it is itself data.
 
 use crate::detect::decode_word;
+use crate::letter_model::is_likelier_random;
 use crate::vocabulary::{
-    IDENTITY, NEUTRAL, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
+    IDENTITY, NEUTRAL, PEOPLE, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
 };
 
 /// Endings of names of secrets, in lower case and without punctuation.
@@ -80,7 +81,9 @@ const MAX_NAME_LENGTH: usize = 64;
 /// A longer run of letters of one case is not a word.
 const MAX_WORD_LENGTH: usize = 24;
 /// A shorter run of letters and digits can be random or a name, with no way to tell.
-const MIN_RANDOM_LENGTH: usize = 10;
+const MIN_RANDOM_LENGTH: usize = 8;
+/// A shorter run can be a few abbreviations.
+const MIN_UNPRONOUNCEABLE_LENGTH: usize = 10;
 /// Only this many bytes at the end of a name are examined.
 const MAX_ENDING_LENGTH: usize = 32;
 /// A phone number, a date or a national ID has at least this many digits.
@@ -129,6 +132,24 @@ pub fn is_special_category(name: &str) -> bool {
     split_name_words(name).any(|word| SPECIAL_CATEGORY.contains(word))
 }
 
+/// Whether the last word of `name` is one for a person, as in `created_by_user` or `owners`.
+pub fn names_people(name: &str) -> bool {
+    split_name_words(name).last().is_some_and(|word| PEOPLE.contains(word))
+}
+
+/// Whether an object called `name` is likely to be keyed by people, as `users` or `totalByOwner` is.
+pub fn is_keyed_by_people(name: &str) -> bool {
+    let mut last_words = ["", ""];
+    split_name_words(name).for_each(|word| last_words = [last_words[1], word]);
+    let [qualifier, noun] = last_words;
+    let is_any = |word: &str, list: &[&str]| list.iter().any(|it| it.eq_ignore_ascii_case(word));
+    match is_any(qualifier, &["by", "per"]) {
+        true => PEOPLE.contains(noun) || is_any(noun, &["login", "name", "nickname"]),
+        false if is_any(noun, &["map"]) => PEOPLE.contains(qualifier),
+        false => PEOPLE.contains(noun) && (noun.ends_with(['s', 'S']) || is_any(noun, &["people"])),
+    }
+}
+
 fn is_common_word(word: &str) -> bool {
     [&NEUTRAL, &PERSONAL, &IDENTITY, &PROTOCOL].iter().any(|list| list.contains(word))
 }
@@ -173,7 +194,8 @@ fn ends_like_a_field(name: &str, last: &str) -> bool {
     word.is_some_and(is_known) && unknown_count <= usize::from(!is_host_or_file)
 }
 
-/// Whether less than 60% of the letters and digits of `run` are in words.
+/// Whether less than 60% of the letters and digits of `run` are in words, or it has an unknown word
+/// and mixes cases or digits as random text does.
 fn is_random(run: &str) -> bool {
     if run.len() < MIN_RANDOM_LENGTH || !run.is_ascii() {
         return false;
@@ -188,6 +210,11 @@ fn is_random(run: &str) -> bool {
     let is_word = |word: &&str| (word.len() > 1 && is_common_word(word)) || is_pronounceable(word);
     let word_length: usize = words().filter(is_word).map(str::len).sum();
     let number_count = run.split(char::is_alphabetic).filter(|digits| !digits.is_empty()).count();
+    let has_few_words = words().count() + number_count >= 4 && word_length * 5 < run.len() * 3;
+    let classes = [u8::is_ascii_lowercase, u8::is_ascii_uppercase, u8::is_ascii_digit];
+    let is_mixed =
+        classes.iter().filter(|is_member| run.as_bytes().iter().any(is_member)).count() > 1;
     words().any(|word| word.len() > MAX_WORD_LENGTH)
-        || (words().count() + number_count >= 4 && word_length * 5 < run.len() * 3)
+        || (has_few_words && run.len() >= MIN_UNPRONOUNCEABLE_LENGTH)
+        || (is_mixed && is_likelier_random(run) && !words().all(is_common_word))
 }

@@ -48,7 +48,7 @@ const ENUM_OR_TEXT_WORDS: &str =
 /// `code` alone can be a one-time password or a voucher.
 const CODE_OWNERS: &str = "calculator channel checker country currency decline error failure handler \
     lang language locale method product reason response result status tax";
-const TIME_WORDS: &str = "after at before created date deadline end ends epoch expiration expires \
+const TIME_WORDS: &str = "after at before created date datetime deadline end ends epoch expiration expires \
     expiry for from modified on since start starts time timestamp ts unix until update updated";
 /// Last words that name a time only after another word, as in `valid_from`.
 const NEEDS_QUALIFIER_WORDS: &str = "for from on";
@@ -168,9 +168,10 @@ pub fn find_safe_kind(
         _ if qualifiers.is_empty() && is_listed(NEEDS_QUALIFIER_WORDS, last_word) => return None,
         _ if is_listed(TIME_WORDS, last_word) => SafeKind::Time,
         _ if !NEUTRAL.contains(last_word) => return None,
-        _ if qualifiers
-            .iter()
-            .any(|word| is_listed(MONEY_WORDS, word) || is_listed("amount", word)) =>
+        _ if qualifiers.first().is_some_and(|word| is_listed("date", word)) => SafeKind::Time,
+        _ if qualifiers.iter().any(|word| {
+            is_listed(MONEY_WORDS, word) || is_listed("amount max min num total", word)
+        }) =>
         {
             SafeKind::Amount
         }

@@ -18,6 +18,7 @@ macro_rules! include_word_list {
 
 pub static IDENTITY: WordList = include_word_list!("identity.txt");
 pub static NEUTRAL: WordList = include_word_list!("neutral.txt");
+pub static PEOPLE: WordList = include_word_list!("people.txt");
 pub static PERSONAL: WordList = include_word_list!("personal.txt");
 pub static PROTOCOL: WordList = include_word_list!("protocol.txt");
 pub static SPECIAL_CATEGORY: WordList = include_word_list!("special_category.txt");
@@ -28,6 +29,10 @@ fn parse_words(text: &'static str) -> FxHashSet<&'static [u8]> {
 }
 
 impl WordList {
+    pub fn iter(&self) -> impl Iterator<Item = &'static [u8]> {
+        self.0.iter().copied()
+    }
+
     /// Whether the list has `word` or its singular, in any letter case.
     pub fn contains(&self, word: &str) -> bool {
         let mut buffer = [0; MAX_WORD_LENGTH];

@@ -47,7 +47,7 @@ impl Image for ClonedImage {
             check_free_space(directory, self.size_bytes)?;
         }
         let files_directory = storage.path().join(FILES_DIRECTORY);
-        copy_directory(&self.files_directory, &files_directory, None, self.method, owner)?;
+        copy_directory(&self.files_directory, &files_directory, &[], self.method, owner)?;
         Ok(Box::new(ClonedOverlay { image: self, files_directory, storage }))
     }
 }

@@ -106,13 +106,13 @@ impl CopyMethod {
     }
 }
 
-/// Copies the tree at `source` to `target`, which must not exist. The directory `emptied_path`,
-/// relative to `source`, is copied without its content. Anything but a directory or a regular file
+/// Copies the tree at `source` to `target`, which must not exist. The directories `emptied_paths`,
+/// relative to `source`, are copied without their content. Anything but a directory or a regular file
 /// is an error.
 pub fn copy_directory(
     source: &Path,
     target: &Path,
-    emptied_path: Option<&Path>,
+    emptied_paths: &[&Path],
     method: CopyMethod,
     owner: Owner,
 ) -> Result<(), OverlayError> {
@@ -123,7 +123,7 @@ pub fn copy_directory(
         let target_path: PathBuf = target.components().chain(relative_path.components()).collect();
         if entry.file_type().is_dir() {
             owner.create_directory(&target_path)?;
-            if emptied_path == Some(relative_path) {
+            if emptied_paths.contains(&relative_path) {
                 entries.skip_current_dir();
             }
         } else {

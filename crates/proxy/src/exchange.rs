@@ -91,12 +91,8 @@ pub(crate) async fn forward_request(
 
 impl Exchange<'_> {
     fn needs_http2(&self) -> bool {
-        let is_grpc = || {
-            let content_type =
-                self.request.fields.get_all("content-type").next().unwrap_or_default();
-            matches!(content_type.strip_prefix(b"application/grpc"), Some([] | [b'+' | b';', ..]))
-        };
-        self.request.upgrade.is_none() && (self.worker.settings.config.upstream_http2 || is_grpc())
+        self.request.upgrade.is_none()
+            && (self.worker.settings.config.upstream_http2 || self.request.is_grpc())
     }
 
     /// Whether a gateway may repeat the request although the upstream may have processed it. A
@@ -151,9 +147,7 @@ impl Exchange<'_> {
                         && !reader.has_received_data()
                         && self.upload.get() != Upload::HalfClosed =>
                 {
-                    if reader.count_requests() == 2 {
-                        pool.record_http1_close(origin);
-                    }
+                    pool.record_http1_close(origin, reader.count_requests() - 1);
                     let is_undelivered = reader.is_request_undelivered();
                     if !(self.can_retry() && (is_undelivered || self.is_safe())) {
                         return Err(ExchangeError::from_upstream(error, is_undelivered));

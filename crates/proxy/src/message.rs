@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use http::{Method, StatusCode};
 use shadowtee_capture::Scheme;
+use shadowtee_codec::{RpcFormat, RpcProtocol};
 
 use crate::error::Refusal;
 
@@ -100,6 +101,14 @@ pub(crate) struct Request {
     pub upgrade: Option<Vec<u8>>,
     /// Whether `TE` lists `trailers`.
     pub accepts_trailers: bool,
+}
+
+impl Request {
+    pub fn is_grpc(&self) -> bool {
+        let content_type = self.fields.get_all("content-type").next().unwrap_or_default();
+        RpcFormat::from_content_type(content_type)
+            .is_some_and(|it| it.protocol == RpcProtocol::Grpc)
+    }
 }
 
 /// An interim or final response head.

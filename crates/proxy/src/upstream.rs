@@ -54,7 +54,7 @@ impl Pool {
             .take_probe(|connection| is_safe || connection.last_client_id == client_id)?;
         let deadline = (idle_since + CLOSE_TIMEOUT).into();
         if !is_safe && timeout_at(deadline, connection.reader.receive()).await.is_ok() {
-            self.record_http1_close(origin);
+            self.record_http1_close(origin, 1);
             return None;
         }
         Some(connection)
@@ -65,9 +65,9 @@ impl Pool {
         self.update_origin(origin, |it| it.http1.put_connection(connection, Instant::now()));
     }
 
-    /// Records that `origin` closed a connection after its first response, without announcing it.
-    pub fn record_http1_close(&self, origin: &Origin) {
-        self.update_origin(origin, |connections| connections.http1.record_close());
+    /// Records that `origin` closed a connection after `response_count` responses, unannounced.
+    pub fn record_http1_close(&self, origin: &Origin, response_count: u64) {
+        self.update_origin(origin, |connections| connections.http1.record_close(response_count));
     }
 
     pub async fn connect_http1(&self, origin: &Origin) -> io::Result<Box<http1::Connection>> {

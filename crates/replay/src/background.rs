@@ -9,7 +9,7 @@ const MAX_SHAPE_COUNT: usize = 1024;
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs(HashSet<u64>);
 
-fn hash_value(value: impl std::hash::Hash) -> u64 {
+pub(crate) fn hash_value(value: impl std::hash::Hash) -> u64 {
     std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), value)
 }
 
@@ -26,9 +26,11 @@ fn hash_call(call: &Request) -> u64 {
     ))
 }
 
-/// Returns a hash of each thing that `effect` does: a call, or an operation on a table or a column.
+/// Returns a hash of each thing that `effect` does: a call, a store write, or an operation on a
+/// table or a column.
 fn list_shapes(effect: &Effect) -> Vec<u64> {
     let mut shapes = Vec::from_iter(effect.as_call().map(|call| hash_call(&call.request)));
+    shapes.extend(effect.as_write().map(|write| hash_value(write.format_label())));
     for row in effect.as_rows() {
         let table = (&row.table.schema, &row.table.name, row.operation);
         let values = row.old_values.iter().zip(&row.new_values);

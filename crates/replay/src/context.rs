@@ -19,7 +19,7 @@ use crate::credentials::{ReplayTime, TokenSigner};
 use crate::intake::RecordedRequest;
 use crate::recordings::UncorrelatedRecordings;
 use crate::routes::Routes;
-use crate::{Host, ReplayError};
+use crate::{Host, InputChanges, ReplayError};
 
 pub(crate) fn to_system_time(timestamp: Timestamp) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_nanos(timestamp.0)
@@ -39,11 +39,17 @@ pub(crate) struct RunContext {
     pub has_correlated_calls: Cell<bool>,
     /// Whether production has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
+    /// Whether a side has written to a store other than the database.
+    pub has_store_writes: Cell<bool>,
     pub routes: RefCell<Routes>,
+    /// How often sandboxes have been started for session replays.
+    pub session_sandbox_count: Cell<u64>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
     pub summary: Rc<RefCell<RunSummary>>,
+    /// Empty except in an experiment.
+    pub input_changes: RefCell<InputChanges>,
     decoder: RefCell<PayloadDecoder>,
     declared_hosts: DeclaredHosts,
     failure: RefCell<Option<ReplayError>>,
@@ -69,6 +75,7 @@ impl RunContext {
         let signer = TokenSigner::create(&run.spec.replay.jwt, masker.policy())?;
         let traits = RunTraits {
             has_database: run.spec.database.is_some(),
+            has_message_sink: !run.spec.egress.kafka_clusters.is_empty(),
             has_virtual_clock: run.spec.replay.virtual_clock,
         };
         let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits);
@@ -87,10 +94,13 @@ impl RunContext {
             context_free_recordings: RefCell::default(),
             uncorrelated_recordings: Rc::default(),
             has_correlated_calls: Cell::new(false),
+            has_store_writes: Cell::new(false),
             routes: RefCell::default(),
             has_uncorrelated_calls: Cell::new(false),
+            session_sandbox_count: Cell::new(0),
             replay_position: Cell::new(run.start),
             summary: Rc::default(),
+            input_changes: RefCell::default(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
             run,
@@ -107,6 +117,11 @@ impl RunContext {
     pub fn decode_record(&self, record: &Record) -> Result<Capture, FormatError> {
         let mut capture = self.decoder.borrow_mut().decode(record)?;
         self.declared_hosts.restore_host(&mut capture);
+        self.input_changes
+            .borrow()
+            .rewrite_capture
+            .iter()
+            .for_each(|rewrite| rewrite(&mut capture));
         Ok(capture)
     }
 

@@ -15,12 +15,12 @@ use shadowtee_verdict::{Comparison, Stage, VerdictKind};
 use tokio::task::LocalSet;
 
 use crate::context::RunContext;
-use crate::exclusive::{Lane, SessionJob, SessionTarget, Subject, replay_sessions};
+use crate::exclusive::{Lane, SessionJob, SessionReplayer, SessionTarget, Subject};
 use crate::generations::{filter_generations, select_generation};
 use crate::history::MAX_LATENCY;
 use crate::intake::RecordedRequest;
+use crate::patches::Patches;
 use crate::run_log::RunLog;
-use crate::session::Session;
 use crate::{Host, ReplayError};
 
 /// The result of one request.
@@ -78,8 +78,23 @@ pub async fn replay_session(
     tasks.run_until(context.supervise(replay)).await
 }
 
+/// Returns the job that gives each of a session's `requests` a verdict.
+pub(crate) fn build_job(
+    context: &RunContext,
+    generation: Option<&Generation>,
+    requests: &[RecordedRequest],
+) -> SessionJob {
+    let to_target = |request: &RecordedRequest| SessionTarget {
+        request: request.clone(),
+        discontinuity: None,
+        first_wait: Duration::ZERO,
+        measuring: Measuring::IfDue,
+    };
+    SessionJob::new(context, generation.cloned(), requests.iter().map(to_target).collect())
+}
+
 /// Returns the session's requests in `range`.
-async fn fetch_requests(
+pub(crate) async fn fetch_requests(
     log: &RunLog,
     session: SessionId,
     range: TimeRange,
@@ -95,7 +110,7 @@ async fn fetch_requests(
     Ok(requests)
 }
 
-async fn load_shared_recordings(
+pub(crate) async fn load_shared_recordings(
     context: &RunContext,
     log: &RunLog,
     requests: &[RecordedRequest],
@@ -129,32 +144,27 @@ async fn compare_requests(
         return Ok(Vec::new());
     };
     let generation = select_generation(catalog.iter(), start);
-    let to_target = |request: &RecordedRequest| SessionTarget {
-        request: request.clone(),
-        discontinuity: None,
-        first_wait: Duration::ZERO,
-        measuring: Measuring::IfDue,
-    };
-    let snapshot_timestamp = generation.map(|generation| generation.timestamp).unwrap_or_default();
-    let job = SessionJob { snapshot_timestamp, targets: requests.iter().map(to_target).collect() };
+    let mut job = build_job(context, generation, &requests);
     let mut lane = match generation {
         Some(generation) => {
             Some(Lane::start(context, generation, start).await?).filter(Lane::has_change_log)
         }
         None => None,
     };
-    let results = replay_sessions(context, log, generation, &[job], &|_| false).await?;
-    let (comparator, session, mut causes) =
-        (&context.comparator, Session::default(), SessionState::default());
+    let mut replayer = SessionReplayer::new(context.clone(), log.clone());
+    while !job.is_finished() {
+        replayer.make_pass(&mut job, || {}).await?;
+    }
+    let (comparator, mut patches, mut causes) =
+        (&context.comparator, Patches::default(), SessionState::default());
     let mut comparisons = Vec::new();
-    for (request, result) in requests.iter().zip(results.into_iter().flatten()) {
+    for (request, result) in requests.iter().zip(job.into_results()) {
         let mut result = result.ok().map(|result| (result, Stage::Session));
         if let Some((lane, subject)) =
             lane.as_mut().zip(Subject::load(context, log, request).await?)
-            && let patches = session.get_patches()
             && let Some(found) = lane.execute(&subject, &patches).await?
         {
-            session.add_patches(found.patches.unwrap_or_default());
+            patches.extend(found.patches.unwrap_or_default(), found.committed_at);
             let is_decisive = |(result, _): &(Reexecution, Stage)| {
                 result.is_reproduced() && result.get_verdict(comparator) == VerdictKind::Mismatch
             };

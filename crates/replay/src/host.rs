@@ -15,6 +15,7 @@ use shadowtee_sandbox::SandboxSpec;
 
 use crate::ReplayError;
 use crate::instance::ImageCache;
+use crate::processors::ProcessorMonitor;
 
 const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";
@@ -30,6 +31,8 @@ pub(crate) struct Host {
     pub images: ImageCache,
     /// The parts of a sandbox's specification that do not depend on the run.
     pub sandbox_spec: SandboxSpec,
+    pub processor_count: usize,
+    pub spare_processors: ProcessorMonitor,
     directory: PathBuf,
     _directory_lock: File,
     overlay_count: AtomicU64,
@@ -85,6 +88,8 @@ impl Host {
                 image_directory: Some(directory.join("images")),
                 ..SandboxSpec::from_config(config, config_path)
             },
+            spare_processors: ProcessorMonitor::default(),
+            processor_count: std::thread::available_parallelism().map_or(1, usize::from),
             directory,
             _directory_lock: directory_lock,
             overlay_count: AtomicU64::new(0),

@@ -32,7 +32,10 @@ impl RunContext {
             let sign_request = |mut request: Request| {
                 restore_expired_tokens(&mut request, capture, &self.run.spec.replay.jwt);
                 assumed_signature = self.signer.sign_request(&mut request, capture, time);
-                WireRequest::new(&request, call_context).map(|encoded| (request, encoded)).ok()
+                let call = self.masker.policy().detect_call(&request);
+                WireRequest::new(&request, call, call_context)
+                    .map(|encoded| (request, encoded))
+                    .ok()
             };
             let requests =
                 [candidate].into_iter().chain(self.run.spec.control.as_ref().map(|_| control));

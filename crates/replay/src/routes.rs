@@ -26,13 +26,14 @@ pub(crate) fn get_route_key(capture: &Capture) -> RouteKey {
     xxh3_64_with_seed(capture.route.as_bytes(), xxh3_64(capture.exchange.request.method.as_bytes()))
 }
 
-/// Returns the tables, the provider or the refused destination of `effect`.
+/// Returns the tables, the provider, the refused destination or the store write's label of `effect`.
 pub(crate) fn list_targets(effect: &Effect) -> Vec<String> {
     let mut targets: Vec<_> = match effect {
         Effect::Transaction(rows) => rows.iter().map(|row| format_table_name(&row.table)).collect(),
         Effect::Call(call) => {
             return vec![format!("{} {}", call.request.method, call.request.authority)];
         }
+        Effect::Write(write) => return vec![write.format_label()],
         Effect::Refusal(destination) => return vec![destination.clone()],
     };
     targets.sort_unstable();
@@ -77,6 +78,8 @@ pub(crate) struct RouteHistory {
     pub is_always_verified: bool,
     /// Whether it has had a mismatch in a call or a row.
     pub has_effect_mismatch: bool,
+    /// Whether one of its executions may have used a named store.
+    pub has_unlogged_access: bool,
     /// Waiting longer than `settle_time`, because the request may own a late effect.
     pub long_waits: Backoff,
     /// Trying more than the likeliest states.
@@ -102,13 +105,15 @@ impl RouteHistory {
         self.long_waits.record_attempt(true);
     }
 
-    /// Whether to execute the match `id` again. That is done for the first `first_count` of a route.
-    pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> bool {
-        let is_selected = self.is_always_verified
-            || self.verification_count < first_count
-            || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL);
-        self.verification_count += u64::from(is_selected);
-        is_selected
+    /// Returns `None` unless the match `id` is executed again. Then it says whether that is because it
+    /// is among the route's `first_count`, and not one of the sample.
+    pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> Option<bool> {
+        let is_first = self.verification_count < first_count;
+        self.verification_count += u64::from(is_first);
+        (is_first
+            || self.is_always_verified
+            || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL))
+        .then_some(is_first)
     }
 }
 

@@ -91,7 +91,7 @@ impl RunLog {
         slot: Slot,
         through: Timestamp,
     ) -> Result<Vec<Record>, ReplayError> {
-        let shard = self.client.shard_map().get_shard(slot);
+        let shard = self.client.get_slot_table().initial_map().get_shard(slot);
         retry_call(async || {
             self.client.get_context_free_calls(shard, through, MAX_CONTEXT_FREE_COUNT).await
         })

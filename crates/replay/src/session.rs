@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shadowtee_capture::{DropReason, GenerationId, Timestamp};
-use shadowtee_diff::{RowPatch, SessionState};
+use shadowtee_diff::SessionState;
 use shadowtee_verdict::InconclusiveReason;
 
 use crate::gaps::Continuity;
-
-/// A session with more patches is replayed from its start instead.
-const MAX_PATCH_COUNT: usize = 256;
+use crate::partition::RunnerId;
+use crate::patches::Patches;
+use crate::routes::RouteKey;
 
 /// Held by each session on a generation, which drains when the last one is dropped. The ID is
 /// `None` for a service without a database.
@@ -22,20 +22,25 @@ pub(crate) struct Session {
     pub generation: GenerationLease,
     /// The identifiers that the concurrent replay generated, and the first causes of differences.
     pub identifiers: Rc<RefCell<SessionState>>,
-    /// What the candidate has written differently from production, oldest first.
-    pub patches: RefCell<Vec<RowPatch>>,
+    pub patches: RefCell<Patches>,
     /// Whether production's rows and `patches` may lack something that the candidate wrote.
     pub has_unpatched_rows: Cell<bool>,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.
     pub has_gap: Cell<bool>,
+    /// Whether a side gave one of its requests no response in the concurrent replay.
+    pub has_unanswered_request: Cell<bool>,
     /// Whether two of its requests may have been replayed in the wrong order.
     has_uncertain_order: Cell<bool>,
     /// Its last request that left work running after its response.
     pub last_late_work_at: Cell<Timestamp>,
+    /// When production answered its last executed request, and that request's route.
+    pub last_answer: Cell<(Timestamp, RouteKey)>,
+    /// The runner that last replayed it.
+    pub replayer: Cell<Option<RunnerId>>,
     /// The snapshot has the writes of the requests up to this timestamp.
-    pub snapshot_timestamp: Timestamp,
+    snapshot_timestamp: Timestamp,
     /// Whether it began before its generation's snapshot.
     predates_snapshot: bool,
 }
@@ -66,23 +71,6 @@ impl Session {
             (self.predates_snapshot, InconclusiveReason::StaleState),
         ];
         reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
-    }
-
-    pub fn get_patches(&self) -> Vec<RowPatch> {
-        self.patches.borrow().clone()
-    }
-
-    /// Adds `new_patches`, each of which replaces an earlier one of the same value.
-    pub fn add_patches(&self, new_patches: Vec<RowPatch>) {
-        let mut patches = self.patches.borrow_mut();
-        for patch in new_patches {
-            patches.retain(|known| (&known.key, &known.table) != (&patch.key, &patch.table));
-            if patches.len() == MAX_PATCH_COUNT {
-                patches.remove(0);
-                self.has_unpatched_rows.set(true);
-            }
-            patches.push(patch);
-        }
     }
 }
 

@@ -49,6 +49,9 @@ impl Values {
         if let Some(call) = effect.as_call() {
             self.add_request(&call.request, Words::Identifiers);
         }
+        if let Some(write) = effect.as_write() {
+            self.add_texts(write.list_contents().into_iter(), Words::Identifiers);
+        }
         let columns = effect.as_rows().iter().flat_map(|row| {
             let values = if row.new_values.is_empty() { &row.old_values } else { &row.new_values };
             row.table.columns.iter().zip(values)
@@ -58,6 +61,25 @@ impl Values {
             columns.flat_map(|(_, value)| value).map(String::as_bytes),
             Words::Identifiers,
         );
+    }
+
+    /// Returns the values that the maker of `effect` chose or must have known: in an update, only the key
+    /// and the changed columns.
+    pub fn from_written(effect: &Effect) -> Self {
+        let mut values = Self::default();
+        if effect.as_rows().is_empty() {
+            values.add_effect(effect);
+        }
+        let texts = effect.as_rows().iter().flat_map(|row| {
+            let columns = row.table.columns.iter().enumerate().filter(|&(index, column)| {
+                let is_written = !row.new_values.is_empty()
+                    && row.old_values.get(index) != row.new_values.get(index);
+                column.is_key || (is_written && !column.type_name.starts_with("time"))
+            });
+            columns.filter_map(|(index, _)| row.new_values.get(index).or(row.old_values.get(index)))
+        });
+        values.add_texts(texts.flatten().map(String::as_bytes), Words::Identifiers);
+        values
     }
 
     fn add_message(&mut self, headers: &Headers, texts: [&[u8]; 2], words: Words) {

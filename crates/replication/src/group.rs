@@ -2,8 +2,8 @@
 
 use std::marker::PhantomData;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +17,8 @@ use crate::proposals::Outcome;
 use crate::replica::Replica;
 use crate::types::EntryKind;
 use crate::{
-    GroupStatus, Leadership, Member, MembershipError, Node, ProposeError, ReadError, StateMachine,
+    ExternalStorage, GroupStatus, Leadership, Member, MembershipError, Node, ProposeError,
+    ReadError, StateMachine,
 };
 
 const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -160,6 +161,11 @@ impl<S: StateMachine> Group<S> {
     pub fn purge_before(&self, index: u64) {
         let index = index.min(self.replica.get_applied_end_index());
         self.replica.purge_index.fetch_max(index, Ordering::Relaxed);
+    }
+
+    /// Includes `storage` in this replica's status. Call it once, before the node serves requests.
+    pub fn set_external_storage(&self, storage: Weak<dyn ExternalStorage>) {
+        self.replica.external_storage.get_or_init(|| storage);
     }
 
     /// Returns the lowest index from which this replica's segments hold at most `max_bytes`, or the

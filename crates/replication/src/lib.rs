@@ -31,5 +31,5 @@ pub use crate::error::{MembershipError, ProposeError, ReadError, StartError};
 pub use crate::group::{Group, LogEntry, MAX_COMMAND_BYTES, Proposal};
 pub use crate::node::Node;
 pub use crate::options::GroupOptions;
-pub use crate::state_machine::{RestoreError, StateMachine};
+pub use crate::state_machine::{ExternalStorage, RestoreError, StateMachine};
 pub use crate::status::{GroupStatus, Leadership, Member, MemberStatus, ReplicaPhase};

@@ -161,6 +161,7 @@ impl Node {
             floor: Default::default(),
             is_outsider: false.into(),
             is_removed: false.into(),
+            external_storage: Default::default(),
             leadership: Default::default(),
             state_changed: Default::default(),
             purge_index: Default::default(),

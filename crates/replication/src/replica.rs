@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,8 +20,8 @@ use crate::rejoin::{Floor, PeerReport};
 use crate::store::Store;
 use crate::types::{Entry, Membership, Raft, get_node_id};
 use crate::{
-    GroupOptions, GroupStatus, Leadership, Member, MemberStatus, ProposeError, ReadError,
-    ReplicaPhase,
+    ExternalStorage, GroupOptions, GroupStatus, Leadership, Member, MemberStatus, ProposeError,
+    ReadError, ReplicaPhase,
 };
 
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,6 +46,7 @@ pub(crate) struct Replica {
     pub is_outsider: AtomicBool,
     /// Whether a newer membership than this replica's own excludes it.
     pub is_removed: AtomicBool,
+    pub external_storage: OnceLock<Weak<dyn ExternalStorage>>,
     pub leadership: watch::Sender<Leadership>,
     /// Wakes the supervisor before its next tick.
     pub state_changed: Notify,
@@ -214,11 +215,16 @@ impl Replica {
         }
     }
 
-    /// Counts the entries in gaps and in damaged segments.
+    /// Counts the entries in gaps, in damaged segments, and missing from the external storage.
     pub fn count_missing_entries(&self) -> u64 {
         let ranges =
             self.store.list_gaps().into_iter().chain(self.store.archive.list_damaged_segments());
-        ranges.map(|range| range.end - range.start).sum()
+        let external_count = self.get_external_storage().map_or(0, |it| it.count_missing_entries());
+        ranges.map(|range| range.end - range.start).sum::<u64>() + external_count
+    }
+
+    fn get_external_storage(&self) -> Option<Arc<dyn ExternalStorage>> {
+        self.external_storage.get()?.upgrade()
     }
 
     pub fn get_status(&self) -> GroupStatus {
@@ -246,7 +252,8 @@ impl Replica {
             first_index: self.store.first_index(),
             applied_end_index: self.get_applied_end_index(),
             log_end_index,
-            stored_bytes: self.store.archive.get_stored_bytes(),
+            stored_bytes: self.store.archive.get_stored_bytes()
+                + self.get_external_storage().map_or(0, |it| it.get_stored_bytes()),
             cached_bytes,
             missing_entry_count: self.count_missing_entries(),
             corruption_count: self.store.get_corruption_count(),

@@ -24,3 +24,13 @@ pub trait StateMachine: Send + Sync + 'static {
     /// startup, and when a replica is too far behind to catch up entry by entry.
     fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError>;
 }
+
+/// Files in which the user of a replica keeps the content of purged entries.
+pub trait ExternalStorage: Send + Sync {
+    /// Counts the entries whose files this replica has yet to copy. They delay a change of members
+    /// as missing segments do.
+    fn count_missing_entries(&self) -> u64;
+
+    /// The size of the files.
+    fn get_stored_bytes(&self) -> u64;
+}

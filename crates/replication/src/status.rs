@@ -67,7 +67,7 @@ pub struct GroupStatus {
     pub applied_end_index: u64,
     /// The end of the log.
     pub log_end_index: u64,
-    /// The size of this replica's segments.
+    /// The size of this replica's segments and external storage.
     pub stored_bytes: u64,
     /// The size of the entries in memory.
     pub cached_bytes: u64,

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use shadowtee_capture::{Exchange, Failure, Outcome, Request};
 use shadowtee_cluster::Run;
+use shadowtee_config::{CompareRule, RuleAction};
 use shadowtee_diff::{is_quantity_name, matches_pattern, split_name};
 use shadowtee_masking::{
     Direction, FieldSample, Key, Masker, Policy, SafeKind, Sensitivity, classify_path,
@@ -92,12 +93,29 @@ pub(crate) fn quote(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 
-fn format_rule(action: &str, location: &Location, field: &str) -> String {
-    format!(
-        "[[compare.rule]]\naction = \"{action}\"\nroute = {}\nfield = {}",
-        quote(&location.route),
-        quote(field)
-    )
+/// Returns the rule for a difference of production's own version at `location`. `suspect` is `None`
+/// if two executions of that version differ from each other.
+pub fn propose_rule(location: &Location, suspect: Option<Suspect>) -> Option<CompareRule> {
+    let (action, field) = match (suspect, location.field.split_once("[]")) {
+        (None, Some((array, _))) => (RuleAction::Unordered, array),
+        (None, None) => (RuleAction::Generated, &*location.field),
+        (Some(Suspect::Replay), _) => return None,
+        // `use_control` applies to neither.
+        _ if location.channel == Channel::Rows => return None,
+        _ if location.channel == Channel::Response && location.field == "status" => return None,
+        _ => (RuleAction::UseControl, &*location.field),
+    };
+    let (field, route) = (field.into(), Some(location.route.clone()));
+    Some(CompareRule { action, field, route, kind: None, tolerance: None, reason: None })
+}
+
+fn format_rule(location: &Location, suspect: Option<Suspect>) -> String {
+    let keys = propose_rule(location, suspect).and_then(|rule| toml::Table::try_from(rule).ok());
+    let format_keys = |keys: toml::Table| {
+        let [action, route, field] = ["action", "route", "field"].map(|key| &keys[key]);
+        format!("[[compare.rule]]\naction = {action}\nroute = {route}\nfield = {field}")
+    };
+    keys.map(format_keys).unwrap_or_default()
 }
 
 /// Returns one TOML table for each section, in the order of `fields`.
@@ -161,10 +179,7 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
         (None, _) => (
             Suspect::State,
             "Two executions of the same version differ here. Add a rule to the configuration.",
-            match location.field.split_once("[]") {
-                Some((array, _)) => format_rule("unordered", location, array),
-                None => format_rule("generated", location, &location.field),
-            },
+            format_rule(location, None),
         ),
         (_, DifferenceKind::Refused) => (
             Suspect::Replay,
@@ -192,12 +207,7 @@ fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
         _ => (
             Suspect::State,
             "The value depends on a column that the policy does not list, or on state that the snapshot lacks or that other sessions change. Run `policy check`, cut generations more often, or compare the field with the control.",
-            match location.channel {
-                // `use_control` applies to neither.
-                Channel::Rows => String::new(),
-                Channel::Response if location.field == "status" => String::new(),
-                _ => format_rule("use_control", location, &location.field),
-            },
+            format_rule(location, group.suspect),
         ),
     };
     Proposal {

@@ -20,11 +20,14 @@ pub fn render_evidence(location: &Location, example: &Example) -> Markup {
     let sides = Vec::from_iter(
         sides.filter_map(|(name, side, value)| Some((name, format_channels(side?), value))),
     );
+    let is_shown = |&(index, &channel): &(usize, &Channel)| {
+        channel != Channel::Writes || sides.iter().any(|(_, texts, _)| !texts[index].is_empty())
+    };
     html! {
         pre { (format_message(&evidence.request)) }
         table.sides {
             tr { th {} @for (name, ..) in &sides { th { (name) } } }
-            @for (index, &channel) in Channel::ALL.iter().enumerate() {
+            @for (index, &channel) in Channel::ALL.iter().enumerate().filter(is_shown) {
                 tr {
                     th { (channel) }
                     @for (name, texts, value) in &sides {
@@ -54,7 +57,7 @@ fn find_marks(text: &str, location: &Location, value: Option<&str>) -> Vec<Range
     let field = &location.field;
     let words: Vec<_> = field.split(' ').collect();
     match (location.channel, &words[..]) {
-        // A refused destination, a whole call and a whole row.
+        // A refused destination, a whole call, a whole row and a whole store write.
         (Channel::Calls, [destination]) => find_lines(text, destination),
         (Channel::Calls, [method, target]) => {
             find_lines(text, &format!("{method} {}", target.split('{').next().unwrap_or(target)))
@@ -62,6 +65,7 @@ fn find_marks(text: &str, location: &Location, value: Option<&str>) -> Vec<Range
         (Channel::Rows, [table, operation]) => {
             find_lines(text, &format!("{} {table} ", operation.to_uppercase()))
         }
+        (Channel::Writes, [_, _, _]) => find_lines(text, field.split('{').next().unwrap_or(field)),
         _ => {
             let mut keys = field.rsplit(['.', ' ', '[', ']']).filter(|key| !key.is_empty());
             value.map_or(Vec::new(), |value| find_value(text, keys.next().unwrap_or(field), value))
@@ -121,6 +125,7 @@ mod tests {
             (Rows, "orders.total", "7", "UPDATE orders id=7, total=5 -> «7»"),
             (Rows, "orders insert", "{}", "UPDATE orders id=1\n«INSERT orders id=2»"),
             (Calls, "POST a.test/v1/{id} body.amount", "9", "POST a.test/v1/9 amount=«9»&tip=9"),
+            (Writes, "bus produce cart.{}", "{}", "«bus produce cart.9 x\n»bus produce paid x"),
             (Calls, "POST a.test/v1/{id}", "2", "«POST a.test/v1/9 x\n»GET a.test/v1/9"),
         ] {
             let text = expected.replace(['«', '»'], "").replace('\'', "\"");

@@ -70,16 +70,18 @@ fn get_field_trait(group: &Group) -> Option<(Channel, &str, DifferenceKind)> {
     (field != "status").then_some((group.location.channel, name, group.kind))
 }
 
-fn is_rare(group: &Group, summary: &RunSummary) -> bool {
+/// A store write that only one side has is related to others only through its own request.
+fn is_linked_by_session(group: &Group, summary: &RunSummary) -> bool {
     let route = summary.routes.get(&group.location.route);
     route.is_some_and(|route| 2 * group.count < route.verdicts.total())
+        && !group.location.channel.is_whole_write(&group.location.field)
 }
 
 impl<'a> Traits<'a> {
     fn includes(&self, group: &Group, summary: &RunSummary) -> bool {
         let shared_examples = group.examples.iter().filter(|example| {
             self.captures.contains(&example.capture_id)
-                || self.sessions.contains(&example.session) && is_rare(group, summary)
+                || self.sessions.contains(&example.session) && is_linked_by_session(group, summary)
         });
         get_field_trait(group).is_some_and(|field| self.fields.contains(&field))
             || !is_whole_call(group) && 2 * shared_examples.count() > group.examples.len()
@@ -92,7 +94,8 @@ impl<'a> Traits<'a> {
         }
         for example in cause.groups().flat_map(|group| &group.examples) {
             self.captures.insert(example.capture_id);
-            self.sessions.extend(is_rare(&cause.group, summary).then_some(example.session));
+            self.sessions
+                .extend(is_linked_by_session(&cause.group, summary).then_some(example.session));
         }
     }
 }

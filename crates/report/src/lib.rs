@@ -26,7 +26,7 @@ mod untested;
 
 pub use acceptance::{Approval, format_accept_rule};
 pub use baseline::{BaselineComparison, Change, ChangeStatus};
-pub use calibration::{MaskedField, Proposal};
+pub use calibration::{MaskedField, Proposal, propose_rule};
 pub use causes::{AcceptedGroup, FirstCause, Group};
 pub use evidence::render_evidence;
 pub use findings::Finding;

@@ -279,7 +279,7 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
         start: run.start.to_string(),
         end: run.end.as_ref().map(Timestamp::to_string),
         masking_fingerprint: run.policy.fingerprint,
-        policy: run.policy.text.clone(),
+        policy: Policy::get_readable_text(&run.policy.text).into(),
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_capture::{CaptureId, Request, SessionId, Timestamp};
 use shadowtee_verdict::{
-    Channel, Comparison, Difference, Disposition, InconclusiveReason, MessageView, SideView,
+    CallView, Comparison, Difference, Disposition, InconclusiveReason, MessageView, SideView,
     Verdict, VerdictKind,
 };
 
@@ -72,8 +72,7 @@ pub fn render_differences(differences: &[Difference]) -> String {
         let control =
             Some(&difference.control).filter(|&control| *control != difference.production);
         let values = [
-            // Production's rows are not captured.
-            ("production", (difference.channel != Channel::Rows).then_some(&difference.production)),
+            ("production", difference.channel.is_captured().then_some(&difference.production)),
             ("control", control),
             ("candidate", Some(&difference.candidate)),
         ];
@@ -129,8 +128,14 @@ pub(crate) fn format_message(message: &MessageView) -> String {
     format!("{}\n{}{}", message.start_line, headers.collect::<String>(), message.body)
 }
 
-/// Returns the response, the calls and the rows.
-pub(crate) fn format_channels(side: &SideView) -> [String; 3] {
-    let calls = side.calls.iter().map(|call| format!("{} {}\n", call.start_line, call.body));
-    [format_message(&side.response), calls.collect(), side.rows.join("\n")]
+/// Returns the response, the calls, the rows and the store writes.
+pub(crate) fn format_channels(side: &SideView) -> [String; 4] {
+    let (mut calls, mut writes) = (String::new(), String::new());
+    for CallView { start_line, body } in &side.calls {
+        match start_line.strip_prefix(CallView::WRITE_PREFIX) {
+            Some(write) => writes.push_str(&format!("{write} {body}\n")),
+            None => calls.push_str(&format!("{start_line} {body}\n")),
+        }
+    }
+    [format_message(&side.response), calls, side.rows.join("\n"), writes]
 }

@@ -47,6 +47,9 @@ impl UncomparedEffect {
             UncomparedKind::UnownedCall => {
                 format!("the {side} called {name} outside any request ({count})")
             }
+            UncomparedKind::UnownedWrite => {
+                format!("the {side} executed {name} outside any request ({count})")
+            }
             UncomparedKind::SchemaChange => format!("the running {side} executed {name} ({count})"),
             UncomparedKind::MigrationSchema => format!("the {side}'s migration {name}"),
             UncomparedKind::MigrationData => {

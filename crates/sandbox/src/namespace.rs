@@ -29,7 +29,7 @@ pub(crate) struct Namespace {
     pub(crate) descriptors: Vec<Arc<OwnedFd>>,
     pub(crate) undeclared_names: Arc<Mutex<UndeclaredNames>>,
     pub(crate) clock: Option<VirtualClock>,
-    pub(crate) idle_monitor: IdleMonitor,
+    pub(crate) idle_monitor: Arc<IdleMonitor>,
     holder: ControlSocket,
     /// Unconnected sockets that the holder created, for IPv4 and for IPv6.
     spare_sockets: [Mutex<Vec<OwnedFd>>; 2],
@@ -58,7 +58,7 @@ impl Namespace {
             descriptors: descriptors.into_iter().map(Arc::new).collect(),
             undeclared_names: Arc::default(),
             clock,
-            idle_monitor: IdleMonitor::default(),
+            idle_monitor: Arc::default(),
             holder,
             spare_sockets: Default::default(),
             reported_counters: Default::default(),

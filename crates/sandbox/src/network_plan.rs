@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_config::{Endpoint, Origin, ServiceConfig};
-use shadowtee_interceptor::Destinations;
+use shadowtee_config::{Endpoint, KafkaConfig, Origin, ServiceConfig};
+use shadowtee_interceptor::{Destinations, KafkaCluster};
 
 use crate::SandboxSpec;
 use crate::error::{Result, SandboxError};
@@ -30,8 +30,8 @@ pub(crate) type Routes = BTreeMap<SocketAddr, Target>;
 pub(crate) struct NetworkPlan {
     pub(crate) destinations: Destinations,
     pub(crate) routes: Routes,
-    pub(crate) database_address: Option<SocketAddr>,
-    pub(crate) replica_address: Option<SocketAddr>,
+    /// Where each store listens, by the configuration key of its addresses.
+    pub(crate) store_addresses: BTreeMap<String, SocketAddr>,
     pub(crate) database_hosts: Vec<String>,
     /// The configuration key that claimed each address.
     owners: BTreeMap<SocketAddr, String>,
@@ -41,15 +41,17 @@ impl NetworkPlan {
     pub(crate) fn new(spec: &SandboxSpec) -> Result<Self> {
         spec.egress.validate().map_err(|error| SandboxError::InvalidSpec(error.to_string()))?;
         let mut plan = Self::default();
-        plan.database_address =
-            plan.add_database("database.addresses", &spec.database_addresses)?;
-        plan.replica_address =
-            plan.add_database("database.replica_addresses", &spec.replica_addresses)?;
+        for (key, addresses) in &spec.store_addresses {
+            plan.add_store(key, addresses)?;
+        }
         for (name, service) in &spec.egress.services {
             plan.add_service(&format!("egress.service.{name}"), service)?;
         }
         if let Some(service) = &spec.service {
             plan.add_service("the service's port or addresses", service)?;
+        }
+        for (name, cluster) in &spec.egress.kafka_clusters {
+            plan.add_kafka_cluster(name, cluster)?;
         }
         let origin_urls =
             spec.egress.origins.iter().chain(spec.egress.stubs.iter().map(|stub| &stub.url));
@@ -67,20 +69,16 @@ impl NetworkPlan {
         Ok(plan)
     }
 
-    /// Returns the address to which all of `addresses` lead.
-    fn add_database(&mut self, key: &str, addresses: &[String]) -> Result<Option<SocketAddr>> {
-        let mut listen_address = None;
+    /// Makes all of `addresses` lead to the first.
+    fn add_store(&mut self, key: &str, addresses: &[String]) -> Result<()> {
         for address in addresses {
             let endpoint = parse_endpoint(key, address)?;
             let address = self.destinations.assign_address(&endpoint);
-            self.add_route(
-                key,
-                &endpoint,
-                Target::Listener(*listen_address.get_or_insert(address)),
-            )?;
+            let listen_address = *self.store_addresses.entry(key.into()).or_insert(address);
+            self.add_route(key, &endpoint, Target::Listener(listen_address))?;
             self.database_hosts.push(endpoint.host);
         }
-        Ok(listen_address)
+        Ok(())
     }
 
     fn add_service(&mut self, key: &str, service: &ServiceConfig) -> Result<()> {
@@ -90,6 +88,22 @@ impl NetworkPlan {
         for address in &service.addresses {
             self.add_route(key, &parse_endpoint(key, address)?, target)?;
         }
+        Ok(())
+    }
+
+    fn add_kafka_cluster(&mut self, name: &str, config: &KafkaConfig) -> Result<()> {
+        let (key, mut endpoints) = (format!("egress.kafka.{name}"), Vec::new());
+        for address in &config.addresses {
+            let endpoint = parse_endpoint(&key, address)?;
+            self.add_route(&key, &endpoint, Target::Interceptor)?;
+            endpoints.push(endpoint);
+        }
+        self.destinations.kafka_clusters.push(KafkaCluster {
+            name: name.into(),
+            advertised_endpoint: endpoints[0].clone(),
+            endpoints: endpoints.into_iter().collect(),
+            partition_count: config.partition_count,
+        });
         Ok(())
     }
 
@@ -139,7 +153,7 @@ mod tests {
                 origins: vec!["http://localhost:5432".into()],
                 ..Default::default()
             },
-            database_addresses: vec!["127.0.0.1:5432".into()],
+            store_addresses: [("database.addresses".into(), vec!["127.0.0.1:5432".into()])].into(),
             ..SandboxSpec::default()
         };
         let message = NetworkPlan::new(&spec).err().unwrap().to_string();

@@ -92,17 +92,12 @@ impl Sandbox {
         self.namespace.connect(address).await
     }
 
-    /// The address on which the database must listen: that of the first production address.
-    pub fn database_address(&self) -> Option<SocketAddr> {
-        self.namespace.plan.database_address
+    /// Returns where a server must listen to be reached at the [`SandboxSpec::store_addresses`] of `key`.
+    pub fn get_store_address(&self, key: &str) -> Option<SocketAddr> {
+        self.namespace.plan.store_addresses.get(key).copied()
     }
 
-    /// Where a standby must listen to be reached at the addresses of production's read replicas.
-    pub fn replica_address(&self) -> Option<SocketAddr> {
-        self.namespace.plan.replica_address
-    }
-
-    /// Issues a certificate for the hosts of all production addresses of the database.
+    /// Issues a certificate for the hosts of all production addresses of the stores.
     pub fn issue_database_certificate(&self) -> Result<ServerCertificate> {
         let hosts = self.namespace.plan.database_hosts.clone();
         self.namespace
@@ -142,10 +137,8 @@ impl Sandbox {
     ///
     /// The events must be polled meanwhile, or have been dropped. Cancel safe.
     pub async fn wait_until_idle(&self, timeout: Duration) -> bool {
-        self.namespace
-            .idle_monitor
-            .wait_until_idle(timeout, || !self.event_backlog.is_empty())
-            .await
+        let (monitor, backlog) = (self.namespace.idle_monitor.clone(), self.event_backlog.clone());
+        monitor.wait_until_idle(timeout, move || !backlog.is_empty()).await
     }
 
     /// Waits until the holder, the interceptor or a sandbox service has ended, or the interceptor has

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_config::{Config, EgressConfig, ResourceLimits, ServiceConfig};
+use shadowtee_config::{Config, DatabaseConfig, EgressConfig, ResourceLimits, ServiceConfig};
 
 /// Describes a sandbox. The default has no reachable destination.
 #[derive(Clone, Debug)]
@@ -14,11 +14,9 @@ pub struct SandboxSpec {
     pub helper_program: PathBuf,
     /// The origins, stubs and sandbox services.
     pub egress: EgressConfig,
-    /// Each `HOST:PORT` of production's database. All lead to
-    /// [`Sandbox::database_address`](crate::Sandbox::database_address).
-    pub database_addresses: Vec<String>,
-    /// The same for its read replicas and [`Sandbox::replica_address`](crate::Sandbox::replica_address).
-    pub replica_addresses: Vec<String>,
+    /// Each `HOST:PORT` of production's stores, by the configuration key that lists it. Those of one key
+    /// lead to [`Sandbox::get_store_address`](crate::Sandbox::get_store_address).
+    pub store_addresses: BTreeMap<String, Vec<String>>,
     /// The service that will run here, for its port, addresses and proxy settings. With one,
     /// undeclared hostnames resolve to the interceptor, so that their refusal can be attributed to
     /// a request. Without one, they do not resolve.
@@ -37,8 +35,7 @@ impl Default for SandboxSpec {
         Self {
             helper_program: "/proc/self/exe".into(),
             egress: EgressConfig::default(),
-            database_addresses: Vec::new(),
-            replica_addresses: Vec::new(),
+            store_addresses: BTreeMap::new(),
             service: None,
             hidden_paths: Vec::new(),
             image_directory: None,
@@ -63,13 +60,10 @@ impl SandboxSpec {
         .map(|files| files.key_file.clone());
         Self {
             egress: config.egress.clone(),
-            database_addresses: config
+            store_addresses: config
                 .database
                 .iter()
-                .flat_map(|database| database.addresses.clone())
-                .collect(),
-            replica_addresses: (config.database.iter())
-                .flat_map(|database| database.replica_addresses.clone())
+                .flat_map(DatabaseConfig::list_addresses)
                 .collect(),
             hidden_paths: secret_paths
                 .into_iter()

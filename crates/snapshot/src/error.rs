@@ -11,17 +11,19 @@ pub enum SnapshotError {
     #[error("{0}")]
     Refused(String),
     /// Production cannot be reached.
-    #[error("cannot connect to database.source_url at {address}: {cause}")]
+    #[error("cannot connect to {key} at {address}: {cause}")]
     Connect {
+        /// The configuration key of the URL.
+        key: String,
         /// The host and port.
         address: String,
         /// What failed.
         cause: String,
     },
-    /// A table's rows could not be masked or loaded.
+    /// A table's rows or a Redis store's keys could not be read, masked or loaded.
     #[error("cannot copy {table}: {cause}")]
     Table {
-        /// The table.
+        /// The table or the store.
         table: String,
         /// What failed.
         cause: String,

@@ -4,9 +4,10 @@ use shadowtee_capture::Timestamp;
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::Snapshot;
 
+use crate::build::NamedStores;
 use crate::error::{Result, SnapshotError};
 use crate::follower::{ClusterCopy, Follower, slot};
-use crate::{SnapshotBuilder, Source, list_follow_problems};
+use crate::{SnapshotBuilder, list_follow_problems};
 
 /// Owns the follower, if production is followed. Only one may use a store.
 pub struct Generator {
@@ -17,6 +18,16 @@ pub struct Generator {
     has_diverged: bool,
     /// Of the last snapshot that this has created.
     last_timestamp: Option<Timestamp>,
+}
+
+/// Reads the named stores, and then copies the cluster of `follower`, which fixes the timestamp.
+async fn copy_stores(
+    builder: &SnapshotBuilder,
+    follower: &mut Follower,
+) -> Result<(ClusterCopy, NamedStores)> {
+    let (result, stores) = follower.follow_during(Box::pin(builder.read_named_stores())).await;
+    let stores = result.and(stores)?;
+    Ok((follower.copy_cluster().await?, stores))
 }
 
 impl Generator {
@@ -45,7 +56,7 @@ impl Generator {
     /// Returns whether production is to be followed. With `is_required`, an obstacle is an error.
     async fn check_preconditions(&mut self, is_required: bool) -> Result<bool> {
         let SnapshotBuilder { config, masker, .. } = &self.builder;
-        if config.snapshot.method == Some(SnapshotMethod::Copy) {
+        if config.snapshot.method == Some(SnapshotMethod::Copy) || !config.has_unnamed_database() {
             return Ok(false);
         }
         let problems = list_follow_problems(config, masker).await?;
@@ -98,26 +109,15 @@ impl Generator {
         let copy = self.copy_follower().await?;
         self.has_diverged = false;
         let builder = self.builder.clone();
-        let Some(ClusterCopy { partial, programs, settings, timestamp, change_log }) = copy else {
-            return builder.create_snapshot().await;
-        };
-        self.last_timestamp = Some(timestamp);
-        let finish = async {
-            let source = Source::new(&builder.config)?;
-            let directories = (partial.get_data_directory(), partial.get_scratch_directory());
-            let target =
-                builder.create_target(&source, programs, &directories.0, &directories.1).await?;
-            builder
-                .publish_cluster(&source, target, settings, timestamp, Some(change_log), partial)
-                .await
-        };
-        self.follow_during(Box::pin(finish)).await
+        let Some((copy, stores)) = copy else { return builder.create_snapshot().await };
+        self.last_timestamp = Some(copy.timestamp);
+        self.follow_during(Box::pin(builder.publish_copy(copy, stores))).await
     }
 
     /// Returns `None` if production cannot be followed at present.
-    async fn copy_follower(&mut self) -> Result<Option<ClusterCopy>> {
+    async fn copy_follower(&mut self) -> Result<Option<(ClusterCopy, NamedStores)>> {
         if let Some(follower) = &mut self.follower {
-            let result = Box::pin(follower.copy_cluster()).await;
+            let result = Box::pin(copy_stores(&self.builder, follower)).await;
             match result {
                 Err(error @ SnapshotError::Diverged(_)) => self.handle_divergence(&error).await,
                 result => return result.map(Some),
@@ -128,7 +128,7 @@ impl Generator {
         }
         let load = async {
             let mut follower = Follower::load(&self.builder).await?;
-            Result::<_>::Ok((follower.copy_cluster().await?, follower))
+            Result::<_>::Ok((copy_stores(&self.builder, &mut follower).await?, follower))
         };
         match Box::pin(load).await {
             Ok((copy, follower)) => {

@@ -1,4 +1,4 @@
-//! The only connection to production's database.
+//! The only connection to production's stores.
 //!
 //! A [`SnapshotBuilder`] streams every table through the masker into a fresh cluster. Unmasked rows
 //! exist only in memory, and the cluster runs in a sandbox, so no schema code runs on the host.
@@ -11,6 +11,7 @@ mod generator;
 mod loss;
 mod masking;
 mod progress;
+mod redis;
 mod schedule;
 mod schema;
 mod source;
@@ -24,6 +25,7 @@ pub use crate::follower::slot::{drop_slot, has_slot};
 pub use crate::generator::Generator;
 pub use crate::loss::LossDetector;
 pub use crate::progress::{Phase, Progress, ProgressReport};
+pub use crate::redis::RedisSource;
 pub use crate::schedule::{CutReason, ScheduleInput, find_cut_reason, list_expired_generations};
 pub use crate::schema::{
     Column, Constraint, ConstraintKind, DatabaseSchema, QualifiedName, Table, ValueType,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
+use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{Snapshot, SnapshotStore};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -13,6 +14,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Watches one generation at a time, in a thread, so that reading a terabyte delays no shutdown.
 pub struct LossDetector {
     store: SnapshotStore,
+    config: DatabaseConfig,
     watch: Option<Watch>,
 }
 
@@ -24,9 +26,9 @@ struct Watch {
 }
 
 impl LossDetector {
-    /// Watches no generation yet.
-    pub fn new(store: SnapshotStore) -> Self {
-        Self { store, watch: None }
+    /// Watches no generation yet. One that lacks a store of `config` counts as lost.
+    pub fn new(store: SnapshotStore, config: DatabaseConfig) -> Self {
+        Self { store, config, watch: None }
     }
 
     /// Whether `generation` has been found lost. The first call for it only starts the checks.
@@ -39,10 +41,12 @@ impl LossDetector {
         }
         let (store, watched, lease) = (self.store.clone(), generation.clone(), Arc::new(()));
         let (weak_lease, mut needs_verification) = (Arc::downgrade(&lease), self.watch.is_none());
+        let config = self.config.clone();
         let thread = std::thread::spawn(move || {
             while weak_lease.strong_count() > 0 {
                 let directory = store.find_directory(&watched).unwrap_or(watched.directory.clone());
                 let result = Snapshot::open(&directory).and_then(|snapshot| {
+                    snapshot.check_stores(&config)?;
                     if std::mem::take(&mut needs_verification) { snapshot.verify() } else { Ok(()) }
                 });
                 if let Err(error) = result {

@@ -1,7 +1,8 @@
 //! The one message on the agent's socket, with which a tee passes its segment.
 //!
 //! It is the layout version and the chunk count as little-endian `u32`s, then the tee's name. The
-//! connection then stays open and silent, so that each side sees the other's exit.
+//! connection then stays open, so that each side sees the other's exit. The agent's further messages are
+//! probes, which the tee reads and discards.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -86,6 +87,13 @@ pub(crate) fn receive_segment(socket: &OwnedFd) -> io::Result<(Segment, String)>
     let chunk_count = take_number()?;
     let file = file.ok_or_else(|| io::Error::other("the message has no file descriptor"))?;
     Ok((Segment::open(file, chunk_count)?, String::from_utf8_lossy(message).into_owned()))
+}
+
+/// Sends a probe, and returns whether about six earlier ones are unread. Does not block.
+pub(crate) fn has_unread_probes(socket: &OwnedFd) -> bool {
+    // The kernel raises this to its minimum, which the overhead of a few messages fills.
+    _ = net::sockopt::set_socket_send_buffer_size(socket, 0);
+    net::send(socket, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::AGAIN)
 }
 
 /// Whether the peer has closed `socket`. Does not block.

@@ -2,6 +2,7 @@
 
 pub mod output;
 pub mod processes;
+pub mod tools;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::{Command, Output};

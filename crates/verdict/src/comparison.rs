@@ -100,12 +100,12 @@ pub struct Evidence {
     pub candidate: SideView,
 }
 
-/// The three channels of one side.
+/// The channels of one side.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SideView {
     /// The response.
     pub response: MessageView,
-    /// The outbound calls and refusals, in order.
+    /// The outbound calls and refusals, in order, then the store writes.
     pub calls: Vec<CallView>,
     /// One line for each row change, in order.
     pub rows: Vec<String>,
@@ -122,11 +122,16 @@ pub struct MessageView {
     pub body: String,
 }
 
-/// An outbound call.
+/// An outbound call, a refusal or a store write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallView {
     /// The method and URL, or the refused destination.
     pub start_line: String,
     /// The request body.
     pub body: String,
+}
+
+impl CallView {
+    /// Begins the `start_line` of a store write. No HTTP method contains a colon.
+    pub const WRITE_PREFIX: &str = "write: ";
 }

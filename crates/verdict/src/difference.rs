@@ -14,6 +14,20 @@ define_reasons! {
         Calls = "calls",
         /// The rows written.
         Rows = "rows",
+        /// The writes to stores other than the database, such as published messages.
+        Writes = "writes",
+    }
+}
+
+impl Channel {
+    /// Whether production's capture has it. Otherwise only the control is a reference.
+    pub fn is_captured(self) -> bool {
+        matches!(self, Self::Response | Self::Calls)
+    }
+
+    /// Whether `field` of this channel is `SOURCE OPERATION TARGET` alone.
+    pub fn is_whole_write(self, field: &str) -> bool {
+        self == Self::Writes && field.matches(' ').count() == 2
     }
 }
 
@@ -95,7 +109,7 @@ pub struct Difference {
     pub disposition: Disposition,
     /// The first difference of the session that explains this one. `None` for a first cause.
     pub cause: Option<Location>,
-    /// Production's value, if it has one. Production's rows are not captured.
+    /// Production's value, if it has one. See [`Channel::is_captured`].
     pub production: Option<String>,
     /// The control's value, if it has one.
     pub control: Option<String>,

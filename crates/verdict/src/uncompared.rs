@@ -23,6 +23,8 @@ define_reasons! {
         MigrationSchema = "migration_schema",
         /// A migration's changes to the rows of a table that already existed, named by the table.
         MigrationData = "migration_data",
+        /// Store writes that belong to no request, named by their source, operation and target.
+        UnownedWrite = "unowned_write",
     }
 }
 

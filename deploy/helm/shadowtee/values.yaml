@@ -5,7 +5,7 @@ credentialsSecret: shadowtee-credentials
 # A Secret with the entry masking.key. Only workers and the snapshot node get it.
 keySecret: shadowtee-key
 
-# Fixed once the cluster has data.
+# Leave it unchanged once the cluster has data. `shadowtee shard split` adds shards.
 shardCount: 8
 
 # The rest of shadowtee.toml. The chart writes [cluster], [masking], [log], [controller] and [worker].

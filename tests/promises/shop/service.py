@@ -26,6 +26,11 @@ PHOTO_BYTES = 600_000
 PHOTO_ALPHABET = b"ghijklmnopqrstuv" * 16
 QUANTITY_REGRESSIONS = {7: "wrong_response", 9: "wrong_row"}
 TIP_REGRESSIONS = {300: "wrong_charge", 500: "missing_call", 700: "escape", 900: "double_charge"}
+DATABASE_FAILURE = {"error": "database failed"}
+TAX_CENTS_PER_UNIT = 13
+# A sandbox's sequences start here, so a row with a lower ID is production's.
+MIN_SANDBOX_ID = 1_000_000_000
+PRODUCTION_ROWS_PREFIX = "probed_production"
 
 Json = dict[str, Any]
 IS_CANDIDATE = os.environ.get("SHOP_VERSION") == "candidate"
@@ -52,6 +57,10 @@ def open_transaction() -> Iterator[psycopg.Connection[Any]]:
 def abbreviate_photos(text: str) -> str:
     """Replaces each photo with its checksum, to keep the records small."""
     return re.sub("[g-v]{1000,}", lambda match: f"photo{zlib.crc32(match[0].encode())}", text)
+
+
+def format_step(request_id: str, has_wrong_tax: bool) -> str:
+    return "s" + request_id.split("x")[1] + "w" * has_wrong_tax
 
 
 def fetch_row(database: psycopg.Connection[Any], statement: Any, *values: object) -> Any:
@@ -108,13 +117,18 @@ class ShopHandler(BaseHTTPRequestHandler):
     def read_history(self) -> Json:
         with open_transaction() as database:
             rows = database.execute(
-                "SELECT request_id FROM history WHERE session_key = %s ORDER BY id",
-                (self.headers["x-session"],),
+                """SELECT history.id, request_id, coalesce(tax_cents <> quantity * %s, false)
+                FROM history LEFT JOIN items USING (request_id)
+                WHERE session_key = %s ORDER BY history.id""",
+                (TAX_CENTS_PER_UNIT, self.headers["x-session"]),
             ).fetchall()
-        steps = ["s" + row[0].split("x")[1] for row in rows[-HISTORY_LENGTH:]]
-        # The first word makes the verdict show which writes the candidate has read.
+        # A probe's prefix makes the verdict show which rows the candidate has read.
         is_probe = IS_CANDIDATE and self.path.endswith("probe=yes")
-        return {"writes": " ".join(["probed" if is_probe else "plain", *steps])}
+        prefix = "probed" if is_probe else "plain"
+        if is_probe and rows and all(row[0] < MIN_SANDBOX_ID for row in rows):
+            prefix = PRODUCTION_ROWS_PREFIX
+        steps = [format_step(row[1], is_probe and row[2]) for row in rows[-HISTORY_LENGTH:]]
+        return {"writes": " ".join([prefix, *steps])}
 
     def create_cart(self, body: Json) -> Json:
         with open_transaction() as database:
@@ -128,13 +142,14 @@ class ShopHandler(BaseHTTPRequestHandler):
 
     def add_item(self, cart_id: int, body: Json) -> Json:
         regression = IS_CANDIDATE and QUANTITY_REGRESSIONS.get(body["quantity"])
-        tax_cents = body["quantity"] * 13 + (regression == "wrong_row")
+        tax_cents = body["quantity"] * TAX_CENTS_PER_UNIT + (regression == "wrong_row")
+        request_id = self.headers["x-request-id"]
         with open_transaction() as database:
             fetch_row(database, "SELECT 1 FROM carts WHERE id = %s", cart_id)
             database.execute(
-                """INSERT INTO items (cart_id, menu_id, quantity, tax_cents, note)
-                VALUES (%s, %s, %s, %s, %s)""",
-                (cart_id, body["menu_id"], body["quantity"], tax_cents, body["note"]),
+                """INSERT INTO items (cart_id, menu_id, quantity, tax_cents, note, request_id)
+                VALUES (%s, %s, %s, %s, %s, %s)""",
+                (cart_id, body["menu_id"], body["quantity"], tax_cents, body["note"], request_id),
             )
             self.insert_history(database)
             total_cents = fetch_total(database, cart_id) + (regression == "wrong_response")
@@ -186,6 +201,8 @@ class ShopHandler(BaseHTTPRequestHandler):
             status, body = 200, self.route_request(json.loads(content or "{}"))
         except LookupError:
             status, body = 404, {"error": "not found"}
+        except psycopg.OperationalError:
+            status, body = 503, DATABASE_FAILURE
         except (OSError, http.client.HTTPException):
             status, body = 503, {"error": "provider failed"}
         if record_path := os.environ.get("SHOP_RECORD"):

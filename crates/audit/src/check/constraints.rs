@@ -55,17 +55,22 @@ pub(crate) async fn list_violations(
     masker: &Masker,
     database: &DatabaseSample,
 ) -> Result<Vec<Violation>, AuditError> {
-    let client = database.source.connect_for_rows().await?;
-    let indexes = client.query(include_str!("indexes.sql"), &[]).await;
-    let indexes = indexes.describe_sql("list the exclusion constraints and unique indexes")?;
+    let mut sessions = Vec::new();
+    for source in &database.sources {
+        let client = source.connect_for_rows().await?;
+        let indexes = client.query(include_str!("indexes.sql"), &[]).await;
+        let indexes = indexes.describe_sql("list the exclusion constraints and unique indexes")?;
+        sessions.push((client, indexes));
+    }
     let mut violations = Vec::new();
     for sample in &database.tables {
-        let QualifiedName { schema, name } = &sample.table.name;
+        let ((client, indexes), QualifiedName { schema, name }) =
+            (&sessions[sample.origin.0], &sample.origin.1);
         let is_own = |index: &&Row| {
             (index.get("schema_name"), index.get("table_name")) == (&**schema, &**name)
         };
         let indexes = Vec::from_iter(indexes.iter().filter(is_own));
-        let checker = TableChecker::create(&client, masker, sample, &mut violations);
+        let checker = TableChecker::create(client, masker, sample, &mut violations);
         for constraint in &sample.table.constraints {
             if indexes.iter().all(|index| index.get::<_, &str>("name") != constraint.name) {
                 violations.extend(checker.check_constraint(constraint).await);
@@ -249,7 +254,7 @@ impl<'a> TableChecker<'a> {
     async fn accepts_any_key(&self) -> bool {
         let query = "SELECT FROM pg_partitioned_table \
             WHERE partrelid = $1::text::regclass AND (partstrat = 'h' OR partdefid <> 0)";
-        self.client.query_one(query, &[&self.sample.table.name.quote()]).await.is_ok()
+        self.client.query_one(query, &[&self.sample.origin.1.quote()]).await.is_ok()
     }
 
     /// Runs `query`, which counts the failing rows of the relation `masked`, and describes them.

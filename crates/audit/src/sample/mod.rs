@@ -1,20 +1,51 @@
 //! Sources of example traffic.
 
 mod har;
-mod live;
 mod openapi;
 
 pub use har::read_har;
-pub use live::record_live_samples;
 pub use openapi::read_openapi;
 pub(crate) use openapi::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
-use shadowtee_capture::Exchange;
+use shadowtee_capture::{Exchange, RawCapture, RawOrigin};
 use shadowtee_masking::Direction;
 
 /// One unmasked exchange.
+#[derive(Clone)]
 pub struct Sample {
     pub(crate) direction: Direction,
     /// The path template, if the source declares one. Its values are then placeholders.
     pub(crate) template: Option<String>,
     pub(crate) exchange: Exchange,
+}
+
+impl Sample {
+    /// Converts a tee's `capture`, unless it lacks an oversized body.
+    pub fn from_capture(capture: RawCapture) -> Option<Self> {
+        let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
+        let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
+        let sample = Self { direction, template: None, exchange: capture.exchange };
+        (!capture.is_oversized).then_some(sample)
+    }
+
+    /// Counts the bytes of the request's and the response's bodies.
+    pub fn count_body_bytes(&self) -> usize {
+        let response = self.exchange.outcome.received_response();
+        self.exchange.request.body.len() + response.map_or(0, |response| response.body.len())
+    }
+}
+
+/// Iterates over the name and non-empty value of each cookie that `exchange` sends or sets.
+pub(crate) fn list_cookies(exchange: &Exchange) -> impl Iterator<Item = (&str, &str)> {
+    let response = exchange.outcome.received_response();
+    let response_headers = response.into_iter().flat_map(|response| response.headers.iter());
+    let pairs =
+        exchange.request.headers.iter().chain(response_headers).flat_map(|(name, value)| {
+            let pair_count = match name {
+                "cookie" => usize::MAX,
+                _ => usize::from(name == "set-cookie"),
+            };
+            str::from_utf8(value).unwrap_or_default().split(';').take(pair_count)
+        });
+    let cookies = pairs.filter_map(|pair| pair.trim().split_once('='));
+    cookies.filter(|(_, value)| !matches!(*value, "" | "\"\""))
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use shadowtee_masking::{
-    Action, SafeKind, Sensitivity, classify_path, find_safe_kind, has_sensitive_value, is_label,
-    is_secret_name, is_uuid, split_name_words,
+    Action, SafeKind, Sensitivity, classify_path, find_safe_kind, has_sensitive_value,
+    is_common_name, is_label, is_plain_name, is_secret_name, is_uuid, names_people,
+    split_name_words,
 };
 
 use crate::sample::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
@@ -43,6 +44,9 @@ pub const UNKNOWN: Suggestion = Suggestion(
     Action::Tokenize,
     "unknown: keep it if it is not personal and the service branches on it",
 );
+pub const REFERENCE: Suggestion =
+    Suggestion(Action::Keep, "a code or a number in a table that is not about people");
+pub const USER_NAME: Suggestion = Suggestion(Action::Tokenize, "its values are like user names");
 const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 
 /// A field with more distinct values than this is no enum.
@@ -51,6 +55,8 @@ const MAX_ENUM_VALUE_COUNT: usize = 256;
 const MAX_UNREPEATED_VALUE_COUNT: usize = 32;
 /// A field such as `reason` needs this many values to show that it is not free text.
 const MIN_LABEL_SAMPLE_COUNT: usize = 8;
+/// A shorter word of an identifier is a prefix, or part of random text.
+const MIN_NAME_LENGTH: usize = 5;
 /// A longer number can be one that an authority issued.
 const MAX_SERIAL_DIGIT_COUNT: usize = 7;
 
@@ -67,10 +73,16 @@ pub struct ValueSummary {
     generated_key_count: usize,
     /// How many of the values equal a redacted value of the same exchange.
     pub secret_count: usize,
+    /// How many of the values are URLs of the service.
+    pub link_count: usize,
+    /// How many of the values have a word that can be a person's name.
+    name_count: usize,
     /// Whether a schema lists its values.
     pub has_enumeration: bool,
     has_sensitive_value: bool,
     has_non_label: bool,
+    /// Whether some value is more than words and numbers that punctuation joins.
+    has_non_code: bool,
     has_free_text: bool,
     /// Whether some free text has no digit, and so is not a time.
     has_prose: bool,
@@ -92,7 +104,9 @@ impl ValueSummary {
         self.generated_key_count += usize::from(is_serial || is_uuid(value));
         self.has_enumeration |= value == ENUM_PLACEHOLDER;
         self.has_sensitive_value |= has_sensitive_value(value);
+        self.name_count += usize::from(has_unknown_word(value));
         self.has_non_label |= !is_label(value);
+        self.has_non_code |= !is_code(value);
         let is_free_text = value.len() > 64 || value.trim().contains(' ') || !value.is_ascii();
         self.has_free_text |= is_free_text;
         self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
@@ -102,6 +116,31 @@ impl ValueSummary {
         self.distinct_values.len()
     }
 
+    /// Whether there are values, and each is a number, a time, or words as a program has them.
+    pub fn has_only_codes(&self) -> bool {
+        self.value_count > 0 && !self.has_non_code && !self.has_sensitive_value
+    }
+
+    /// Whether some value is a number.
+    pub fn has_numbers(&self) -> bool {
+        self.number_count > 0
+    }
+
+    /// Whether the identifier at `keys` is one that people choose, as a `user_id` of `ann.lee` is.
+    pub fn has_user_names(&self, keys: &[String]) -> bool {
+        self.name_count * 2 > self.value_count && identifies_person(keys)
+    }
+
+    /// Returns the distinct values other than numbers, unless they are too many for an enum.
+    pub fn list_labels(&self) -> BTreeSet<String> {
+        let is_label = |value: &&String| {
+            self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT
+                && value.starts_with(|first: char| first.is_alphabetic() || first == '_')
+                && !["true", "false", TEXT_PLACEHOLDER, ENUM_PLACEHOLDER].contains(&value.as_str())
+        };
+        self.distinct_values.iter().filter(is_label).cloned().collect()
+    }
+
     fn has_only_labels(&self) -> bool {
         let distinct_count = self.distinct_values.len();
         !self.has_non_label
@@ -109,6 +148,31 @@ impl ValueSummary {
             && (distinct_count <= MAX_UNREPEATED_VALUE_COUNT
                 || distinct_count * 2 <= self.value_count)
     }
+}
+
+/// Whether the word before the last of `keys` is one for a person, as in `user_id` or `owners.id`.
+pub fn identifies_person(keys: &[String]) -> bool {
+    let words = Vec::from_iter(keys.iter().flat_map(|key| split_name_words(key)));
+    matches!(words[..], [.., owner, _] if names_people(owner))
+}
+
+/// Whether `value` has a word that is neither a program's, nor random, nor a prefix as in `cus_7`.
+fn has_unknown_word(value: &str) -> bool {
+    let pieces = value.split(|symbol: char| !symbol.is_alphanumeric());
+    let mut words = pieces.filter(|piece| is_plain_name(piece)).flat_map(split_name_words);
+    value != TEXT_PLACEHOLDER
+        && value != ENUM_PLACEHOLDER
+        && words.any(|word| word.len() >= MIN_NAME_LENGTH && !is_common_name(word))
+}
+
+/// Whether `value` is like `flat-rate`, `Read,Update` or `2.50`. A password mixes letters and digits.
+fn is_code(value: &str) -> bool {
+    let is_word = |word: &str| {
+        word.bytes().all(|byte| byte.is_ascii_digit())
+            || (word.bytes().all(|byte| byte.is_ascii_alphabetic()) && is_plain_name(word))
+    };
+    value.split([',', '.', ':', '_', '-']).all(is_word)
+        || (is_label(value) && value.starts_with(char::is_numeric) && value.contains(':'))
 }
 
 /// Suggests the action on a boolean at `keys`. It has no token, so only `redact` hides it.
@@ -152,9 +216,11 @@ pub fn classify_field(
             Suggestion(Action::Tokenize, "a detector matched its values")
         }
         _ if sensitivity >= Sensitivity::Identity => SENSITIVE,
+        _ if is_all(values.link_count) => Suggestion(Action::MaskAsUrl, "a link to this service"),
         _ if COORDINATE_WORDS.contains(&last_word.as_str()) && !values.has_prose => COORDINATE,
         None if sensitivity > Sensitivity::Unknown => PERSONAL,
         Some(_) if values.has_enumeration => keep("enum"),
+        Some(SafeKind::Identifier) if values.has_user_names(keys) => USER_NAME,
         Some(SafeKind::Identifier) if !values.has_free_text => IDENTIFIER,
         Some(SafeKind::Amount | SafeKind::AmountOrEnum) if is_number => keep("amount"),
         Some(SafeKind::Enum | SafeKind::AmountOrEnum) if values.has_only_labels() => {
@@ -193,6 +259,8 @@ mod tests {
             }
         }
         assert_eq!(classify("request.state", &["Jq8x1Zk3Lm9Pv2Rt7Yw4"]).0, Action::Tokenize);
+        assert_eq!(classify("request.user_id", &["margaret.lee"]), USER_NAME);
+        assert_eq!(classify("request.user_id", &["usr_17", "customer-9"]), IDENTIFIER);
         assert_eq!(classify("request.is_pregnant", &["true"]).0, Action::Redact);
     }
 

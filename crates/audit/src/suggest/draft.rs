@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use heck::ToSnakeCase;
 use shadowtee_masking::{Action, Sensitivity, classify_path, split_name_words};
 
-use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, Suggestion};
+use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, REFERENCE, Suggestion, ValueSummary};
 use super::keys::is_generated_key;
+use super::signatures::Signatures;
 use crate::joins::{Evidence, JoinIndex};
 
 /// The reason of a field that needs no rule, because a preset has one.
@@ -19,6 +20,26 @@ pub struct Field {
     pub section: String,
     /// A key that looks like data is `*`.
     pub keys: Vec<String>,
+}
+
+impl Field {
+    /// Whether it is in a response of the service, or in a request that the service makes.
+    fn is_sent(&self) -> bool {
+        match self.section.split('.').next() {
+            Some("inbound") => self.keys[0] == "response",
+            Some("outbound") => self.keys[0] != "response",
+            _ => false,
+        }
+    }
+
+    fn is_received(&self) -> bool {
+        !self.is_sent() && !self.section.starts_with("table")
+    }
+}
+
+/// Whether `labels` has more than half of `other_labels`.
+fn has_most_of(labels: &BTreeSet<String>, other_labels: &BTreeSet<String>) -> bool {
+    labels.intersection(other_labels).count() * 2 > other_labels.len()
 }
 
 /// What the keys of an object are. A later variant wins.
@@ -46,6 +67,8 @@ pub struct Section {
 pub struct Draft {
     /// The hosts of each provider preset whose routes were seen.
     pub preset_hosts: BTreeMap<&'static str, BTreeSet<String>>,
+    pub signatures: Signatures,
+    pub has_graphql: bool,
     pub known_hosts: BTreeSet<String>,
     /// The words of the paths and tables, in lower case and without a plural's `s`.
     pub nouns: BTreeSet<String>,
@@ -57,6 +80,8 @@ pub struct Draft {
     pub constants: BTreeMap<Field, String>,
     pub maps: BTreeMap<Field, MapKind>,
     pub joins: JoinIndex<Field>,
+    /// The distinct texts of each input and column that has few.
+    pub labels: BTreeMap<Field, BTreeSet<String>>,
     /// Each column of a foreign key, and the column that it references.
     pub foreign_keys: Vec<[Field; 2]>,
 }
@@ -69,6 +94,54 @@ impl Draft {
     pub fn add_nouns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
         let words = names.flat_map(split_name_words);
         self.nouns.extend(words.map(|word| word.to_lowercase().trim_end_matches('s').into()));
+    }
+
+    pub fn add_labels(&mut self, field: &Field, values: &ValueSummary) {
+        let labels = Some(values.list_labels()).filter(|labels| !labels.is_empty());
+        self.labels.extend(labels.map(|labels| (field.clone(), labels)));
+    }
+
+    /// Makes fields agree whose labels are too short or too few for [`JoinIndex`]. What the service
+    /// sends or stores is compared in masked form too, so only what it reads has to agree.
+    pub fn join_labels(&mut self) {
+        let has_enums_values = |field: &Field, labels: &BTreeSet<String>| {
+            let is_source = |(other, other_labels): (&Field, &BTreeSet<String>)| {
+                let suggestion = self.suggestions[other];
+                (suggestion.is_enum() || suggestion == REFERENCE) && labels.is_subset(other_labels)
+            };
+            // A diagnosis can share `high` and `low` with a priority, so the name must agree.
+            self.suggestions[field] == NEUTRAL
+                && field.keys[0] != "cookie"
+                && self.labels.iter().any(is_source)
+        };
+        let enums = self.labels.iter().filter(|(field, labels)| has_enums_values(field, labels));
+        let kept = Suggestion(Action::Keep, "has an enum's values");
+        self.suggestions.extend(Vec::from_iter(enums.map(|(field, _)| (field.clone(), kept))));
+
+        // A tokenized request must find its row, and a tokenized column makes an output tokens.
+        self.tokenize_joined_labels(|kept, [kept_labels, labels], field| {
+            kept.1 == REFERENCE && field.is_received() && has_most_of(kept_labels, labels)
+        });
+        self.tokenize_joined_labels(|kept, [kept_labels, labels], field| {
+            kept.0.is_sent() && !field.is_sent() && has_most_of(labels, kept_labels)
+        });
+    }
+
+    /// Tokenizes each kept field for which `is_joined` holds with some tokenized one.
+    fn tokenize_joined_labels(
+        &mut self,
+        is_joined: impl Fn((&Field, Suggestion), [&BTreeSet<String>; 2], &Field) -> bool,
+    ) {
+        let [kept, tokenized] = [Action::Keep, Action::Tokenize].map(|action| {
+            Vec::from_iter(self.labels.iter().filter(|(field, _)| self.get_action(field) == action))
+        });
+        let joined = kept.into_iter().filter(|&(field, kept_labels)| {
+            let kept = (field, self.suggestions[field]);
+            tokenized.iter().any(|&(other, labels)| is_joined(kept, [kept_labels, labels], other))
+        });
+        let suggestion = Suggestion(Action::Tokenize, JOIN_REASON);
+        self.suggestions
+            .extend(Vec::from_iter(joined.map(|(field, _)| (field.clone(), suggestion))));
     }
 
     /// Records that an object has the key `raw_key`, which leads to `field`.

@@ -8,8 +8,8 @@ use super::classify::Suggestion;
 use super::draft::{Draft, MapKind, PRESET_REASON, Section};
 
 const INTRODUCTION: &str = "\
-# A draft by `shadowtee policy suggest`, from names, types and sampled values. Review each line
-# under `keep`: those values are stored in clear. Then run `shadowtee policy check`.
+# A draft by shadowtee, from names, types and sampled values. Review each line under `keep`:
+# those values are stored in clear. After an edit, run `shadowtee policy check`.
 # In a section with `known_keys`, a key that this file does not name is tokenized, unless it has
 # only words that programs use.
 ";
@@ -86,6 +86,10 @@ pub fn render_policy(draft: &Draft) -> String {
     if !draft.known_hosts.is_empty() {
         text += &format!("known_hosts = {}\n", format_list(&draft.known_hosts));
     }
+    if draft.has_graphql {
+        text += "graphql_operation_routes = true\n";
+    }
+    text += &draft.signatures.text;
     let names = draft.sections.keys().map(String::as_str).chain(rules.keys().copied());
     let (empty_section, empty_rules) = (Section::default(), Rules::default());
     for (_, name) in BTreeSet::from_iter(names.map(|name| (name != "shared", name))) {

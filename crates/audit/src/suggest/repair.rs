@@ -64,6 +64,7 @@ fn repair_violation(
         let repaired = match (&violation.requirement, current.0) {
             (_, Action::Keep) => continue,
             (Requirement::Distinct, Action::Redact | Action::Generalize) => {
+                draft.constants.remove(&field);
                 Suggestion(Action::Tokenize, "its values must stay distinct")
             }
             _ if current == NEUTRAL => Suggestion(Action::Keep, "tokens violate its constraint"),

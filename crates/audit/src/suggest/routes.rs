@@ -8,6 +8,7 @@ use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field};
 use super::draft::{Draft, Field, PRESET_REASON};
 use super::hosts::{Provider, list_known_hosts};
 use super::keys::{KeyCounts, PersonalWords};
+use super::links::find_link_target;
 use super::render::{format_presets, quote_string};
 use super::templates::infer_templates;
 use crate::Sample;
@@ -50,7 +51,8 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
     let judge = key_counts.into_judge(personal_words);
 
     let mut summaries = BTreeMap::<Field, ValueSummary>::new();
-    let mut undecodable_fields = BTreeMap::new();
+    let (mut undecodable_fields, mut documents) = (BTreeMap::new(), BTreeSet::new());
+    let mut observed_text_fields = BTreeSet::new();
     for (sample, section, fields) in &sampled {
         let build_field = |raw_keys: &[String]| {
             let is_shared = matches!(raw_keys[0].as_str(), "header" | "cookie" | "claim");
@@ -63,6 +65,7 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
         for (raw_keys, detail) in &fields.undecodable_fields {
             undecodable_fields.insert(build_field(raw_keys), detail);
         }
+        documents.extend(fields.document_paths.iter().map(|raw_keys| build_field(raw_keys)));
         let secrets: Vec<_> = (fields.leaves.iter())
             .filter(|leaf| leaf.action == Action::Redact && leaf.value.len() >= MIN_SECRET_LENGTH)
             .map(|leaf| &leaf.value)
@@ -76,22 +79,41 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
             draft.joins.add_field(&field, &leaf.raw_keys);
             if sample.template.is_none() {
                 draft.joins.add_value(&field, &leaf.value);
+                observed_text_fields.extend((!leaf.value.is_empty()).then(|| field.clone()));
             }
             if leaf.is_classified {
                 draft.suggestions.insert(field, Suggestion(leaf.action, PRESET_REASON));
             } else {
                 let summary = summaries.entry(field).or_default();
                 summary.add_value(&leaf.value);
+                summary.link_count += usize::from(find_link_target(sample, leaf).is_some());
                 summary.secret_count += usize::from(secrets.contains(&&leaf.value));
             }
         }
     }
+    // A search for `{pizza}` also parses as GraphQL, and `keep` would apply to every other search.
+    documents.retain(|field| !observed_text_fields.contains(field));
     for (field, values) in summaries {
+        draft.add_labels(&field, &values);
+        // Masking erases a cookie's signature, so its payload is no credential.
+        if let [root, name, _, ..] = &field.keys[..]
+            && root == "cookie"
+            && draft.signatures.cookie_names.contains(name)
+        {
+            let suggestion = classify_field(&field.keys[2..], &values, &draft.nouns);
+            draft.suggestions.insert(field, suggestion);
+            continue;
+        }
         let suggestion = classify_field(&field.keys, &values, &draft.nouns);
         // A cookie that holds an ID or a time is often a credential.
         let is_credential =
             field.keys[0] == "cookie" && suggestion.0 == Action::Keep && !suggestion.is_enum();
         draft.suggestions.insert(field, if is_credential { PERSONAL } else { suggestion });
+    }
+    for field in documents {
+        draft.has_graphql = true;
+        let reason = "the names in a GraphQL document; its literals have rules of their own";
+        draft.suggestions.insert(field, Suggestion(Action::Keep, reason));
     }
     for (field, detail) in undecodable_fields {
         if draft.list_subtree(&field).next().is_some() {
@@ -121,7 +143,7 @@ fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mu
         let route = quote_string(&format!("{} {host}{template}", request.method));
         *sections.entry(format!("{}.{route}", sample.direction)).or_default() |= preset.is_some();
     }
-    let presets = format_presets(draft);
+    let presets = format_presets(draft) + &draft.signatures.text;
     let parse_routes = |presets: &str, names: &[&String]| {
         let sections = names.iter().map(|name| format!("[{name}]\n"));
         Policy::parse(&sections.fold(presets.to_owned(), |text, section| text + &section))

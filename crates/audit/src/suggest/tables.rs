@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use heck::ToSnakeCase;
 use shadowtee_masking::{
     Action, ColumnType, Key, Masker, Policy, SampledFields, Sensitivity, classify_path,
     find_safe_kind, split_name_words,
@@ -9,31 +10,40 @@ use shadowtee_masking::{
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{
-    API_KEY, COORDINATE, IDENTIFIER, NEUTRAL, PERSONAL, SENSITIVE, Suggestion, TIMESTAMP,
-    ValueSummary, classify_boolean, classify_field,
+    API_KEY, COORDINATE, IDENTIFIER, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE, Suggestion,
+    TIMESTAMP, UNKNOWN, USER_NAME, ValueSummary, classify_boolean, classify_field,
+    identifies_person,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
+use super::passwords::hash_redacted_password;
 use super::render::quote_string;
 use crate::DatabaseSample;
 use crate::check::{is_credential_reference, is_enum_check};
 use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
 use crate::migration_history::is_migration_history;
+use crate::reference_tables::list_reference_tables;
 
 /// The first words of the times that a framework writes in every table.
 const BOOKKEEPING_WORDS: &[&str] = &["created", "deleted", "inserted", "modified", "updated"];
 
+const MAX_HASH_ATTEMPT_COUNT: usize = 16;
+const PASSWORD_HASH: Suggestion =
+    Suggestion(Action::Redact, "the hash of a redacted password, so that logins succeed");
+
 pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, draft: &mut Draft) {
     let masker = Masker::new(&Key::generate(), &Policy::default());
+    let reference_tables = list_reference_tables(database);
     for sample in &database.tables {
         let table = &sample.table;
+        let is_reference = reference_tables.contains(&table.name);
         for (column, values) in sample.list_columns().filter(|(column, _)| !column.is_generated) {
             if is_migration_history(table, column) {
                 let field = build_field(&table.name, &column.name);
                 draft.suggestions.insert(field, Suggestion(Action::Keep, "migration history"));
             } else {
                 let rows = list_fields(&mut sample.create_masker(&masker, column), column, values);
-                draft_column(sample, column, &rows, personal_words, draft);
+                draft_column(sample, column, &rows, is_reference, personal_words, draft);
             }
         }
         for constraint in &table.constraints {
@@ -58,9 +68,10 @@ pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, d
 }
 
 fn draft_column(
-    TableSample { table, .. }: &TableSample,
+    sample @ TableSample { table, .. }: &TableSample,
     column: &Column,
     rows: &[SampledFields],
+    is_reference: bool,
     personal_words: &PersonalWords,
     draft: &mut Draft,
 ) {
@@ -72,6 +83,10 @@ fn draft_column(
         keys: judge.hide_data_keys(raw_keys),
         ..whole_column.clone()
     };
+    // Later rows can have keys that the sample lacks.
+    if get_scalar_type(&column.value_type) == ColumnType::Json {
+        draft.sections.entry(whole_column.section.clone()).or_default().has_key_list = true;
+    }
     let mut fields = BTreeMap::<Field, ValueSummary>::new();
     for row in rows {
         for raw_keys in &row.key_paths {
@@ -89,14 +104,66 @@ fn draft_column(
     }
     draft.joins.add_field(&whole_column, &[table.name.name.clone(), column.name.clone()]);
     draft.suggestions.insert(whole_column.clone(), NEUTRAL);
+    // `channel.code` is as safe as a column `channel_code`, whatever else its table has.
+    let is_reference = is_reference
+        || (column.name == "code"
+            && find_safe_kind(&[format!("{}_code", table.name.name)], |_| false).is_some());
     for (field, values) in fields {
+        draft.add_labels(&field, &values);
+        let is_reference_data = is_reference && is_reference_data(sample, column, &field, &values);
         let suggestion = match field == whole_column {
             true => classify_column(table, column, values, draft),
             false => {
                 restrict_by_table(table, "", classify_field(&field.keys, &values, &draft.nouns))
             }
         };
-        draft.suggestions.insert(field, suggestion);
+        let is_kept = is_reference_data && suggestion.0 == Action::Tokenize;
+        draft.suggestions.insert(field, if is_kept { REFERENCE } else { suggestion });
+    }
+    // The rows are in no particular order, and old accounts can have an old algorithm.
+    let leaves = rows.iter().rev().flat_map(|row| &row.leaves);
+    let mut hashes = leaves.filter(|leaf| leaf.value.contains('$')).take(MAX_HASH_ATTEMPT_COUNT);
+    let hash = hashes.find_map(|leaf| Some((leaf, hash_redacted_password(&leaf.value)?)));
+    if let Some((leaf, hash)) = hash {
+        let field = build_nested_field(&leaf.raw_keys);
+        draft.constants.insert(field.clone(), hash);
+        draft.suggestions.insert(field, PASSWORD_HASH);
+    }
+}
+
+/// Whether `field` of a reference table has a safe name, and numbers, times or a program's codes.
+fn is_reference_data(
+    sample: &TableSample,
+    column: &Column,
+    field: &Field,
+    values: &ValueSummary,
+) -> bool {
+    let name = &field.keys[field.keys.len() - 1];
+    let is_number_or_time = matches!(
+        get_scalar_type(&column.value_type),
+        ColumnType::Integer | ColumnType::Numeric | ColumnType::DateTime
+    );
+    // In a list of settings, only the neighboring key says that a value is a password.
+    let has_sensitive_key = || {
+        let texts = sample.values.iter().flatten().flatten();
+        let words =
+            texts.flat_map(|text| text.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        words.into_iter().any(|word| classify_path(&[word]) > Sensitivity::Doubtful)
+    };
+    let is_setting = split_name_words(name).any(|word| word.eq_ignore_ascii_case("value"));
+    // A number can be a one-time code or a PIN.
+    let has_only_words = values.has_only_codes() && !values.has_numbers();
+    match classify_path(&field.keys) {
+        Sensitivity::Unknown if find_safe_kind(&field.keys, |_| false).is_none() => {
+            name == "code" && has_only_words
+        }
+        Sensitivity::Unknown if is_number_or_time => true,
+        Sensitivity::Unknown => values.has_only_codes() && !(is_setting && has_sensitive_key()),
+        // A column `name` can be a sole trader's. In a document, it names a parameter.
+        Sensitivity::Doubtful if name == "key" || (name == "name" && field.keys.len() > 1) => {
+            has_only_words
+        }
+        _ => false,
     }
 }
 
@@ -143,9 +210,14 @@ fn classify_column(
     values.has_enumeration = matches!(column_type, ColumnType::Enum(_))
         || table.constraints.iter().any(|it| it.columns == keys && is_enum_check(&it.kind));
     let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);
+    let full_keys = [table.name.name.clone(), column.name.clone()];
+    let may_have_names =
+        matches!(column_type, ColumnType::Text { .. }) && identifies_person(&full_keys);
     let by_name = match classify_field(keys, &values, &draft.nouns) {
         _ if column_type == ColumnType::Boolean => return classify_boolean(keys),
         Suggestion(Action::Keep, _) if is_binary && values.count_distinct_values() == 0 => NEUTRAL,
+        IDENTIFIER if values.has_user_names(&full_keys) => USER_NAME,
+        IDENTIFIER if may_have_names && values.count_distinct_values() == 0 => UNKNOWN,
         by_name => by_name,
     };
     let is_undecided = by_name.is_undecided() || by_name == IDENTIFIER;
@@ -173,6 +245,7 @@ fn classify_column(
             COORDINATE
         }
         ColumnType::DateTime if is_neutral || by_name.0 == Action::Keep => TIMESTAMP,
+        ColumnType::DateTime if column.name.to_snake_case().starts_with("last_login") => TIMESTAMP,
         _ if is_neutral && column.is_partition_key => Suggestion(Action::Keep, "partition key"),
         _ if is_neutral && is_short && is_primary_key => Suggestion(Action::Keep, "primary key"),
         _ => by_name,

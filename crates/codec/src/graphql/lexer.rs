@@ -13,8 +13,17 @@ pub enum TokenKind {
     Comment,
 }
 
-pub fn is_ignored(symbol: char) -> bool {
+fn is_ignored(symbol: char) -> bool {
     matches!(symbol, ' ' | '\t' | '\r' | '\n' | ',' | '\u{feff}')
+}
+
+/// Returns `text` without the ignored characters at its start.
+#[inline]
+pub fn skip_ignored(text: &str) -> &str {
+    match text.as_bytes() {
+        [b'!'..=b'+' | b'-'..=b'~', ..] => text,
+        _ => text.trim_start_matches(is_ignored),
+    }
 }
 
 fn count_name_bytes(bytes: &[u8]) -> usize {
@@ -27,6 +36,7 @@ pub fn is_name(text: &str) -> bool {
 }
 
 /// Returns the kind and the length of the token with which `text` starts.
+#[inline]
 pub fn match_token(text: &str) -> Option<(TokenKind, usize)> {
     let bytes = text.as_bytes();
     Some(match *bytes.first()? {
@@ -38,7 +48,9 @@ pub fn match_token(text: &str) -> Option<(TokenKind, usize)> {
         b'-' | b'0'..=b'9' => {
             let is_part = |byte: &&u8| byte.is_ascii_alphanumeric() || b"+-._".contains(byte);
             let length = bytes.iter().take_while(is_part).count();
-            text[..length].parse::<serde_json::Number>().ok()?;
+            if bytes[0] == b'0' || !bytes[..length].iter().all(u8::is_ascii_digit) {
+                text[..length].parse::<serde_json::Number>().ok()?;
+            }
             (TokenKind::Number, length)
         }
         b'"' if text.starts_with(BLOCK_QUOTES) => {
@@ -47,9 +59,14 @@ pub fn match_token(text: &str) -> Option<(TokenKind, usize)> {
         }
         b'"' => {
             let mut index = 1;
-            while *bytes.get(index).filter(|byte| !b"\r\n".contains(byte))? != b'"' {
-                index += if bytes[index] == b'\\' { 2 } else { 1 };
+            loop {
+                index += memchr::memchr2(b'"', b'\\', bytes.get(index..)?)?;
+                if bytes[index] == b'"' {
+                    break;
+                }
+                index += 2;
             }
+            memchr::memchr2(b'\r', b'\n', &bytes[..index]).is_none().then_some(())?;
             (TokenKind::String, index + 1)
         }
         b'#' => (TokenKind::Comment, memchr::memchr2(b'\r', b'\n', bytes).unwrap_or(bytes.len())),
@@ -63,7 +80,7 @@ pub fn decode_string(literal: &str) -> Option<Cow<'_, str>> {
         let content = block.strip_suffix(BLOCK_QUOTES)?.replace("\\\"\"\"", BLOCK_QUOTES);
         return Some(remove_indentation(&content).into());
     }
-    match literal.contains('\\') {
+    match memchr::memchr(b'\\', literal.as_bytes()).is_some() {
         true => serde_json::from_str(&literal.replace('\t', "\\t")).ok().map(Cow::Owned),
         false => literal.get(1..literal.len().checked_sub(1)?).map(Cow::Borrowed),
     }

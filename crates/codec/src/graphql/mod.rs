@@ -51,6 +51,6 @@ impl<'t> Document<'t> {
 /// Whether `text` starts as a document does, and has a selection set.
 pub fn resembles_document(text: &str) -> bool {
     let keywords = ["{", "#", "query", "mutation", "subscription", "fragment"];
-    let text = text.trim_start_matches(lexer::is_ignored);
+    let text = lexer::skip_ignored(text);
     keywords.iter().any(|keyword| text.starts_with(keyword)) && text.contains(['{', '('])
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::lexer::{TokenKind, is_ignored, match_token};
+use super::lexer::{TokenKind, match_token, skip_ignored};
 use super::{Document, Role, SYNTAX_ERROR};
 use crate::{CodecError, increment_depth};
 
@@ -35,7 +35,7 @@ impl<'t> Parser<'t> {
     /// Moves to the next token, and records the comments before it.
     fn advance(&mut self) -> Result {
         loop {
-            let rest = self.text[self.token.1.end..].trim_start_matches(is_ignored);
+            let rest = skip_ignored(&self.text[self.token.1.end..]);
             let start = self.text.len() - rest.len();
             let end_token = rest.is_empty().then_some((TokenKind::Punctuator, 0));
             let (kind, length) = match_token(rest).or(end_token).ok_or(SYNTAX_ERROR)?;
@@ -48,11 +48,16 @@ impl<'t> Parser<'t> {
     }
 
     /// Reads the punctuator or keyword `expected` if it is next.
-    #[inline]
+    #[inline(always)]
     fn take_token(&mut self, expected: &str) -> Result<bool> {
-        if self.peek_text() == expected { self.advance().map(|()| true) } else { Ok(false) }
+        if self.text.as_bytes()[self.token.1.clone()] == *expected.as_bytes() {
+            self.advance().map(|()| true)
+        } else {
+            Ok(false)
+        }
     }
 
+    #[inline(always)]
     fn expect_token(&mut self, expected: &str) -> Result {
         self.take_token(expected)?.then_some(()).ok_or(SYNTAX_ERROR)
     }
@@ -73,6 +78,7 @@ impl<'t> Parser<'t> {
     }
 
     /// If `opening` is next, parses elements up to `closing`. Returns whether it was.
+    #[inline(always)]
     fn parse_list(
         &mut self,
         [opening, closing]: [&str; 2],

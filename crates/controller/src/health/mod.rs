@@ -64,6 +64,11 @@ impl Controller {
             .flatten()
             .filter_map(|it| describe_closing_delay(it, closing_lag))
             .collect();
+        let tier_problems: Vec<_> = (shards.iter().flatten())
+            .flat_map(|it| {
+                it.tier.problems.iter().map(|problem| format!("shard {}: {problem}", it.shard))
+            })
+            .collect();
         let runs: Vec<_> = self.group.read_state(|state| {
             let runs = state.runs.values().filter(|run| only_run.is_none_or(|id| id == run.id));
             runs.filter(|run| run.is_running()).cloned().collect()
@@ -95,6 +100,7 @@ impl Controller {
         status.node_problems = problems.clone();
         let progress = self.progress.lock();
         problems.extend(closing_problems);
+        problems.extend(tier_problems);
         problems.extend(registry.list_snapshot_problems(runs.iter().any(needs_snapshot_node), now));
         problems.extend(registry.list_restart_problems(now));
         problems

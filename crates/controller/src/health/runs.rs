@@ -40,7 +40,7 @@ pub fn find_run_problems(
         let mut problem = format!(
             "run {id}: {} of {} partitions make no progress, slots {slots} for {} s: {}",
             stalls.len(),
-            run.partitions.len(),
+            run.partitions.iter().filter(|it| it.through.is_none()).count().max(stalls.len()),
             duration.as_secs(),
             describe_stall(run, slots, status)
         );

@@ -12,7 +12,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, Timestamp};
+use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, SlotTable, Timestamp};
 use shadowtee_cluster::{
     Assignment, AuditEntry, Generation, Run, RunChange, Settings, SettingsChange,
     VersionedSettings, WorkerId,
@@ -21,7 +21,7 @@ use shadowtee_cluster::{
 use self::drop_history::DropHistory;
 pub use self::omissions::Omissions;
 use self::omissions::{OmissionHistory, OmissionSample};
-pub use self::runs::NewRun;
+pub use self::runs::{NewRun, build_partitions};
 use self::settings::PolicyPeriod;
 
 const MAX_AUDIT_ENTRY_COUNT: usize = 1000;
@@ -87,6 +87,11 @@ pub enum Command {
         epoch: Epoch,
         owner: WorkerId,
     },
+    /// Ends and adds the partitions of `run` that the splits in `slot_table` call for.
+    SplitPartitions {
+        run: RunId,
+        slot_table: SlotTable,
+    },
     FinishPartition {
         run: RunId,
         slots: SlotRange,
@@ -144,6 +149,9 @@ impl State {
             Command::ChangeRun { run, change, now } => self.change_run(run, change, now)?,
             Command::AssignPartition { previous, epoch, owner } => {
                 self.assign_partition(previous, epoch, owner)?
+            }
+            Command::SplitPartitions { run, slot_table } => {
+                self.split_partitions(run, &slot_table)?
             }
             Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
             Command::RecordOmissions { timestamp, sample, earliest } => {

@@ -1,8 +1,11 @@
 //! The life cycle of runs and their partitions.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{Epoch, RunId, ShardMap, SlotRange, Timestamp};
+use shadowtee_capture::{Epoch, RunId, SlotRange, SlotTable, Timestamp};
 use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId};
+use shadowtee_log::{TimeRange, check_partition_count};
 
 use super::{Reply, State};
 
@@ -13,7 +16,8 @@ pub struct NewRun {
     pub request_id: u64,
     pub request: RunRequest,
     pub now: Timestamp,
-    pub shard_map: ShardMap,
+    #[serde(alias = "shard_map")]
+    pub slot_table: SlotTable,
     /// The highest run ID on any shard.
     pub last_log_run_id: RunId,
 }
@@ -37,7 +41,7 @@ impl State {
             request_id,
             request: RunRequest { spec, start, end },
             now,
-            shard_map,
+            slot_table,
             last_log_run_id,
         } = new_run;
         if let Some(id) = self.run_requests.get(&request_id) {
@@ -64,13 +68,11 @@ impl State {
                 ));
             }
         }
-        let partitions = shard_map
-            .shards()
-            .flat_map(|shard| shard_map.get_slots(shard).split(spec.replay.sandboxes_per_shard))
-            .map(|slots| Partition { slots, epoch: Epoch(0), owner: None, is_finished: false })
-            .collect();
+        for ownership in slot_table.iter_ownerships().filter(|it| it.after > Timestamp(0)) {
+            check_partition_count(ownership.slots, spec.replay.sandboxes_per_shard.into())?;
+        }
         let id = RunId(self.last_run_id.max(last_log_run_id).0 + 1);
-        let run = Run {
+        let mut run = Run {
             id,
             spec,
             policy,
@@ -80,8 +82,9 @@ impl State {
             accepted_rules: Vec::new(),
             acceptances: Vec::new(),
             state: RunState::Running,
-            partitions,
+            partitions: Vec::new(),
         };
+        run.partitions = build_partitions(&run, &slot_table);
         self.last_run_id = id;
         self.run_requests.insert(request_id, id);
         self.runs.insert(id, run);
@@ -160,6 +163,14 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn split_partitions(&mut self, id: RunId, table: &SlotTable) -> Result<(), String> {
+        let run = self.get_run_mut(id)?;
+        if run.is_running() {
+            run.partitions = build_partitions(run, table);
+        }
+        Ok(())
+    }
+
     pub(super) fn finish_partition(&mut self, id: RunId, slots: SlotRange) -> Result<(), String> {
         let run = self.get_run_mut(id)?;
         find_partition(run, slots)?.is_finished = true;
@@ -176,13 +187,39 @@ impl State {
     /// Iterates over the partitions that need a worker, each with its current assignment.
     pub fn iter_open_partitions(&self) -> impl Iterator<Item = (Assignment, Option<&WorkerId>)> {
         self.runs.values().filter(|run| run.is_running()).flat_map(|run| {
-            run.partitions.iter().filter(|partition| !partition.is_finished).map(|partition| {
+            run.iter_due_partitions().map(|partition| {
                 let assignment =
                     Assignment { run: run.id, slots: partition.slots, epoch: partition.epoch };
                 (assignment, partition.owner.as_ref())
             })
         })
     }
+}
+
+/// Returns the partitions of `run` with those that `table` adds or ends. An outdated table changes nothing.
+pub fn build_partitions(run: &Run, table: &SlotTable) -> Vec<Partition> {
+    let range = TimeRange { after: run.start, through: run.end.unwrap_or(Timestamp::MAX) };
+    let mut partitions = run.partitions.clone();
+    let indexes: BTreeMap<_, _> = partitions.iter().map(|it| it.slots).zip(0..).collect();
+    // An outdated table lacks the end of an ownership that a split ended before `run.start`.
+    let has_successor = |slots, after| {
+        run.partitions.iter().any(|other| other.after > after && other.slots.overlaps(slots))
+    };
+    for ownership in table.iter_ownerships() {
+        let after = Some(ownership.after).filter(|&after| after > Timestamp(0));
+        let through = Some(ownership.through).filter(|&through| through < Timestamp::MAX);
+        let is_in_range = !range.intersect(ownership.into()).is_empty();
+        for slots in ownership.slots.split(run.spec.replay.sandboxes_per_shard) {
+            if let Some(&index) = indexes.get(&slots) {
+                let partition: &mut Partition = &mut partitions[index];
+                partition.through = partition.through.or(through);
+            } else if is_in_range && !has_successor(slots, after) {
+                let (epoch, owner, is_finished) = (Epoch(0), None, false);
+                partitions.push(Partition { slots, after, through, epoch, owner, is_finished });
+            }
+        }
+    }
+    partitions
 }
 
 fn find_partition(run: &mut Run, slots: SlotRange) -> Result<&mut Partition, String> {

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde_json::json;
-use shadowtee_capture::{DropReason, Fingerprint, ShardMap};
+use shadowtee_capture::{DropReason, Fingerprint, ShardMap, Split};
 use shadowtee_cluster::{ActivePolicy, RunRequest, RunState};
 use shadowtee_config::{CaptureConfig, DatabaseConfig, ReplayConfig};
 use shadowtee_replication::StateMachine;
@@ -59,9 +59,9 @@ fn start_run(
     });
     let spec = serde_json::from_value(spec).unwrap();
     let request = RunRequest { spec, start: start_hour.map(at_hour), end: end_hour.map(at_hour) };
-    let shard_map = ShardMap { shard_count: 2 };
+    let slot_table = ShardMap { shard_count: 2 }.into();
     let new_run =
-        NewRun { request_id, request, now: at_hour(100), shard_map, last_log_run_id: RunId(0) };
+        NewRun { request_id, request, now: at_hour(100), slot_table, last_log_run_id: RunId(0) };
     apply(state, Command::StartRun(Box::new(new_run)))
 }
 
@@ -137,6 +137,43 @@ fn run_finishes_with_its_last_partition_and_keeps_its_end() {
     assert_eq!(state.runs[&RunId(1)].end, Some(at_hour(11)));
     change_run(&mut state, RunChange::Delete, 13);
     assert_eq!(start_run(&mut state, 8, None, None), Ok(2));
+}
+
+#[test]
+fn the_partitions_after_a_split_wait_for_the_one_that_it_ends() {
+    let mut state = build_state_with_live_run();
+    let list_open_slots = |state: &State| {
+        Vec::from_iter(state.iter_open_partitions().map(|(it, _)| it.slots.to_string()))
+    };
+    let outdated_table = SlotTable::from(ShardMap { shard_count: 2 });
+    let mut table = outdated_table.clone();
+    table.add_split(Split { after: at_hour(20), ..table.plan_split().unwrap() });
+    for slot_table in [table.clone(), outdated_table, table] {
+        apply(&mut state, Command::SplitPartitions { run: RunId(1), slot_table }).unwrap();
+        assert_eq!(list_open_slots(&state), ["0..2048", "2048..4096"]);
+    }
+    change_run(&mut state, RunChange::Stop, 30);
+    for (slots, end_hour) in SlotRange::ALL.split(2).zip([20, 30]) {
+        assert_eq!(state.runs[&RunId(1)].get_partition_end(slots), Some(at_hour(end_hour)));
+        apply(&mut state, Command::FinishPartition { run: RunId(1), slots }).unwrap();
+    }
+    assert_eq!(list_open_slots(&state), ["0..1024", "1024..2048"]);
+}
+
+#[test]
+fn an_outdated_slot_table_adds_no_partition_to_a_run_that_started_after_a_split() {
+    let mut run = build_state_with_live_run().runs[&RunId(1)].clone();
+    let (mut table, mut outdated_tables) = (SlotTable::from(ShardMap { shard_count: 1 }), vec![]);
+    for split_hour in [2, 4, 6] {
+        outdated_tables.push(table.clone());
+        table.add_split(Split { after: at_hour(split_hour), ..table.plan_split().unwrap() });
+    }
+    run.partitions.clear();
+    run.partitions = build_partitions(&run, &table);
+    assert_eq!(run.iter_due_partitions().count(), 4);
+    for outdated_table in outdated_tables {
+        assert_eq!(build_partitions(&run, &outdated_table), run.partitions);
+    }
 }
 
 #[test]

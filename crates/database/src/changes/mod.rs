@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use shadowtee_capture::{RowChange, RowOperation};
-use tokio_postgres::Client;
 use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Statement};
 
 use self::tables::Tables;
 pub(crate) use self::tables::read_table_schema;
@@ -52,6 +52,7 @@ pub struct ChangeBatch {
 pub struct ChangeStream {
     connection: ReplicationConnection,
     client: Client,
+    barrier_statement: Statement,
     log: ServerLog,
     tables: Tables,
     /// The plugin's output is in the database's encoding, whatever the client's is.
@@ -105,12 +106,15 @@ impl ChangeStream {
         let needs_conversion = row.describe_sql("read the shadow database's encoding")?.get(0);
         let result = client.batch_execute(include_str!("report_ddl.sql")).await;
         result.describe_sql("install the event triggers that report DDL")?;
+        let result = client.prepare("SELECT shadowtee_emit_barrier($1, $2, $3)").await;
+        let barrier_statement = result.describe_sql("prepare the barrier")?;
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position, true).await?;
         Ok(Self {
             connection,
             client,
+            barrier_statement,
             log: server.log().clone(),
             tables: Tables::default(),
             needs_conversion,
@@ -128,13 +132,11 @@ impl ChangeStream {
     pub async fn read_committed(&mut self) -> Result<ChangeBatch> {
         let number = allocate_number();
         let barrier = number.to_string();
-        // A transactional message is decoded in commit order, and its commit flushes the WAL even
-        // if the service turned synchronous_commit off.
-        let statement = format!(
-            "DO $$ BEGIN PERFORM pg_logical_emit_message(true, '{BARRIER_PREFIX}', text '{barrier}'); \
-             RAISE LOG '{BARRIER_MESSAGE}{barrier}'; END $$"
-        );
-        let result = self.client.batch_execute(&statement).await;
+        let log_line = format!("{BARRIER_MESSAGE}{barrier}");
+        let result = self
+            .client
+            .execute(&self.barrier_statement, &[&BARRIER_PREFIX, &barrier, &log_line])
+            .await;
         result.describe_sql("write a barrier to the shadow database")?;
         self.log.check_health(number).await?;
         let mut is_caught_up = false;

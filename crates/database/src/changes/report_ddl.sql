@@ -1,9 +1,19 @@
--- Emits a logical message for each DDL statement on an object that is not temporary. The function is
+-- Emits a logical message for each DDL statement on an object that is not temporary. The functions are
 -- in pg_catalog, where no tool that inspects the service's schema looks.
 DO $install$ BEGIN
 IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'shadowtee_report_ddl') THEN
     RETURN;
 END IF;
+
+-- A transactional message is decoded in commit order, and its commit flushes the WAL even if the
+-- service turned synchronous_commit off.
+CREATE FUNCTION pg_catalog.shadowtee_emit_barrier(prefix text, content text, log_line text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_catalog.pg_logical_emit_message(true, prefix, content);
+    RAISE LOG '%', log_line;
+END $$;
+REVOKE ALL ON FUNCTION pg_catalog.shadowtee_emit_barrier FROM PUBLIC;
 
 CREATE FUNCTION pg_catalog.shadowtee_report_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$

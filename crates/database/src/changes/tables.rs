@@ -73,11 +73,36 @@ pub(crate) async fn read_table_schema(
     Ok(Table::query(client, name).await?.schema)
 }
 
+/// Sets the `default_value` of the columns of `schema` that have no default, or a literal one.
+async fn read_defaults(
+    client: &Client,
+    name: &TableName<'_>,
+    schema: &mut TableSchema,
+) -> Result<(), tokio_postgres::Error> {
+    let rows = client.query(include_str!("defaults.sql"), &[&name.schema, &name.name]).await?;
+    for row in rows {
+        let column = schema.columns.iter_mut().find(|column| column.name == row.get::<_, &str>(0));
+        let Some(column) = column else { continue };
+        column.default_value = match row.get::<_, Option<&str>>(1) {
+            None => Some(None),
+            Some(literal) => {
+                let result =
+                    client.query_typed_one(&format!("SELECT ({literal})::text"), &[]).await;
+                result.ok().map(|row| row.get(0))
+            }
+        };
+    }
+    Ok(())
+}
+
 impl Table {
     /// A table that no longer exists has no columns.
     async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
         let result = Self::query(client, name).await;
-        result.describe_sql(format_args!("read the columns of {}", name.name))
+        let mut table = result.describe_sql(format_args!("read the columns of {}", name.name))?;
+        let result = read_defaults(client, name, Arc::make_mut(&mut table.schema)).await;
+        result.describe_sql(format_args!("read the defaults of {}", name.name))?;
+        Ok(table)
     }
 
     async fn query(client: &Client, name: &TableName<'_>) -> Result<Self, tokio_postgres::Error> {
@@ -88,6 +113,7 @@ impl Table {
             is_key: row.get("is_key"),
             is_foreign_key: row.get("is_foreign_key"),
             is_generated: row.get("is_generated"),
+            default_value: None,
         });
         let first_row = rows.first();
         let schema = TableSchema {

@@ -13,21 +13,21 @@ use futures::TryStreamExt;
 use tokio_postgres::Client;
 
 use self::catalog::Catalog;
-use crate::ShadowDatabase;
 use crate::changes::escape_invalid_utf8;
 use crate::decoding::{Message, RowMessage, TableName, Value, parse_message};
 use crate::error::{Result, SqlContext};
+use crate::{LogicalDatabase, ShadowDatabase};
 
-const CREATE_SLOT: &str =
-    "SELECT pg_create_logical_replication_slot('shadowtee_migration', 'test_decoding', true)";
+const CREATE_SLOT: &str = "SELECT pg_create_logical_replication_slot('shadowtee_migration_' || pg_backend_pid(), 'test_decoding', true)";
 /// The commit flushes the WAL, even if the migration turned `synchronous_commit` off.
 const FLUSH_WAL: &str = "SELECT pg_logical_emit_message(true, 'shadowtee_migration', text '')";
 const READ_CHANGES: &str = "
     SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN data
            ELSE convert(data, getdatabaseencoding(), 'UTF8') END
-    FROM pg_logical_slot_get_binary_changes('shadowtee_migration', NULL, NULL)
+    FROM pg_logical_slot_get_binary_changes('shadowtee_migration_' || pg_backend_pid(), NULL, NULL)
     WHERE substring(data FOR 6) = 'table '";
-const DROP_SLOT: &str = "SELECT pg_drop_replication_slot('shadowtee_migration')";
+const DROP_SLOT: &str =
+    "SELECT pg_drop_replication_slot('shadowtee_migration_' || pg_backend_pid())";
 const FIND_PARTITION_ROOT: &str = "
     SELECT nspname::text, relname::text
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -76,24 +76,53 @@ pub enum MigrationEffect {
 }
 
 /// The state of a shadow database before its migration.
-pub struct MigrationObserver {
+pub struct MigrationObserver(Vec<DatabaseObserver>);
+
+impl MigrationObserver {
+    /// Starts observing `server`. It holds no snapshot or lock for which the migration could wait.
+    pub async fn start(server: &ShadowDatabase) -> Result<Self> {
+        let mut observers = Vec::new();
+        for database in server.list_databases() {
+            observers.push(DatabaseObserver::start(database).await?);
+        }
+        Ok(Self(observers))
+    }
+
+    /// Returns what has been committed since [`start`](Self::start).
+    pub(crate) async fn finish(self) -> Result<Vec<MigrationEffect>> {
+        let mut effects = Vec::new();
+        for observer in self.0 {
+            for mut effect in observer.list_effects().await? {
+                let (MigrationEffect::Addition(text)
+                | MigrationEffect::SchemaChange(text)
+                | MigrationEffect::DataChange { table: text, .. }) = &mut effect;
+                text.extend(observer.name.iter().flat_map(|name| [" in ", name]));
+                effects.push(effect);
+            }
+        }
+        Ok(effects)
+    }
+}
+
+struct DatabaseObserver {
+    /// The configured name of the database.
+    name: Option<String>,
     client: Client,
     catalog: Catalog,
 }
 
-impl MigrationObserver {
-    /// Starts observing `database`. It holds no snapshot or lock for which the migration could wait.
-    pub async fn start(database: &ShadowDatabase) -> Result<Self> {
+impl DatabaseObserver {
+    async fn start(database: LogicalDatabase<'_>) -> Result<Self> {
         let client = database.connect_as_admin().await?;
         // The catalog query is too complex for its compilation to pay off.
         let settings = "SET jit = off; SET idle_session_timeout = 0";
         client.batch_execute(settings).await.describe_sql("configure the migration's observer")?;
         client.batch_execute(CREATE_SLOT).await.describe_sql("create the migration's slot")?;
-        Ok(Self { catalog: Catalog::read(&client).await?, client })
+        let name = database.name.map(String::from);
+        Ok(Self { name, catalog: Catalog::read(&client).await?, client })
     }
 
-    /// Returns what has been committed since [`start`](Self::start).
-    pub(crate) async fn finish(self) -> Result<Vec<MigrationEffect>> {
+    async fn list_effects(&self) -> Result<Vec<MigrationEffect>> {
         let catalog = Catalog::read(&self.client).await?;
         let mut effects = self.catalog.list_changes(&catalog);
         let mut row_counts = BTreeMap::<_, u64>::new();

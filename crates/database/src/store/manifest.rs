@@ -1,17 +1,20 @@
 //! The file that describes a complete snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_config::DatabaseConfig;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::ChangeLogDescription;
 
-pub(super) const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// The version of a snapshot without named stores.
+const SINGLE_DATABASE_FORMAT_VERSION: u32 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 /// What a snapshot was taken from.
@@ -21,14 +24,65 @@ pub struct SnapshotDescription {
     pub timestamp: Timestamp,
     /// The key and policy that masked it.
     pub fingerprint: Fingerprint,
-    /// The name of production's database.
+    /// The server of the unnamed database. Versions 1 and 2 have it and nothing else.
+    #[serde(flatten)]
+    pub cluster: Option<ClusterDescription>,
+    /// The other PostgreSQL servers, by the name of their first database in the configuration.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub named_clusters: BTreeMap<String, ClusterDescription>,
+    /// The names of the Redis stores.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub redis_stores: BTreeSet<String>,
+}
+
+impl SnapshotDescription {
+    /// Returns the server whose first database has the configured `name`, or none.
+    pub fn get_cluster(&self, name: Option<&str>) -> Option<&ClusterDescription> {
+        name.map_or(self.cluster.as_ref(), |name| self.named_clusters.get(name))
+    }
+
+    /// Whether it has anything but the unnamed database.
+    fn has_named_stores(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|cluster| !cluster.further_databases.is_empty())
+            || !self.named_clusters.is_empty()
+            || !self.redis_stores.is_empty()
+    }
+
+    /// Returns the `addresses` key of a store in `config` that the snapshot lacks.
+    pub fn find_missing_store(&self, config: &DatabaseConfig) -> Option<String> {
+        let find_database = |server: Vec<DatabaseConfig>| {
+            let cluster = self.get_cluster(server[0].name.as_deref());
+            let is_missing = |&(index, database): &(usize, &DatabaseConfig)| {
+                let name = database.name.as_deref().unwrap_or_default();
+                cluster.is_none_or(|it| index > 0 && !it.further_databases.contains_key(name))
+            };
+            Some(server.iter().enumerate().find(is_missing)?.1.format_key("addresses"))
+        };
+        config.list_servers().into_iter().find_map(find_database).or_else(|| {
+            let name = config.redis_stores.keys().find(|name| !self.redis_stores.contains(*name));
+            Some(shadowtee_config::RedisConfig::format_addresses_key(name?))
+        })
+    }
+
+    pub(super) fn get_format_version(&self) -> u32 {
+        if self.has_named_stores() { FORMAT_VERSION } else { SINGLE_DATABASE_FORMAT_VERSION }
+    }
+}
+
+/// One PostgreSQL server of a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterDescription {
+    /// The name of its first database in production.
     pub database_name: String,
     /// The major version of PostgreSQL that can run it.
     pub major_version: u32,
     /// Production's server parameters that change the results of SQL statements.
     pub settings: BTreeMap<String, String>,
-    /// Present if production's later changes are in the change log. Version 1 lacks it.
+    /// Present if the first database's later changes are in the change log. Version 1 lacks it.
     pub change_log: Option<ChangeLogDescription>,
+    /// The name in production of each further database, by its name in the configuration.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub further_databases: BTreeMap<String, String>,
 }
 
 /// The content of `manifest.json`. Its checksum is part of the snapshot's name.
@@ -132,6 +186,9 @@ mod tests {
         }));
         let encoded = encoded.unwrap();
         let manifest = Manifest::decode(&encoded, &compute_name_suffix(&encoded)).unwrap();
-        assert_eq!((manifest.get_size(), manifest.description.change_log), (3, None));
+        assert_eq!(manifest.get_size(), 3);
+        assert_eq!(manifest.description.find_missing_store(&DatabaseConfig::default()), None);
+        let cluster = manifest.description.cluster.unwrap();
+        assert_eq!((cluster.database_name.as_str(), cluster.change_log), ("shop", None));
     }
 }

@@ -1,7 +1,7 @@
 //! The snapshots on one machine.
 //!
-//! A snapshot is a directory with `manifest.json` and `data`, a cleanly stopped cluster. It is
-//! built under a name that starts with a dot and renamed when it is complete and on disk.
+//! A snapshot is a directory with `manifest.json` and `data`, a cleanly stopped cluster. Named stores
+//! are in `data/shadowtee_stores`. A snapshot is built under a name that starts with a dot and renamed when it is complete and on disk.
 
 mod change_log;
 mod cut_request;
@@ -16,20 +16,22 @@ use std::sync::Arc;
 
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
-use shadowtee_config::Config;
+use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_overlay::{OwnedDirectory, PathContext, flush_directory};
 
 pub use self::change_log::{
     ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,
     LoggedTransaction,
 };
-use self::manifest::{FORMAT_VERSION, compute_checksum};
-pub use self::manifest::{Manifest, ManifestFile, SnapshotDescription};
+use self::manifest::compute_checksum;
+pub use self::manifest::{ClusterDescription, Manifest, ManifestFile, SnapshotDescription};
 use crate::error::{DatabaseError, Result};
 use crate::run_blocking;
 
 const MANIFEST_FILE: &str = "manifest.json";
 const DATA_DIRECTORY: &str = "data";
+/// In the data directory. It has a cluster or a file for each named server.
+pub(crate) const STORES_DIRECTORY: &str = "shadowtee_stores";
 const PARTIAL_PREFIX: &str = ".partial-";
 const FETCH_PREFIX: &str = ".fetch-";
 const FOLLOWER_DIRECTORY: &str = ".follower";
@@ -52,7 +54,8 @@ impl Snapshot {
     pub fn is_at(directory: &Path) -> bool {
         !get_name(directory).starts_with('.')
             && directory.join(MANIFEST_FILE).exists()
-            && directory.join(DATA_DIRECTORY).join("PG_VERSION").exists()
+            && (["PG_VERSION", STORES_DIRECTORY].iter())
+                .any(|name| directory.join(DATA_DIRECTORY).join(name).exists())
     }
 
     /// Opens the snapshot in `directory`, and checks its manifest and the length of every file.
@@ -79,6 +82,13 @@ impl Snapshot {
         if let Err(error) = File::create(self.directory.join(SUSPECT_MARKER_FILE)) {
             tracing::warn!("cannot mark the snapshot {} for verification: {error}", self.name());
         }
+    }
+
+    /// Fails if the snapshot lacks a store of `config`.
+    pub fn check_stores(&self, config: &DatabaseConfig) -> Result<()> {
+        let Some(key) = self.manifest.description.find_missing_store(config) else { return Ok(()) };
+        let reason = format!("it was created before {key} was configured");
+        Err(DatabaseError::InvalidSnapshot { directory: self.directory.clone(), reason })
     }
 
     /// Reads every file and compares it with its checksum.
@@ -125,6 +135,11 @@ impl Snapshot {
     /// Returns the cluster's data directory, which nothing may modify.
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join(DATA_DIRECTORY)
+    }
+
+    /// Returns the cluster or the file of the server called `name`, which nothing may modify.
+    pub fn get_store_path(&self, name: &str) -> PathBuf {
+        self.get_data_directory().join(STORES_DIRECTORY).join(name)
     }
 
     /// Returns the entry for the controller's catalog, without an ID.
@@ -250,6 +265,12 @@ impl SnapshotStore {
         Ok(file)
     }
 
+    /// Whether a snapshot node is running on this store.
+    pub fn is_served(&self) -> bool {
+        let Ok(_store_lock) = self.lock() else { return false };
+        File::open(self.directory.join(SERVER_LOCK_FILE)).is_ok_and(|file| file.try_lock().is_err())
+    }
+
     /// Starts a snapshot, and deletes what interrupted ones left behind.
     pub fn create_partial(&self) -> Result<PartialSnapshot> {
         let _store_lock = self.lock()?;
@@ -309,6 +330,15 @@ impl PartialSnapshot {
         self.storage.path().join("scratch")
     }
 
+    /// Moves `directory`, which has an entry for each named server, into the snapshot.
+    pub fn add_named_stores(&self, directory: &Path) -> Result<()> {
+        let data_directory = self.get_data_directory();
+        fs::create_dir_all(&data_directory)
+            .and_then(|()| fs::rename(directory, data_directory.join(STORES_DIRECTORY)))
+            .describe_path("move", directory)?;
+        Ok(())
+    }
+
     /// Checksums the stopped cluster, flushes it to disk and makes it visible in the store.
     pub fn publish(self, description: SnapshotDescription) -> Result<Snapshot> {
         drop(OwnedDirectory::adopt(self.get_scratch_directory()));
@@ -323,7 +353,8 @@ impl PartialSnapshot {
             paths.push(path.to_owned());
         }
         let files = describe_files(&data_directory, &file_paths)?;
-        let manifest = Manifest { format_version: FORMAT_VERSION, description, directories, files };
+        let format_version = description.get_format_version();
+        let manifest = Manifest { format_version, description, directories, files };
         let (encoded, name) = manifest.encode().describe_path("describe", &data_directory)?;
         commit_directory(self.storage.path(), &encoded, &name)
     }

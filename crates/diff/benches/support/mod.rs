@@ -11,7 +11,8 @@ use shadowtee_diff::*;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_verdict::{RunSummary, VerdictKind};
 
-const LIMITS: RoundLimits = RoundLimits { max_round_count: 64, measuring: Measuring::IfDue };
+const LIMITS: RoundLimits =
+    RoundLimits { max_round_count: 64, measuring: Measuring::IfDue, shown_fields: Vec::new() };
 
 pub fn create_masker(policy: &str) -> Masker {
     Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap())
@@ -66,7 +67,8 @@ impl Benchmark {
         batch_duration: Duration,
         batch_count: usize,
     ) -> Vec<Duration> {
-        let traits = RunTraits { has_database: true, has_virtual_clock: true };
+        let traits =
+            RunTraits { has_database: true, has_message_sink: false, has_virtual_clock: true };
         let comparator = Comparator::new(&toml::from_str(rules).unwrap(), Arc::new(masker), traits);
         let (mut session, mut summary) = (SessionState::default(), RunSummary::default());
         self.learn_noise(&comparator);

@@ -66,6 +66,8 @@ pub(crate) fn get_message_format(headers: &Headers, body: &[u8]) -> Format {
     let content_type = headers.get("content-type").unwrap_or_default();
     match Format::from_content_type(&String::from_utf8_lossy(content_type)) {
         Format::Text | Format::Binary if matches!(body.first(), Some(b'{' | b'[')) => Format::Json,
+        // A decoded call. On the wire, this byte would start a group, which is never stored.
+        Format::Protobuf if body.first() == Some(&b'{') => Format::Json,
         format => format,
     }
 }

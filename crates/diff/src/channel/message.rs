@@ -7,43 +7,40 @@ use shadowtee_capture::Headers;
 use crate::pair::Pair;
 use crate::value::{Member, Value};
 
+/// Whether a header propagates a trace.
+pub(super) fn is_tracing_header(name: &str) -> bool {
+    const PREFIXES: &[&str] = &["x-amzn-trace", "x-b3-", "x-datadog-", "x-shadowtee-"];
+    matches!(name, "b3" | "baggage" | "sentry-trace" | "traceparent" | "tracestate" | "x-trace-id")
+        || (name.starts_with("x-") && PREFIXES.iter().any(|prefix| name.starts_with(prefix)))
+}
+
 /// Whether a header describes the transport, the client library or one execution, and so is not
 /// behaviour of the service.
 fn is_incidental(name: &str) -> bool {
-    const PREFIXES: &[&str] = &[
-        "proxy-",
-        "x-amzn-trace",
-        "x-b3-",
-        "x-datadog-",
-        "x-envoy-",
-        "x-forwarded-",
-        "x-ratelimit-",
-        "x-shadowtee-",
-        "x-stainless-",
-        "x-stripe-client-",
-    ];
+    const PREFIXES: &[&str] =
+        &["proxy-", "x-envoy-", "x-forwarded-", "x-ratelimit-", "x-stainless-", "x-stripe-client-"];
     matches!(
         name,
         "accept-encoding"
             | "age"
             | "alt-svc"
-            | "b3"
-            | "baggage"
+            | "connect-timeout-ms"
             | "connection"
             | "content-encoding"
             | "content-length"
             | "date"
             | "expect"
             | "forwarded"
+            | "grpc-previous-rpc-attempts"
+            | "grpc-tags-bin"
+            | "grpc-timeout"
+            | "grpc-trace-bin"
             | "host"
             | "keep-alive"
             | "request-id"
-            | "sentry-trace"
             | "server"
             | "server-timing"
             | "te"
-            | "traceparent"
-            | "tracestate"
             | "trailer"
             | "transfer-encoding"
             | "user-agent"
@@ -54,10 +51,11 @@ fn is_incidental(name: &str) -> bool {
             | "x-request-id"
             | "x-response-time"
             | "x-runtime"
-            | "x-trace-id"
             | "x-twilio-client"
-    ) || ((name.starts_with("x-") || name.starts_with('p'))
-        && PREFIXES.iter().any(|prefix| name.starts_with(prefix)))
+            | "x-user-agent"
+    ) || is_tracing_header(name)
+        || ((name.starts_with("x-") || name.starts_with('p'))
+            && PREFIXES.iter().any(|prefix| name.starts_with(prefix)))
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {

@@ -1,10 +1,12 @@
-//! The three channels. Each builds the trees that a pair compares.
+//! The channels. Each builds the trees that a pair compares.
 
 mod calls;
 mod message;
 mod response;
 mod rows;
+mod writes;
 
 pub use self::calls::get_idempotency_key;
 pub(crate) use self::calls::{Calls, format_label, list_changed_terms};
 pub use self::rows::{RowPatch, format_table_name};
+pub(crate) use self::writes::build_write_members;

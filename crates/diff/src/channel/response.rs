@@ -2,6 +2,7 @@
 
 use shadowtee_capture::{Failure, Outcome, Response};
 use shadowtee_config::RuleAction;
+use shadowtee_grpc::get_status_name;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_cookies, build_headers};
@@ -14,7 +15,9 @@ impl Pair<'_> {
     pub(crate) fn compare_responses(&mut self, reference: &Outcome, actual: &Outcome) {
         // After a different status, the rest of a response is about something else.
         let responses = reference.response().zip(actual.response());
-        let Some((left, right)) = responses.filter(|(left, right)| left.status == right.status)
+        let get_status = |response: &Response| (response.status, get_status_name(response));
+        let Some((left, right)) =
+            responses.filter(|(left, right)| get_status(left) == get_status(right))
         else {
             return self.compare_statuses(reference, actual);
         };
@@ -80,12 +83,15 @@ fn build_tree<'a>(body: Option<Value<'a>>, head: Option<&'a Response>) -> Value<
 }
 
 fn build_status(outcome: &Outcome) -> Value<'static> {
-    let failure = match outcome {
-        Outcome::Response(response) => return Value::Number(response.status.to_string().into()),
+    let description = match outcome {
+        Outcome::Response(response) => match get_status_name(response) {
+            Some(name) => name,
+            None => return Value::Number(response.status.to_string().into()),
+        },
         Outcome::Failure(Failure::ConnectFailed) => "connection failed",
         Outcome::Failure(Failure::Reset) => "connection reset",
         Outcome::Failure(Failure::Timeout) => "timeout",
         Outcome::Partial(_) => "incomplete response",
     };
-    Value::String(failure.into())
+    Value::String(description.into())
 }

@@ -296,7 +296,9 @@ fn list_sites<'a>(
 ) -> impl Iterator<Item = (Range<usize>, Site<'a>)> {
     let (mut name, mut parent) = (name.as_bytes(), &b""[..]);
     split_terms(text).map(move |range| {
-        let site = Site { name, parent, is_in_path: range.start < path_length };
+        // A link in a body has a path too.
+        let follows_segment = matches!(text[..range.start], [.., b'a'..=b'z', b'/']);
+        let site = Site { name, parent, is_in_path: range.start < path_length || follows_segment };
         if text[range.start].is_ascii_alphabetic() {
             (name, parent) = (&text[range.clone()], name);
         }

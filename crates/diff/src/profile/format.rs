@@ -10,7 +10,7 @@ const MAX_WORD_COUNT: usize = 4;
 /// A set counts as complete once there are this many samples for each of its values.
 const SAMPLES_PER_CHOICE: usize = 4;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct ValueFormat {
     /// Whether the values are whole fields, and not terms in a text.
     is_whole: bool,
@@ -60,8 +60,9 @@ impl ValueFormat {
         }
     }
 
-    /// Adds the values of two executions of one request.
-    pub fn add_samples(&mut self, left: &str, right: &str) {
+    /// Adds the values of two executions of one request. Returns whether that has changed the format.
+    pub fn add_samples(&mut self, left: &str, right: &str) -> bool {
+        let before = self.clone();
         let distances = self.max_distance.zip(compute_distance(left, right));
         self.max_distance = distances.map(|(known, distance)| known.max(distance));
         for value in [left, right] {
@@ -79,6 +80,8 @@ impl ValueFormat {
             }
             self.sample_count += 1;
         }
+        before.is_choice() != self.is_choice()
+            || *self != Self { sample_count: self.sample_count, ..before }
     }
 
     /// Whether the values come from a small set, all of which has been seen.

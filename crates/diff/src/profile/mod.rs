@@ -5,21 +5,20 @@
 
 mod format;
 mod noise;
-
-use std::collections::VecDeque;
+mod reuse;
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::format::ValueFormat;
+pub(crate) use self::reuse::ReuseCheck;
+use self::reuse::SeenValues;
 use crate::deviation::Deviation;
 
 /// Nothing is learned about further fields.
 const MAX_FIELD_COUNT: usize = 1 << 15;
 const MAX_FORMAT_COUNT: usize = 8;
-/// How many of a field's newest values are checked for reuse.
-const RECENT_VALUE_COUNT: usize = 16;
 
 /// Whether two executions had the same sequence values and the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +42,12 @@ pub(crate) enum Variation {
 struct FieldProfile {
     variation: Option<Variation>,
     formats: Vec<ValueFormat>,
-    /// Hashes of the control's and the candidate's newest values, newest first.
-    recent_values: VecDeque<[u64; 2]>,
+    /// The most terms of one value that have varied at once: with equal inputs, and with any.
+    max_term_counts: [usize; 2],
+    /// Whether the control has repeated a value, so that the candidate may too.
+    has_repeated_value: bool,
+    /// How many new random values the candidate has had.
+    draw_count: u32,
     /// Whether the control has it in only some executions of a request.
     is_unstable: bool,
     /// Whether a difference of the candidate here has outlasted restarts of both sides.
@@ -60,7 +63,8 @@ pub(crate) struct Profile {
     unordered_arrays: HashSet<u64>,
     /// The same for the arrays that the control sorts by a masked value.
     masked_orders: HashSet<u64>,
-    /// Increases whenever the control is seen to vary.
+    seen_values: SeenValues,
+    /// Increases whenever the control is seen to vary in a new way.
     version: u64,
 }
 
@@ -140,7 +144,7 @@ impl Profile {
     /// Records a `deviation` between two executions of the control, also for the effects whose
     /// route is unknown.
     pub fn record_variation(&mut self, route: &str, deviation: &Deviation, variation: Variation) {
-        self.version += 1;
+        let mut is_new = false;
         for route in [route, ""] {
             if deviation.kind == DifferenceKind::Reordered {
                 let array = deviation.field.strip_suffix("[]").unwrap_or(&deviation.field);
@@ -148,23 +152,32 @@ impl Profile {
                     Variation::Digest => &mut self.masked_orders,
                     _ => &mut self.unordered_arrays,
                 };
-                arrays.extend([array, ""].map(|field| hash_field(route, field)));
+                is_new |= arrays.insert(hash_field(route, array));
+                arrays.insert(hash_field(route, ""));
                 continue;
             }
             self.update_field(route, &deviation.field, |field| {
+                let before = (field.variation, field.max_term_counts);
                 field.variation = field.variation.max(Some(variation));
+                let first_index = usize::from(variation != Variation::Random);
+                for count in &mut field.max_term_counts[first_index..] {
+                    *count = deviation.terms.len().max(*count);
+                }
+                is_new |= before != (field.variation, field.max_term_counts);
                 for term in &deviation.terms {
                     let left =
                         if variation == Variation::Digest { &term.actual } else { &term.reference };
-                    field.add_samples(left, &term.actual, term.is_whole);
+                    is_new |= field.add_samples(left, &term.actual, term.is_whole);
                 }
             });
         }
+        self.version += u64::from(is_new);
     }
 }
 
 impl FieldProfile {
-    fn add_samples(&mut self, left: &str, right: &str, is_whole: bool) {
+    /// Returns whether that has changed a format.
+    fn add_samples(&mut self, left: &str, right: &str, is_whole: bool) -> bool {
         let index = self.formats.iter().position(|format| {
             format.describes(left, is_whole) && format.describes(right, is_whole)
         });
@@ -173,19 +186,6 @@ impl FieldProfile {
             self.formats.insert(0, ValueFormat::new(left, is_whole));
             0
         });
-        self.formats[index].add_samples(left, right);
-    }
-
-    /// Adds both sides' values. Returns whether the candidate has had its value before, while the
-    /// control has a new one each time.
-    fn check_reuse(&mut self, control: &str, candidate: &str) -> bool {
-        let values = [control, candidate].map(|value| xxh3_64(value.as_bytes()));
-        let recent = &mut self.recent_values;
-        if !recent.contains(&values) {
-            recent.truncate(RECENT_VALUE_COUNT - 1);
-            recent.push_front(values);
-        }
-        let count = |side: usize, value| recent.iter().filter(|known| known[side] == value).count();
-        count(1, values[1]) > 1 && recent.iter().all(|known| count(0, known[0]) == 1)
+        self.formats[index].add_samples(left, right)
     }
 }

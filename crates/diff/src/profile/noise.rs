@@ -1,9 +1,10 @@
 //! Applies the profile to the findings of a pair, and extends it from repeated executions.
 
-use shadowtee_verdict::{Channel, DifferenceKind};
+use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{FieldProfile, Inputs, Variation, hash_field};
+use super::reuse::{Occurrence, ReuseCheck};
+use super::{FieldProfile, Inputs, Profile, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::identifier::{Generated, are_independent, names_new_resource};
 use crate::input::Production;
@@ -13,6 +14,8 @@ use crate::value::is_digits;
 
 /// Two draws of a shorter value are equal too often to show that the candidate reuses one.
 const MIN_UNIQUE_LENGTH: usize = 8;
+/// Until a field has had this many random values, one execution does not show that a value is random.
+const MIN_DRAW_COUNT: u32 = 1024;
 
 /// Hashes a `term` of the control's `value`. One pair may split a value that the other takes whole,
 /// so the second hash is of the value together with `is_whole`.
@@ -56,17 +59,22 @@ impl Scope<'_> {
         findings: &mut Findings,
         inputs: Inputs,
         reference: Option<&Findings>,
+        reuse_check: ReuseCheck,
     ) -> bool {
         let mut profile = self.settings.profile.borrow_mut();
+        let Profile { fields, seen_values, version, .. } = &mut *profile;
         let mut has_derived_value = false;
         let mut counterparts = foldhash::HashMap::default();
         findings.deviations.retain_mut(|deviation| {
             let hash = hash_field(self.route, &deviation.field);
-            let Some(field) = profile.fields.get_mut(&hash) else { return true };
+            let Some(field) = fields.get_mut(&hash) else { return true };
             let is_random = field.variation == Some(Variation::Random);
             // Once the candidate has derived a wrong value here, only equal inputs show a right one.
             let is_exact = !is_random && (inputs == Inputs::Equal || field.is_regression);
-            if deviation.terms.is_empty() || is_exact {
+            // Rows have no value of production's that shows which terms of a text vary.
+            let has_further_term = !deviation.channel.is_captured()
+                && deviation.terms.len() > field.max_term_counts[inputs as usize];
+            if deviation.terms.is_empty() || is_exact || has_further_term {
                 return true;
             }
             for term in &deviation.terms {
@@ -82,10 +90,23 @@ impl Scope<'_> {
                 if *counterparts.entry(control).or_insert(candidate) != candidate {
                     return true;
                 }
-                if is_random
-                    && !field.formats.iter().any(|format| format.is_choice())
-                    && field.check_reuse(&term.reference, &term.actual)
+                if !is_random
+                    || reuse_check == ReuseCheck::Skipped
+                    || field.formats.iter().any(|format| format.is_choice())
                 {
+                    continue;
+                }
+                let [control, candidate] =
+                    seen_values.add_values(hash, [&term.reference, &term.actual], reuse_check);
+                field.has_repeated_value |= control >= Occurrence::Second;
+                if field.has_repeated_value {
+                    continue;
+                }
+                field.draw_count =
+                    field.draw_count.saturating_add((candidate == Occurrence::First).into());
+                findings.needs_second_draw |= field.draw_count < MIN_DRAW_COUNT;
+                if candidate >= Occurrence::Second {
+                    *version += u64::from(candidate == Occurrence::Second);
                     deviation.kind = DifferenceKind::Reused;
                     return true;
                 }
@@ -113,7 +134,7 @@ impl Scope<'_> {
                     && (other.field == "status"
                         || (other.is_structural() && deviation.field.starts_with(&other.field)))
             };
-            deviation.channel == Channel::Rows
+            !deviation.channel.is_captured()
                 || reference.deviations.iter().any(is_uncompared)
                 || hashes.iter().any(|hash| reference.generated_terms.contains(hash))
                 || (self.compare_times("", &term.reference).is_some()

@@ -18,7 +18,7 @@ fn to_keys(keys: &[(&str, &str)]) -> Vec<(String, String)> {
 fn list_patches(control: &[Change], candidate: &[Change]) -> Option<Vec<String>> {
     let mut session = Session::new();
     let round = execute_round(&mut session, control, candidate);
-    let format_patch = |RowPatch { table, key, control, candidate }| {
+    let format_patch = |RowPatch { table, key, control, candidate, .. }| {
         let key: Vec<String> = key.into_iter().flatten().collect();
         let (column, control) = (&table.columns.last().unwrap().name, control.flatten());
         let [control, candidate] = [control, candidate].map(|value| value.unwrap_or("-".into()));

@@ -61,6 +61,15 @@ fn a_name_that_always_carries_the_identifier_becomes_its_alias() {
 }
 
 #[test]
+fn a_link_in_a_body_is_rewritten_like_a_path() {
+    let mut session = Session::new();
+    session.compare_request(build_request("POST /basket/add-product", ""), &respond_with_serial);
+    let body = r#"{"basket": "http://shop.test/baskets/7/", "date": "1/7/2027"}"#;
+    let request = session.rewrite(build_request("POST /checkout", body)).candidate;
+    assert_eq!(request.body, body.replace("baskets/7", "baskets/1000000002"));
+}
+
+#[test]
 fn a_value_that_preceded_an_equal_serial_never_makes_its_name_an_alias() {
     let build_customer_request = |line| {
         let mut request = build_request(line, "");

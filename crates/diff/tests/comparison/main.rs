@@ -12,3 +12,4 @@ mod responses;
 mod rows;
 mod rules;
 mod support;
+mod writes;

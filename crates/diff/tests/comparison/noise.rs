@@ -326,10 +326,6 @@ fn a_regression_next_to_noise_is_a_mismatch() {
             let (id, total) = (generate(execution), get_total(execution, data));
             respond_ok(&format!(r#"[{{"value":"{id}"}},{{"value":"{total}"}}]"#))
         });
-        // A row has no reference in production that shows which of two terms of one format varies.
-        if matches!(name, "4 hex digits" | "4 digits" | "integer" | "time and suffix") {
-            continue;
-        }
         failures.check_mismatch(&format!("{name}, row"), "notes.text", |execution, data| {
             let (id, total) = (generate(execution), get_total(execution, data));
             respond_ok("{}").with_row("notes", "", &format!("id=1,text=Quote {id} and pay {total}"))
@@ -376,6 +372,100 @@ fn a_screening_shows_no_match_where_the_rounds_show_a_mismatch() {
         }
     }
     assert!(mismatch_count > 2000, "{mismatch_count}");
+}
+
+#[test]
+fn a_constant_in_place_of_a_random_value_is_found_however_rare_it_is() {
+    let mut session = Session::new();
+    for index in 1..=500 {
+        session.state = Default::default();
+        let is_affected = index % 100 == 0;
+        let description = session.describe_service("POST /a", |execution| {
+            let constant = if is_affected { Random(0) } else { execution.random };
+            let random = execution.select(execution.random, constant);
+            respond_with_text("token", &random.draw_text(HEX, 32))
+        });
+        // Its first occurrence is like any other value.
+        let expected =
+            if is_affected && index > 100 { "mismatch; body.token reused" } else { "match" };
+        assert_eq!(description, expected, "request {index}");
+    }
+}
+
+#[test]
+fn a_constant_is_found_at_once_in_a_request_that_only_a_lane_reproduces() {
+    let mut session = Session::new();
+    for (is_affected, expected) in [(false, "match"), (true, "mismatch; body.token reused")] {
+        let description = session.describe_service("POST /a", |execution| {
+            let constant = if is_affected { Random(0) } else { execution.random };
+            let token = execution.select(execution.random, constant).draw_text(HEX, 32);
+            match execution.is_alone || execution.role == Role::Production {
+                true => respond_with_text("token", &token),
+                false => respond(404, "{}"),
+            }
+        });
+        assert_eq!(description, expected);
+    }
+}
+
+#[test]
+fn a_value_that_is_productions_at_another_time_is_no_noise() {
+    let (mut session, round_count) = (Session::new(), std::cell::Cell::new(0));
+    let description = session.describe_service("POST /cancel", |execution| {
+        round_count.update(|count| {
+            count + usize::from(execution.is_alone && execution.role == Role::Candidate)
+        });
+        // A lane moves the clock to the request's end in its sixth round.
+        let is_late = execution.role == Role::Production || round_count.get() > 5;
+        respond_with_field("refund", if is_late { execution.select(750, 1000) } else { 1000 })
+    });
+    assert_eq!(description, "mismatch; body.refund changed");
+}
+
+#[test]
+fn a_known_regression_is_shown_twice_and_the_concurrent_replay_can_be_one_of_those_times() {
+    let mut session = Session::new();
+    for (is_shown_concurrently, expected_round_count) in [(true, 8), (true, 1), (false, 2)] {
+        session.counters.round_count = 0;
+        let description = session.describe_service("GET /a", |execution| {
+            match execution.is_alone || is_shown_concurrently || execution.role == Role::Production
+            {
+                true => respond_with_field("total", execution.select(5, 6)),
+                false => respond_with_field("total", execution.select(3, 4)),
+            }
+        });
+        assert_eq!(description, "mismatch; body.total changed");
+        assert_eq!(session.counters.round_count, expected_round_count);
+    }
+}
+
+#[test]
+fn a_failed_attempt_at_pairing_two_transactions_is_no_reuse() {
+    let build_side = |total: u64, random: Random| {
+        write(&[("orders", "", &format!("id=1,total={total},salt={}", random.draw_text(HEX, 32)))])
+    };
+    let mut session = Session::new();
+    for _ in 0..8 {
+        session.compare_service("POST /a", |execution| build_side(1, execution.random));
+    }
+    let can_pair = |sides: [(u64, u64); 2]| {
+        let [left, right] = sides.map(|(total, seed)| build_side(total, Random(seed)).observe(&[]));
+        let (effects, time) =
+            ([&left.effects[0], &right.effects[0]], CAPTURE_TIME.parse().unwrap());
+        session.comparator.pair_effects(&mut Default::default(), effects, None, time).is_some()
+    };
+    let attempts = [[(5, 1), (6, 2)], [(5, 1), (5, 3)], [(6, 4), (6, 2)], [(7, 1), (7, 5)]];
+    assert_eq!(attempts.map(can_pair), [false, true, true, false]);
+}
+
+#[test]
+fn the_reverse_of_an_order_by_tokens_is_a_mismatch_even_where_it_is_productions() {
+    for strategy in STRATEGIES {
+        let mut session = Session { strategy, ..Session::new() };
+        let sides = ["[1,2]", "[2,1]", "[1,2]"].map(|order| respond_with_field("ids", order));
+        let description = session.describe("GET /a", sides);
+        assert!(description.starts_with("mismatch; body.ids"), "{strategy:?}: {description}");
+    }
 }
 
 #[test]

@@ -83,6 +83,17 @@ fn an_array_in_another_order_is_reported_once() {
 }
 
 #[test]
+fn an_outage_in_production_is_no_mismatch_with_or_without_a_control() {
+    for mut session in [Session::new(), Session::new().without_control()] {
+        let sides = [503, 200, 200].map(|status| respond(status, "{}"));
+        assert_eq!(
+            session.describe("GET /a", sides),
+            "production_failed; status changed (unattributed)"
+        );
+    }
+}
+
+#[test]
 fn failures_are_blamed_only_on_a_candidate_that_fails_alone() {
     let describe = |sides| Session::new().describe("GET /a", sides);
     let (ok, timeout) = (|| respond_ok("{}"), || fail(Failure::Timeout));

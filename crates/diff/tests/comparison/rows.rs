@@ -98,6 +98,16 @@ fn an_added_column_is_a_note_and_no_mismatch() {
 }
 
 #[test]
+fn an_added_column_needs_a_lane_only_if_it_lacks_its_default() {
+    for (version, is_screened_match) in [(1, true), (2, false)] {
+        let (mut session, row) = (Session::new(), format!("id=1,version={version},total=5"));
+        let sides = [&[][..], &[("orders", "", "id=1,total=5")], &[("orders", "", &row)]];
+        session.compare("POST /a", sides.map(write));
+        assert_eq!(session.is_screened_match, is_screened_match);
+    }
+}
+
+#[test]
 fn nothing_is_blamed_on_the_candidate_after_the_sides_got_different_answers() {
     let sides = |payment| ["id=1,payment=pi_a", payment].map(|row| write(&[("orders", "", row)]));
     let mut session = Session::new();

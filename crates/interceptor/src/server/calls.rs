@@ -1,31 +1,37 @@
 //! Answers one HTTP call: from a stub, from the worker, or with a refusal.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use futures::FutureExt;
 use http::header::{HOST, UPGRADE};
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use shadowtee_capture::{
     BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Response,
     Scheme,
 };
 use shadowtee_codec::route::match_template;
-use shadowtee_config::{Origin, Stub};
+use shadowtee_codec::{RpcFormat, RpcProtocol};
+use shadowtee_config::{Endpoint, Origin, Stub};
 
 use super::connection::Connection;
+use super::request_body::BodyReader;
 use super::response::{ResponseBody, build_refusal, convert_response};
-use super::worker_link::{BytePermit, WorkerLink};
+use super::worker_link::WorkerLink;
 use crate::RefusalReason;
 use crate::protocol::{Reply, ServerMessage, WireContext};
 
-const MAX_REQUEST_BODY_BYTES: usize = 64 << 20;
 /// A recorded timeout stalls this much longer than in production, so that the client's own timeout
 /// expires first.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 /// How long a client has the head of a partial response before its body fails.
 const HEAD_DELAY: Duration = Duration::from_millis(20);
+/// After this long without data, the worker is asked whether an open request is a two-way stream.
+const OPEN_CALL_DELAY: Duration = Duration::from_millis(10);
+/// The same before the first message, which is what tells one recording from another.
+const EMPTY_CALL_DELAY: Duration = Duration::from_millis(250);
 /// An RPC client that leaves its request open for this long is waiting for a streamed response.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -70,9 +76,8 @@ pub(super) async fn handle_call(
     let (mut request, context) = convert_head(&head, scheme, connection);
     let origin = Origin::from_authority(request.scheme, &request.authority);
     let content_type = request.headers.get("content-type").unwrap_or_default();
-    let is_grpc = content_type.starts_with(b"application/grpc");
-    let can_stream = is_grpc || content_type.starts_with(b"application/connect+");
-    let body = read_body(body, can_stream, &server.worker).await?;
+    let protocol = RpcFormat::from_content_type(content_type).map(|format| format.protocol);
+    let is_grpc = protocol.is_some_and(|protocol| protocol != RpcProtocol::ConnectStream);
 
     // A proxy's client names the destination in the request. Any other client dialed it.
     let endpoint = match &origin {
@@ -85,10 +90,39 @@ pub(super) async fn handle_call(
         .headers
         .get(UPGRADE)
         .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"));
+    let stub = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request));
+
+    let mut reader = BodyReader::new(body, server.worker.clone());
+    let mut has_ended = reader.read_until_idle(protocol.map(|_| OPEN_CALL_DELAY)).await?;
+    if !has_ended && reader.is_empty() {
+        has_ended = reader.read_until_idle(Some(EMPTY_CALL_DELAY)).await?;
+    }
+    if !has_ended
+        && is_declared
+        && stub.is_none()
+        && let Some((body, permit)) = reader.copy_bytes()
+    {
+        let open_request = Request { body, ..request.clone() };
+        match server.worker.forward_call(open_request, context, permit, true).await {
+            Reply::Refused(RefusalReason::UnsupportedProtocol) => {}
+            reply if reply.has_messages() => {
+                let completion = complete_stream(server.worker.clone(), reader, request, context);
+                let completion = tokio::spawn(completion).map(drop).boxed();
+                let mut response =
+                    convert_reply(reply, connection, endpoint, context, is_head, is_grpc).await?;
+                response.body_mut().pause = Some(completion);
+                return Ok(response);
+            }
+            // Production's client got no message either, so this one has nothing to wait for.
+            _ => has_ended = true,
+        }
+    }
+    has_ended = has_ended || reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await?;
+    let body = reader.into_bytes();
     let refusal_reason = match &body {
         _ if !is_declared => Some(RefusalReason::UndeclaredDestination),
-        _ if is_websocket => Some(RefusalReason::UnsupportedProtocol),
-        body => body.as_ref().err().copied(),
+        _ if is_websocket || !has_ended => Some(RefusalReason::UnsupportedProtocol),
+        body => body.is_none().then_some(RefusalReason::BodyTooLarge),
     };
     let (body, body_permit) = body.unwrap_or_default();
     request.body = body;
@@ -101,18 +135,44 @@ pub(super) async fn handle_call(
             .await;
         return Ok(build_refusal(reason, endpoint, is_grpc));
     }
-    if let Some(stub) = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request)) {
+    if let Some(stub) = stub {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
         return convert_response(stub.response.clone(), is_head, None);
     }
-    match server.worker.forward_call(request, context, body_permit).await {
+    let reply = server.worker.forward_call(request, context, body_permit, false).await;
+    convert_reply(reply, connection, endpoint, context, is_head, is_grpc).await
+}
+
+/// Reads the rest of a two-way stream whose recorded messages are being sent, and then makes the whole
+/// `request` a call of its own, which the worker compares. A client that is silent is waiting for the
+/// status, and one that cancels has sent all that it will.
+async fn complete_stream(
+    worker: Arc<WorkerLink>,
+    mut reader: BodyReader,
+    request: Request,
+    context: WireContext,
+) {
+    _ = reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
+    let (body, body_permit) = reader.into_bytes().unwrap_or_default();
+    worker.forward_call(Request { body, ..request }, context, body_permit, false).await;
+}
+
+async fn convert_reply(
+    reply: Reply,
+    connection: &Connection,
+    endpoint: &Endpoint,
+    context: WireContext,
+    is_head: bool,
+    is_grpc: bool,
+) -> io::Result<http::Response<ResponseBody>> {
+    match reply {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc)),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
             convert_response(response, is_head, None)
         }
         Reply::Recorded { recording_id, outcome: Outcome::Partial(partial), .. } => {
             let PartialResponse { response, failure, body_duration } = *partial;
-            let worker = server.worker.clone();
+            let worker = connection.server.worker.clone();
             let stall = async move {
                 // The client gets to see the head, and to close the call if it needs no more.
                 tokio::time::sleep(HEAD_DELAY).await;
@@ -167,29 +227,4 @@ fn convert_head(
         body: Bytes::new(),
     };
     (request, context.map(|context| (context.parent, context.slot)))
-}
-
-/// Refuses a body that is too large after discarding it, so that the client gets to read the refusal.
-async fn read_body(
-    mut body: Incoming,
-    can_stream: bool,
-    worker: &WorkerLink,
-) -> io::Result<Result<(Bytes, Option<BytePermit>), RefusalReason>> {
-    let mut received = Some((BytesMut::new(), None::<BytePermit>));
-    loop {
-        let frame = match can_stream {
-            true => tokio::time::timeout(STREAM_IDLE_TIMEOUT, body.frame()).await,
-            false => Ok(body.frame().await),
-        };
-        let Ok(frame) = frame else { return Ok(Err(RefusalReason::UnsupportedProtocol)) };
-        let Some(frame) = frame else { break };
-        let Ok(data) = frame.map_err(io::Error::other)?.into_data() else { continue };
-        received = received.and_then(|(mut bytes, previous_permit)| {
-            let mut permit = worker.try_reserve_body_bytes(data.len())?;
-            previous_permit.into_iter().for_each(|previous_permit| permit.merge(previous_permit));
-            bytes.extend_from_slice(&data);
-            (bytes.len() <= MAX_REQUEST_BODY_BYTES).then_some((bytes, Some(permit)))
-        });
-    }
-    Ok(received.map(|(bytes, permit)| (bytes.freeze(), permit)).ok_or(RefusalReason::BodyTooLarge))
 }

@@ -1,4 +1,4 @@
-//! Detects a connection's protocol, and unwraps TLS and `CONNECT` tunnels until it reaches HTTP.
+//! Detects a connection's protocol, and unwraps TLS and `CONNECT` tunnels until it reaches HTTP or Kafka.
 
 use std::io;
 use std::sync::Arc;
@@ -77,7 +77,7 @@ fn serve_stream(
 
 impl Connection {
     fn is_declared(&self) -> bool {
-        self.is_origin || self.is_proxy
+        self.is_origin || self.is_proxy || self.server.find_kafka_sink(&self.dialed).is_some()
     }
 
     async fn serve_protocol(
@@ -88,7 +88,7 @@ impl Connection {
         match tokio::time::timeout(timeout, stream.fill_buf()).await {
             Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => self.serve_tls(stream).await,
             Ok(Ok([]) | Err(_)) | Err(_) => Ok(()),
-            Ok(Ok(_)) => self.serve_http(stream, Scheme::Http).await,
+            Ok(Ok(_)) => self.serve_plaintext(stream, Scheme::Http).await,
         }
     }
 
@@ -107,7 +107,7 @@ impl Connection {
                     if self.is_declared() {
                         self.server.trusted_endpoints.lock().insert(self.dialed.clone());
                     }
-                    return self.serve_http(stream, Scheme::Https).await;
+                    return self.serve_plaintext(stream, Scheme::Https).await;
                 }
                 if start_time.elapsed() > VERIFICATION_WINDOW {
                     return Ok(());
@@ -120,6 +120,17 @@ impl Connection {
         }
         let is_trusted = self.server.trusted_endpoints.lock().contains(&self.dialed);
         if is_trusted { Ok(()) } else { Err(RefusalReason::TlsHandshakeFailed) }
+    }
+
+    async fn serve_plaintext(
+        self: &Arc<Self>,
+        stream: BufReader<impl Stream + 'static>,
+        scheme: Scheme,
+    ) -> Result<(), RefusalReason> {
+        match self.server.find_kafka_sink(&self.dialed) {
+            Some(sink) => sink.serve_stream(stream, &self.dialed).await,
+            None => self.serve_http(stream, scheme).await,
+        }
     }
 
     async fn serve_http(

@@ -3,7 +3,9 @@
 mod calls;
 mod connection;
 mod dns;
+mod kafka;
 mod packet_log;
+mod request_body;
 mod response;
 mod tls;
 mod worker_link;
@@ -22,6 +24,7 @@ use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use self::calls::CompiledStub;
+use self::kafka::KafkaSink;
 use self::tls::TlsConfigs;
 use self::worker_link::WorkerLink;
 use crate::{CertificateAuthority, Destinations, UndeclaredNames};
@@ -64,19 +67,29 @@ struct Server {
     tls_configs: TlsConfigs,
     /// The declared endpoints to which a client has sent data over TLS.
     trusted_endpoints: Mutex<HashSet<Endpoint>>,
+    kafka_sinks: Vec<KafkaSink>,
     worker: Arc<WorkerLink>,
+}
+
+impl Server {
+    fn find_kafka_sink(&self, endpoint: &Endpoint) -> Option<&KafkaSink> {
+        self.kafka_sinks.iter().find(|sink| sink.cluster.has_endpoint(endpoint))
+    }
 }
 
 /// Serves until the DNS socket fails.
 pub async fn serve(settings: Settings, sockets: Sockets) -> io::Result<Infallible> {
+    let worker = WorkerLink::start(sockets.worker)?;
+    let clusters = settings.destinations.kafka_clusters.iter().cloned();
     let server = Arc::new(Server {
+        kafka_sinks: clusters.map(|cluster| KafkaSink::new(cluster, worker.clone())).collect(),
         destinations: settings.destinations,
         stubs: settings.stubs.iter().filter_map(CompiledStub::compile).collect(),
         resolves_undeclared_names: settings.resolves_undeclared_names,
         undeclared_names: Mutex::default(),
         tls_configs: TlsConfigs::new(settings.authority),
         trusted_endpoints: Mutex::default(),
-        worker: WorkerLink::start(sockets.worker)?,
+        worker,
     });
     tokio::spawn(packet_log::report_refused_packets(server.clone(), sockets.packet_log));
     for listener in sockets.call_listeners {

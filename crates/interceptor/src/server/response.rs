@@ -23,8 +23,16 @@ const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 pub(super) struct ResponseBody {
     data: Bytes,
     trailers: Option<HeaderMap>,
+    /// If set, what follows `data` waits for it.
+    pub pause: Option<BoxFuture<'static, ()>>,
     /// If set, the body has no end: it fails once `data` is sent and this has completed.
     stall: Option<BoxFuture<'static, ()>>,
+}
+
+impl ResponseBody {
+    fn ends_with_data(&self) -> bool {
+        self.trailers.is_none() && self.pause.is_none() && self.stall.is_none()
+    }
 }
 
 impl http_body::Body for ResponseBody {
@@ -36,6 +44,10 @@ impl http_body::Body for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let frame = if self.data.is_empty() {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(context));
+                self.pause = None;
+            }
             if let Some(stall) = &mut self.stall {
                 ready!(stall.as_mut().poll(context));
                 self.stall = None;
@@ -49,14 +61,14 @@ impl http_body::Body for ResponseBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.data.is_empty() && self.trailers.is_none() && self.stall.is_none()
+        self.data.is_empty() && self.ends_with_data()
     }
 
     fn size_hint(&self) -> SizeHint {
         // HTTP/1.1 sends trailers only in a chunked body, which needs an unknown size.
-        match self.trailers.is_some() || self.stall.is_some() {
-            true => SizeHint::default(),
-            false => SizeHint::with_exact(self.data.len() as u64),
+        match self.ends_with_data() {
+            true => SizeHint::with_exact(self.data.len() as u64),
+            false => SizeHint::default(),
         }
     }
 }
@@ -70,7 +82,8 @@ pub(super) fn convert_response(
 ) -> io::Result<http::Response<ResponseBody>> {
     let trailers = Some(convert_fields(&response.trailers)).filter(|fields| !fields.is_empty());
     let is_body_omitted = is_head || (stall.is_some() && response.body.is_empty());
-    let mut converted = http::Response::new(ResponseBody { data: response.body, trailers, stall });
+    let mut converted =
+        http::Response::new(ResponseBody { data: response.body, trailers, pause: None, stall });
     *converted.status_mut() = StatusCode::from_u16(response.status).map_err(io::Error::other)?;
     *converted.headers_mut() = convert_fields(&response.headers);
     if !is_body_omitted {

@@ -78,6 +78,7 @@ impl WorkerLink {
         request: Request,
         context: WireContext,
         body_permit: Option<BytePermit>,
+        is_open: bool,
     ) -> Reply {
         let permits = [self.reserve_head_bytes(Some(&request)).await, body_permit];
         let (reply_sender, reply_receiver) = oneshot::channel();
@@ -86,7 +87,7 @@ impl WorkerLink {
                 let call_id = calls.next_call_id;
                 calls.next_call_id += 1;
                 calls.entries.insert(call_id, (reply_sender, permits));
-                self.sender.send(&ServerMessage::Call { call_id, request, context });
+                self.sender.send(&ServerMessage::Call { call_id, request, context, is_open });
             }
             None => drop(reply_sender),
         }

@@ -4,12 +4,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use shadowtee_capture::{DictionaryId, ShardId, Timestamp};
-use shadowtee_rpc::WithPayloads;
+use shadowtee_rpc::{CallError, LeaderClient, Message, Method, Status, WithPayloads};
 use tokio::time::{Instant, sleep};
 
 use super::{LogClient, LogError};
-use crate::{AppendHeader, AppendReply, ExitReport, protocol};
+use crate::protocol::{self, AppendResponse};
+use crate::{AppendHeader, AppendReply, ExitReport};
 
 /// A paused leader costs an append or a clock sample this long, which is about one election.
 pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,9 +36,9 @@ impl LogClient {
         batch: Bytes,
     ) -> Result<AppendReply, LogError> {
         let transfer_time = Duration::from_secs_f64(batch.len() as f64 / MIN_THROUGHPUT);
-        let leader = &self.shared.leaders[usize::from(shard.0)];
-        let leader = leader.with_silence_timeout(ATTEMPT_TIMEOUT + transfer_time);
-        let is_accepting = &self.shared.are_accepting[usize::from(shard.0)];
+        let shard_client = self.get_shard_client(shard);
+        let leader = shard_client.leader.with_silence_timeout(ATTEMPT_TIMEOUT + transfer_time);
+        let is_accepting = &shard_client.is_accepting;
         let finish_attempt = |result: Result<AppendReply, _>| {
             if !is_accepting.swap(result.is_ok(), Relaxed) && result.is_ok() {
                 tracing::info!(%shard, "a shard accepts appends");
@@ -43,27 +46,24 @@ impl LogClient {
             result.map_err(|error| LogError::Call { shard, error })
         };
         let (start, first_sequence) = (Instant::now(), header.first_sequence);
-        let has_records = !batch.is_empty();
-        let request = WithPayloads { header: (shard, header), payloads: vec![batch] };
-        if !has_records {
-            return finish_attempt(leader.call(protocol::APPEND, &request, self.timeout).await);
+        if batch.is_empty() {
+            return finish_attempt(self.send_append(&leader, shard, header, None).await);
         }
         loop {
             if !is_accepting.load(Relaxed) {
-                let header = AppendHeader {
+                let probe = AppendHeader {
                     inbound_sequence: 0,
                     complete_through: Timestamp(0),
-                    ..request.header.1.clone()
+                    ..header.clone()
                 };
-                let probe = WithPayloads { header: (shard, header), payloads: Vec::new() };
-                let reply =
-                    finish_attempt(leader.call(protocol::APPEND, &probe, self.timeout).await)?;
-                if reply.next_sequence > first_sequence || reply.is_from_previous_log {
+                let reply = finish_attempt(self.send_append(&leader, shard, probe, None).await)?;
+                let is_ignored = reply.is_from_previous_log || !reply.splits.is_empty();
+                if reply.next_sequence > first_sequence || is_ignored {
                     return Ok(reply);
                 }
             }
-            let timeout = self.timeout + transfer_time;
-            match finish_attempt(leader.call_once(protocol::APPEND, &request, timeout).await) {
+            let records = Some((batch.clone(), self.timeout + transfer_time));
+            match finish_attempt(self.send_append(&leader, shard, header.clone(), records).await) {
                 Err(error) if error.is_transient() && start.elapsed() < self.timeout => {
                     sleep(RESEND_DELAY).await;
                 }
@@ -72,13 +72,69 @@ impl LogClient {
         }
     }
 
+    /// With `records`, makes one attempt within their timeout. Without, searches for the leader.
+    async fn send_append(
+        &self,
+        leader: &LeaderClient,
+        shard: ShardId,
+        header: AppendHeader,
+        records: Option<(Bytes, Duration)>,
+    ) -> Result<AppendReply, CallError> {
+        let (batch, attempt_timeout) = records.unzip();
+        let (last_split_time, payloads) = (header.last_split_time, Vec::from_iter(batch));
+        let request = WithPayloads { header: (shard, header, last_split_time), payloads };
+        let result = self.call_leader(leader, protocol::APPEND, &request, attempt_timeout).await;
+        if result.as_ref().is_err_and(CallError::is_unknown_method) {
+            let request =
+                WithPayloads { header: (shard, request.header.1), payloads: request.payloads };
+            return self.call_leader(leader, protocol::APPEND_1, &request, attempt_timeout).await;
+        }
+        let AppendResponse { reply, moved_drop_count, topology } = result?;
+        let topology = topology.unwrap_or_default();
+        self.merge_topology(&topology).map_err(|error| Status::Rejected(error.to_string()))?;
+        if reply.is_from_previous_log {
+            self.reset_topology();
+        }
+        let splits = topology.table.iter_splits(shard).copied().collect();
+        Ok(AppendReply { splits, moved_drop_count, ..reply })
+    }
+
+    async fn call_leader<Request: Message, Response: Message>(
+        &self,
+        leader: &LeaderClient,
+        method: Method<Request, Response>,
+        request: &Request,
+        attempt_timeout: Option<Duration>,
+    ) -> Result<Response, CallError> {
+        match attempt_timeout {
+            Some(timeout) => leader.call_once(method, request, timeout).await,
+            None => leader.call(method, request, self.timeout).await,
+        }
+    }
+
     /// Settles, on `shard`, a producer whose tee exited without an agent. It can be repeated.
     pub async fn report_exit(&self, shard: ShardId, report: ExitReport) -> Result<(), LogError> {
         self.call(shard, protocol::REPORT_EXIT, report).await
     }
 
-    /// Returns the compression dictionary `id`, if the log has it.
+    /// Returns the compression dictionary `id`, if the log has it. Only shard 0 can say that it does
+    /// not, but any shard's copy serves while shard 0 is down.
     pub async fn get_dictionary(&self, id: DictionaryId) -> Result<Option<Bytes>, LogError> {
-        self.call(ShardId(0), protocol::GET_DICTIONARY, id).await
+        let find_copy = async {
+            sleep(ATTEMPT_TIMEOUT).await;
+            let shards = self.get_slot_table().shards().skip(1);
+            let calls = shards.map(|shard| self.call(shard, protocol::GET_DICTIONARY, id));
+            let mut calls: FuturesUnordered<_> = calls.collect();
+            while let Some(result) = calls.next().await {
+                if let Ok(Some(dictionary)) = result {
+                    return Some(dictionary);
+                }
+            }
+            None
+        };
+        tokio::select! {
+            result = self.call(ShardId(0), protocol::GET_DICTIONARY, id) => result,
+            Some(dictionary) = find_copy => Ok(Some(dictionary)),
+        }
     }
 }

@@ -57,8 +57,7 @@ impl LogClient {
     }
 
     async fn sample_reference(&self, shard: ShardId) -> Result<TimeSample, CallError> {
-        let leader =
-            self.shared.leaders[usize::from(shard.0)].with_attempt_timeout(ATTEMPT_TIMEOUT);
+        let leader = self.get_shard_client(shard).leader.with_attempt_timeout(ATTEMPT_TIMEOUT);
         if shard == ShardId(0) {
             return leader.call(protocol::GET_REFERENCE_TIME, &(), self.timeout).await;
         }
@@ -70,7 +69,7 @@ impl LogClient {
     /// Returns the fallback references among the leaders of the shards before `end`, in order.
     pub async fn find_fallback_references(&self, end: Option<ShardId>) -> Vec<FallbackReference> {
         let client = self.with_timeout(PROBE_TIMEOUT);
-        let shards = self.shard_map().shards().skip(1).take_while(|&shard| Some(shard) != end);
+        let shards = self.get_slot_table().shards().skip(1).take_while(|&shard| Some(shard) != end);
         let probes = shards.map(async |shard| {
             // The first call may include the search for the leader.
             client.sample_reference(shard).await.ok()?;

@@ -29,7 +29,7 @@ impl LogClient {
         let chunks = timestamps.chunk_by(|&earlier, &later| later <= earlier + MAX_JOIN_GAP);
         let readers = chunks.map(|chunk| {
             let (after, through) = (chunk[0] - Duration::from_nanos(1), chunk[chunk.len() - 1]);
-            self.create_reader(self.shard_map().get_slots(shard), TimeRange { after, through })
+            self.create_shard_reader(shard, TimeRange { after, through })
         });
         VerdictJoin { unjoined, readers: readers.collect() }
     }

@@ -8,6 +8,7 @@ use crate::TimeRange;
 
 /// Reads every record of a time range once, in `(timestamp, id)` order across shards.
 pub struct MergedReader {
+    client: LogClient,
     /// Each shard's reader, and the timestamp through which it has returned everything.
     readers: Vec<(Reader, Timestamp)>,
     /// Records after the position of the slowest reader.
@@ -19,18 +20,27 @@ pub struct MergedReader {
 impl LogClient {
     /// Creates a reader of all shards.
     pub fn create_merged_reader(&self, range: TimeRange) -> MergedReader {
-        let slot_ranges = self.shard_map().shards().map(|shard| self.shard_map().get_slots(shard));
-        let readers = slot_ranges.map(|slots| (self.create_reader(slots, range), range.after));
-        MergedReader {
-            readers: readers.collect(),
-            buffered: Vec::new(),
-            range,
-            purged_through: None,
-        }
+        let (client, readers, buffered) = (self.clone(), Vec::new(), Vec::new());
+        let mut reader = MergedReader { client, readers, buffered, range, purged_through: None };
+        reader.add_new_shards();
+        reader
     }
 }
 
 impl MergedReader {
+    /// The client learns of a split before the parent's reader passes it.
+    fn add_new_shards(&mut self) {
+        let table = self.client.get_slot_table();
+        for shard in table.shards().skip(self.readers.len()) {
+            let start = table.get_origin(shard).map_or(Timestamp(0), |origin| origin.after);
+            let range = TimeRange {
+                after: self.range.after.max(start.min(self.range.through)),
+                ..self.range
+            };
+            self.readers.push((self.client.create_shard_reader(shard, range), range.after));
+        }
+    }
+
     /// Returns the next records, possibly none, or `None` once the whole range has closed and was
     /// returned. After an error or a cancellation, discard the reader.
     pub async fn read_records(&mut self) -> Result<Option<Vec<Record>>, LogError> {
@@ -45,6 +55,7 @@ impl MergedReader {
             self.buffered.extend(chunk.records);
             self.purged_through = self.purged_through.max(chunk.purged_through);
         }
+        self.add_new_shards();
         let positions = self.readers.iter().map(|&(_, through)| through);
         self.range.after = positions.min().unwrap_or(self.range.through);
         self.buffered.sort_by_key(|record| (record.header.timestamp, record.header.id));

@@ -7,15 +7,17 @@ mod join;
 mod merge;
 mod read;
 mod runs;
+mod topology;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{Dictionaries, FormatError, ShardId, ShardMap, SlotRange, Timestamp};
+use shadowtee_capture::{Dictionaries, FormatError, ShardId, Timestamp};
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
@@ -25,7 +27,9 @@ pub use self::join::VerdictJoin;
 pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;
+use self::topology::ShardClient;
 use crate::protocol::{self, ShardMethod};
+use crate::topology::Topology;
 use crate::{Ledger, ShardStatus, build_group_options, sum_ledgers};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,9 +48,23 @@ pub enum LogError {
         /// The error of the last attempt.
         error: CallError,
     },
-    /// A slot range is empty or spans shards.
+    /// No shard has had all of these slots.
     #[error("the slot range {0} is not inside one shard")]
-    InvalidSlots(SlotRange),
+    InvalidSlots(shadowtee_capture::SlotRange),
+    /// The configuration is not that of the log.
+    #[error(
+        "cluster.shard_count is {configured}, but the log was created with {stored}; restore the \
+         setting, which `shadowtee shard split` does not change"
+    )]
+    ShardCountChanged {
+        /// The setting.
+        configured: u16,
+        /// The number of shards before the first split.
+        stored: u16,
+    },
+    /// No shard has enough slots for a split.
+    #[error("the log has {0} shards, and none has enough slots for another split")]
+    TooManyShards(u16),
     /// Verdicts or a dictionary could not be encoded or decoded.
     #[error(transparent)]
     Format(#[from] FormatError),
@@ -70,11 +88,13 @@ pub struct LogClient {
 }
 
 struct Shared {
-    shard_map: ShardMap,
-    leaders: Vec<LeaderClient>,
+    transport: Transport,
+    /// Locked before `shards`.
+    topology: RwLock<Arc<Topology>>,
+    shards: RwLock<BTreeMap<ShardId, Arc<ShardClient>>>,
     nodes: Vec<shadowtee_rpc::Client>,
-    /// By shard, whether the last append succeeded.
-    are_accepting: Vec<AtomicBool>,
+    /// Selects the node that the next poll of the topology asks.
+    poll_count: AtomicUsize,
     /// Finds any node that has cluster time.
     time_source: LeaderClient,
     dictionaries: Dictionaries,
@@ -92,14 +112,16 @@ impl LogClient {
             LeaderClient::new(transport, Role::Log, nodes.iter().map(|node| &node.address))
         };
         let shard_map = config.cluster.shard_map();
-        let leaders = shard_map.shards().map(create_client).collect();
+        let shards =
+            shard_map.shards().map(|shard| (shard, ShardClient::new(create_client(shard))));
         let shared = Shared {
-            shard_map,
-            leaders,
+            transport: transport.clone(),
+            topology: Arc::new(Topology { table: shard_map.into(), members: [].into() }).into(),
+            shards: RwLock::new(shards.collect()),
             nodes: (config.log_nodes.values())
                 .map(|node| transport.get_client(Role::Log, &node.address))
                 .collect(),
-            are_accepting: shard_map.shards().map(|_| AtomicBool::new(false)).collect(),
+            poll_count: AtomicUsize::new(0),
             time_source: create_client(ShardId(0)),
             dictionaries: Dictionaries::default(),
             dictionary_uses: Default::default(),
@@ -110,11 +132,6 @@ impl LogClient {
     /// Returns a clone that retries each request for at most `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
-    }
-
-    /// The mapping of slots to shards.
-    pub fn shard_map(&self) -> ShardMap {
-        self.shared.shard_map
     }
 
     /// Returns cluster time at some instant during the call.
@@ -129,13 +146,22 @@ impl LogClient {
             Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
                 self.call(shard, protocol::GET_STATUS_1, ()).await
             }
-            result => result.map(|(status, activity)| ShardStatus { activity, ..status }),
+            result => {
+                let (status, activity, topology, tier) = result?;
+                self.merge_topology(&topology)?;
+                Ok(ShardStatus { activity, tier, ..status })
+            }
         }
     }
 
     /// Returns the status of every shard, in order.
     pub async fn get_shard_statuses(&self) -> Result<Vec<ShardStatus>, LogError> {
-        try_join_all(self.shard_map().shards().map(|shard| self.get_shard_status(shard))).await
+        self.read_shard_statuses().await.into_iter().collect()
+    }
+
+    /// Returns the status or the error of each shard, by shard index.
+    pub async fn read_shard_statuses(&self) -> Vec<Result<ShardStatus, LogError>> {
+        self.call_every_shard(|shard| self.get_shard_status(shard)).await
     }
 
     /// Reads every shard and sums the ledgers.
@@ -154,17 +180,8 @@ impl LogClient {
         Response: Message,
     {
         let attempt_timeout = (self.timeout / 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT);
-        let leader =
-            self.shared.leaders[usize::from(shard.0)].with_attempt_timeout(attempt_timeout);
+        let leader = self.get_shard_client(shard).leader.with_attempt_timeout(attempt_timeout);
         let result = leader.call(method, &(shard, request), self.timeout).await;
         result.map_err(|error| LogError::Call { shard, error })
-    }
-
-    /// Returns the shard that contains all of `slots`.
-    fn find_shard(&self, slots: SlotRange) -> Result<ShardId, LogError> {
-        let shard = self.shard_map().get_shard(slots.first());
-        let is_inside =
-            slots.start < slots.end && slots.end <= self.shard_map().get_slots(shard).end;
-        is_inside.then_some(shard).ok_or(LogError::InvalidSlots(slots))
     }
 }

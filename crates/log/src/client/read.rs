@@ -1,10 +1,10 @@
 //! Reads of saved captures.
 
-use std::collections::BTreeMap;
-
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use shadowtee_capture::{
-    CaptureId, FormatError, PayloadDecoder, Record, SessionId, ShardId, Slot, SlotRange, Timestamp,
+    CaptureId, Dictionaries, DictionaryId, FormatError, Ownership, PayloadDecoder, Record,
+    SessionId, ShardId, Slot, SlotRange, SlotTable, Timestamp,
 };
 
 use super::{LogClient, LogError};
@@ -15,10 +15,12 @@ use crate::{SessionGap, ShardGaps, TimeRange};
 const MAX_KEYS_PER_REQUEST: usize = 256;
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
-/// Reads a slot range in `(timestamp, id)` order.
+/// Reads a slot range in `(timestamp, id)` order, from whichever shards store it.
 pub struct Reader {
     client: LogClient,
     request: ReadRequest,
+    /// If set, the records of other shards are left out.
+    only_shard: Option<ShardId>,
 }
 
 /// The next part of a [`Reader`]'s range.
@@ -54,15 +56,83 @@ pub struct Lookup {
     pub purged_through: Option<Timestamp>,
 }
 
+impl Chunk {
+    /// Combines the chunks of two shards from the same position. What the slower one has not reached
+    /// is discarded, and read again with the next chunk.
+    fn merge(mut self, other: Self) -> Self {
+        let through = self.through.min(other.through);
+        self.records.extend(other.records);
+        self.records.retain(|record| record.header.timestamp <= through);
+        sort_records(&mut self.records);
+        self.session_gaps.extend(other.session_gaps);
+        self.session_gaps.retain(|gap| gap.timestamp <= through);
+        self.session_gaps.sort_by_key(|gap| gap.timestamp);
+        self.shard_gaps.untraced.merge(other.shard_gaps.untraced);
+        self.shard_gaps.unreported.merge(other.shard_gaps.unreported);
+        Self {
+            through,
+            closed: self.closed.min(other.closed),
+            now: self.now.max(other.now),
+            purged_through: self.purged_through.max(other.purged_through),
+            ..self
+        }
+    }
+}
+
+/// Sorts the records of several shards, each of which has every call without a parent.
+fn sort_records(records: &mut Vec<Record>) {
+    records.sort_by_key(|record| (record.header.timestamp, record.header.id));
+    records.dedup_by_key(|record| record.header.id);
+}
+
 impl Reader {
     /// Returns the next chunk. It waits up to a second for the closed timestamp to advance, which
     /// it does every 200 ms, so a chunk may be empty. After an error or a cancellation, the next
     /// call continues from the same position.
     pub async fn read_chunk(&mut self) -> Result<Chunk, LogError> {
-        let shard = self.client.find_shard(self.request.slots)?;
-        let page = self.client.call(shard, protocol::READ, self.request).await?;
-        let (records, header) = self.client.open_page(shard, page).await?;
-        let after = std::mem::replace(&mut self.request.range.after, header.through);
+        loop {
+            let topology = self.client.get_topology();
+            let table = &topology.table;
+            // Another process may have named a shard that this client does not know yet.
+            if self.only_shard.is_some_and(|shard| shard.0 >= table.shard_count())
+                && self.client.fetch_slot_table().await? != *table
+            {
+                continue;
+            }
+            match self.read_parts(table).await {
+                Ok(chunk) => {
+                    self.request.range.after = chunk.through;
+                    return Ok(chunk);
+                }
+                Err(error) => self.client.recover_from(error, table).await?,
+            }
+        }
+    }
+
+    /// Reads from each shard that stores some of the slots just after the reader's position.
+    async fn read_parts(&self, table: &SlotTable) -> Result<Chunk, LogError> {
+        let ReadRequest { slots, range } = self.request;
+        let position = Timestamp(range.after.0.min(u64::MAX - 1) + 1);
+        let parts = table.iter_ownerships().filter(|ownership| {
+            self.only_shard.is_none_or(|shard| shard == ownership.shard)
+                && ownership.slots.overlaps(slots)
+                && TimeRange::from(*ownership).contains(position)
+        });
+        let reads: Vec<_> = parts.map(|part| self.read_part(part)).collect();
+        try_join_all(reads)
+            .await?
+            .into_iter()
+            .reduce(Chunk::merge)
+            .ok_or(LogError::InvalidSlots(slots))
+    }
+
+    async fn read_part(&self, part: Ownership) -> Result<Chunk, LogError> {
+        let ReadRequest { slots, range } = self.request;
+        let request =
+            ReadRequest { slots: slots.intersect(part.slots), range: range.intersect(part.into()) };
+        let page = self.client.call(part.shard, protocol::READ, request).await?;
+        let (records, header) = self.client.open_page(part.shard, page).await?;
+        let purged_through = header.purged_through.min(part.through);
         Ok(Chunk {
             records,
             session_gaps: header.session_gaps,
@@ -70,7 +140,7 @@ impl Reader {
             through: header.through,
             closed: header.closed,
             now: header.now,
-            purged_through: (header.purged_through > after).then_some(header.purged_through),
+            purged_through: (purged_through > range.after).then_some(purged_through),
         })
     }
 
@@ -87,10 +157,14 @@ impl LogClient {
         PayloadDecoder::with_dictionaries(self.shared.dictionaries.clone())
     }
 
-    /// Creates a reader of `slots`, which must be inside one shard. To follow live traffic, end
-    /// `range` at [`Timestamp::MAX`].
+    /// Creates a reader of `slots`. To follow live traffic, end `range` at [`Timestamp::MAX`].
     pub fn create_reader(&self, slots: SlotRange, range: TimeRange) -> Reader {
-        Reader { client: self.clone(), request: ReadRequest { slots, range } }
+        Reader { client: self.clone(), request: ReadRequest { slots, range }, only_shard: None }
+    }
+
+    /// Creates a reader of everything in `shard`. `range` must not start before the shard does.
+    pub(super) fn create_shard_reader(&self, shard: ShardId, range: TimeRange) -> Reader {
+        Reader { only_shard: Some(shard), ..self.create_reader(SlotRange::ALL, range) }
     }
 
     /// Returns the inbound captures of `sessions`. Waits until `range` is closed.
@@ -115,7 +189,8 @@ impl LogClient {
     }
 
     /// Returns the newest `max_count` context-free calls at or before `through`, oldest first.
-    /// They total about 4 MiB at most. Waits until `shard` has closed `through`.
+    /// They total about 4 MiB at most. Waits until `shard` has closed `through`. A shard that a
+    /// split added lacks the earlier calls.
     pub async fn get_context_free_calls(
         &self,
         shard: ShardId,
@@ -127,7 +202,7 @@ impl LogClient {
             range: TimeRange { through, ..TimeRange::ALL },
             newest_count: Some(max_count),
         };
-        Ok(self.look_up_in_shard(shard, request).await?.records)
+        Ok(self.look_up_in_shard(shard, request, Timestamp::MAX).await?.records)
     }
 
     async fn look_up(
@@ -135,15 +210,29 @@ impl LogClient {
         keys: Vec<(Slot, LookupKey)>,
         range: TimeRange,
     ) -> Result<Lookup, LogError> {
-        let mut keys_by_shard: BTreeMap<ShardId, Vec<LookupKey>> = BTreeMap::new();
-        for (slot, key) in keys {
-            keys_by_shard.entry(self.shard_map().get_shard(slot)).or_default().push(key);
+        loop {
+            let topology = self.get_topology();
+            match self.look_up_in_table(&keys, range, &topology.table).await {
+                Ok(lookup) => return Ok(lookup),
+                Err(error) => self.recover_from(error, &topology.table).await?,
+            }
         }
+    }
+
+    async fn look_up_in_table(
+        &self,
+        keys: &[(Slot, LookupKey)],
+        range: TimeRange,
+        table: &SlotTable,
+    ) -> Result<Lookup, LogError> {
         let mut lookups = Vec::new();
-        for (&shard, keys) in &keys_by_shard {
+        for part in table.iter_ownerships() {
+            let keys = keys.iter().filter(|(slot, _)| part.slots.contains(*slot));
+            let keys: Vec<_> = keys.map(|&(_, key)| key).collect();
             for keys in keys.chunks(MAX_KEYS_PER_REQUEST) {
-                let request = LookupRequest { keys: keys.to_vec(), range, newest_count: None };
-                lookups.push(self.look_up_in_shard(shard, request));
+                let (keys, range) = (keys.to_vec(), range.intersect(part.into()));
+                let request = LookupRequest { keys, range, newest_count: None };
+                lookups.push(self.look_up_in_shard(part.shard, request, part.through));
             }
         }
         let mut result = Lookup::default();
@@ -153,8 +242,7 @@ impl LogClient {
             result.session_gaps.extend(lookup.session_gaps);
             result.purged_through = result.purged_through.max(lookup.purged_through);
         }
-        result.records.sort_by_key(|record| (record.header.timestamp, record.header.id));
-        result.records.dedup_by_key(|record| record.header.id);
+        sort_records(&mut result.records);
         Ok(result)
     }
 
@@ -162,6 +250,7 @@ impl LogClient {
         &self,
         shard: ShardId,
         mut request: LookupRequest,
+        period_end: Timestamp,
     ) -> Result<Lookup, LogError> {
         let mut result = Lookup::default();
         while !request.range.is_empty() {
@@ -170,11 +259,26 @@ impl LogClient {
             result.records.extend(records);
             result.session_gaps.extend(header.session_gaps);
             if header.purged_through > request.range.after {
-                result.purged_through = Some(header.purged_through);
+                result.purged_through = Some(header.purged_through.min(period_end));
             }
             request.range.after = header.through;
         }
         Ok(result)
+    }
+
+    /// Adds those of `ids` that `dictionaries` lacks.
+    pub(crate) async fn load_dictionaries(
+        &self,
+        mut ids: Vec<DictionaryId>,
+        dictionaries: &Dictionaries,
+    ) -> Result<(), LogError> {
+        ids.sort_unstable();
+        ids.dedup();
+        for id in ids.into_iter().filter(|&id| !dictionaries.contains(id)) {
+            // A record that names an unknown dictionary fails alone, when it is decoded.
+            dictionaries.insert(&self.get_dictionary(id).await?.unwrap_or_default());
+        }
+        Ok(())
     }
 
     async fn open_page(
@@ -194,13 +298,7 @@ impl LogClient {
                 self.shared.dictionaries.remove(id);
             }
         }
-        for id in ids {
-            if !self.shared.dictionaries.contains(id) {
-                // A record that names an unknown dictionary fails alone, when it is decoded.
-                let dictionary = self.get_dictionary(id).await?.unwrap_or_default();
-                self.shared.dictionaries.insert(&dictionary);
-            }
-        }
+        self.load_dictionaries(ids, &self.shared.dictionaries).await?;
         Ok((records, header))
     }
 }

@@ -1,8 +1,7 @@
 //! Runs: their life cycle, commits and results.
 
-use futures::future::try_join_all;
 use shadowtee_capture::{
-    Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotRange, Timestamp,
+    Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotTable, Timestamp,
 };
 use shadowtee_verdict::{RunSummary, Verdict};
 
@@ -33,55 +32,60 @@ impl LogClient {
         version: u64,
     ) -> Result<(), LogError> {
         let active = ActiveFingerprint { version, fingerprint };
-        self.manage_every_shard(Management::ActivateFingerprint(active)).await
+        self.manage_every_shard(|_| Management::ActivateFingerprint(active)).await
     }
 
-    /// Opens a run over the timestamps after `start`, through `end`. `partitions` must cover every
-    /// slot once, each inside one shard. Does nothing if the run is open or was deleted.
+    /// Opens a run over the timestamps after `start`, through `end`. Each period of each shard is
+    /// split into `partition_count` partitions. Does nothing if the run is open or was deleted.
     pub async fn open_run(
         &self,
         run: RunId,
         start: Timestamp,
         end: Option<Timestamp>,
-        partitions: &[SlotRange],
+        partition_count: u16,
     ) -> Result<(), LogError> {
-        let mut partitions_by_shard = vec![Vec::new(); self.shard_map().shard_count.into()];
-        for &slots in partitions {
-            partitions_by_shard[usize::from(self.find_shard(slots)?.0)].push(slots);
-        }
-        let calls =
-            self.shard_map().shards().zip(partitions_by_shard).map(|(shard, partitions)| {
-                self.call(
-                    shard,
-                    protocol::MANAGE,
-                    Management::OpenRun { run, start, end, partitions },
-                )
-            });
-        try_join_all(calls).await.map(drop)
+        self.manage_every_shard(|shard| {
+            let first_slots = self.get_topology().table.list_ownerships(shard)[0].slots;
+            let partitions = first_slots.split(partition_count).collect();
+            Management::OpenRun { run, start, end, partitions }
+        })
+        .await
     }
 
     /// Fences every epoch of `partition` below `epoch`.
     pub async fn raise_epoch(&self, partition: PartitionId, epoch: Epoch) -> Result<(), LogError> {
-        let shard = self.find_shard(partition.slots)?;
+        let shard = match self.find_partition(partition).await? {
+            Some((shard, _)) => shard,
+            None => self.get_topology().table.initial_map().get_shard(partition.slots.first()),
+        };
         self.call(shard, protocol::MANAGE, Management::RaiseEpoch(partition, epoch)).await
     }
 
     /// Ends the run at `end`, inclusive, unless it ends earlier already. A partition whose cursor
     /// is after `end` ends at its cursor.
     pub async fn set_run_end(&self, run: RunId, end: Timestamp) -> Result<(), LogError> {
-        self.manage_every_shard(Management::SetRunEnd(run, end)).await
+        self.manage_every_shard(|_| Management::SetRunEnd(run, end)).await
     }
 
     /// Removes the run's cursors and summary. Its verdicts become unreadable, and leave the disk
     /// with retention.
     pub async fn delete_run(&self, run: RunId) -> Result<(), LogError> {
-        self.manage_every_shard(Management::DeleteRun(run)).await
+        self.manage_every_shard(|_| Management::DeleteRun(run)).await
     }
 
-    async fn manage_every_shard(&self, change: Management) -> Result<(), LogError> {
-        let shards = self.shard_map().shards();
-        let calls = shards.map(|shard| self.call(shard, protocol::MANAGE, change.clone()));
-        try_join_all(calls).await.map(drop)
+    /// A shard that is split after its change passes it on, and an earlier split is discovered.
+    async fn manage_every_shard(
+        &self,
+        build_change: impl Fn(ShardId) -> Management,
+    ) -> Result<(), LogError> {
+        let results = self.call_every_shard(|shard| {
+            let change = build_change(shard);
+            async move {
+                self.call(shard, protocol::MANAGE, change).await?;
+                self.fetch_splits(shard).await.map(drop)
+            }
+        });
+        results.await.into_iter().collect()
     }
 
     /// Returns the partition's committed state, or `None` if its run is not open. The read is
@@ -90,7 +94,43 @@ impl LogClient {
         &self,
         partition: PartitionId,
     ) -> Result<Option<PartitionState>, LogError> {
-        self.call(self.find_shard(partition.slots)?, protocol::GET_PARTITION, partition).await
+        Ok(self.find_partition(partition).await?.map(|(_, state)| state))
+    }
+
+    async fn find_partition(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Option<(ShardId, PartitionState)>, LogError> {
+        loop {
+            let table = self.get_slot_table();
+            match self.find_partition_in_table(partition, &table).await {
+                Ok(None) if self.get_slot_table() != table => {}
+                Ok(found) => return Ok(found),
+                Err(error) => self.recover_from(error, &table).await?,
+            }
+        }
+    }
+
+    /// Asks each shard that has had all of the partition's slots, the newest first.
+    async fn find_partition_in_table(
+        &self,
+        partition: PartitionId,
+        table: &SlotTable,
+    ) -> Result<Option<(ShardId, PartitionState)>, LogError> {
+        let slots = partition.slots;
+        let has_slots =
+            |shard: &ShardId| table.list_ownerships(*shard)[0].slots.intersect(slots) == slots;
+        let shards: Vec<_> = table.shards().filter(has_slots).collect();
+        if shards.is_empty() {
+            return Err(LogError::InvalidSlots(slots));
+        }
+        for &shard in shards.iter().rev() {
+            if let Some(state) = self.call(shard, protocol::GET_PARTITION, partition).await? {
+                return Ok(Some((shard, state)));
+            }
+            self.fetch_splits(shard).await?;
+        }
+        Ok(None)
     }
 
     /// Commits the cursor and the outcomes atomically. After an error the outcome is unknown:
@@ -105,7 +145,16 @@ impl LogClient {
             summary: commit.summary.clone(),
             drops: commit.drops.clone(),
         };
-        self.call(self.find_shard(commit.partition.slots)?, protocol::COMMIT, request).await
+        let first_timestamp = Timestamp(commit.previous_cursor.0.saturating_add(1));
+        let shard =
+            self.get_topology().table.get_shard(commit.partition.slots.first(), first_timestamp);
+        let outcome = self.call(shard, protocol::COMMIT, request.clone()).await?;
+        if outcome == CommitOutcome::UnknownPartition
+            && let Some((shard, _)) = self.find_partition(commit.partition).await?
+        {
+            return self.call(shard, protocol::COMMIT, request).await;
+        }
+        Ok(outcome)
     }
 
     /// Returns the merged summary of the run's partitions in `shard`, or `None` if it is not open.
@@ -119,9 +168,14 @@ impl LogClient {
 
     /// Returns the merged summary of the whole run. It is empty if the run is not open.
     pub async fn get_run_summary(&self, run: RunId) -> Result<RunSummary, LogError> {
-        let calls = self.shard_map().shards().map(|shard| self.get_shard_summary(shard, run));
+        let results = self.call_every_shard(|shard| async move {
+            self.fetch_splits(shard).await?;
+            self.get_shard_summary(shard, run).await
+        });
         let mut merged = RunSummary::default();
-        try_join_all(calls).await?.iter().flatten().for_each(|summary| merged.merge(summary));
+        for result in results.await {
+            result?.iter().for_each(|summary| merged.merge(summary));
+        }
         Ok(merged)
     }
 
@@ -131,7 +185,10 @@ impl LogClient {
         run: RunId,
         page: VerdictPageToken,
     ) -> Result<VerdictPage, LogError> {
-        let shard_count = self.shard_map().shard_count;
+        let mut shard_count = self.get_topology().table.shard_count();
+        if page.shard_index >= shard_count - 1 {
+            shard_count = self.fetch_slot_table().await?.shard_count();
+        }
         let shard_index = page.shard_index.min(shard_count - 1);
         let request = (run, page.entry_index);
         let response = self.call(ShardId(shard_index), protocol::READ_VERDICTS, request).await?;
@@ -155,9 +212,16 @@ impl LogClient {
     ) -> Result<Vec<Verdict>, LogError> {
         let mut verdicts = Vec::new();
         while let Some(&RecordHeader { slot, timestamp, .. }) = captures.first() {
-            let shard = self.shard_map().get_shard(slot);
+            let table = self.get_slot_table();
+            let shard = table.get_shard(slot, timestamp);
             let response =
-                self.call(shard, protocol::FIND_VERDICTS, (run, slot, timestamp)).await?;
+                match self.call(shard, protocol::FIND_VERDICTS, (run, slot, timestamp)).await {
+                    Ok(response) => response,
+                    Err(error) => {
+                        self.recover_from(error, &table).await?;
+                        continue;
+                    }
+                };
             let Some(through) = response.header else { break };
             let covered;
             (covered, captures) =

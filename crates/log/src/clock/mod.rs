@@ -11,10 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{MonotonicTime, Timestamp};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::round::SamplingRound;
-use crate::command::{decode_versioned, encode_versioned};
+use crate::checked_file;
 use crate::protocol::{TimeOffer, TimeSample};
 
 /// Two monotonic clocks are assumed to differ in rate by at most 1 part in this many (100 ppm).
@@ -226,25 +225,14 @@ impl ClockEstimate {
 
     /// Returns the estimate that [`ClockEstimate::save`] wrote to `path` during this boot.
     pub fn load(path: &Path) -> Option<Self> {
-        let bytes = std::fs::read(path).ok()?;
-        let (content, checksum) = bytes.split_last_chunk()?;
-        let ((identity, estimate), _): ((String, _), _) =
-            decode_versioned(FILE_VERSION, content).ok()?;
-        let is_valid = xxh3_64(content).to_le_bytes() == *checksum;
-        (is_valid && Some(identity) == read_clock_identity()).then_some(estimate)
+        let (identity, estimate): (String, _) = checked_file::load(path, FILE_VERSION)?;
+        (Some(identity) == read_clock_identity()).then_some(estimate)
     }
 
     /// Writes the estimate to `path`, so that a restarted process continues from it.
     pub async fn save(&self, path: &Path) {
         let Some(identity) = read_clock_identity() else { return };
-        let mut bytes = encode_versioned(FILE_VERSION, &(identity, self), 8);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let temporary_path = path.with_extension("new");
-        let write = async {
-            tokio::fs::write(&temporary_path, bytes).await?;
-            tokio::fs::rename(&temporary_path, path).await
-        };
-        if let Err(error) = write.await {
+        if let Err(error) = checked_file::save(path, FILE_VERSION, &(identity, self)).await {
             tracing::warn!(path = %path.display(), %error, "cannot save the clock");
         }
     }

@@ -18,7 +18,7 @@ use shadowtee_capture::{RunId, Timestamp};
 
 pub(crate) use self::query::Selection;
 pub(crate) use self::row::{KeySet, Row};
-pub(crate) use self::span::{Extent, Span};
+pub(crate) use self::span::{Extent, Span, get_bucket};
 use crate::TimeRange;
 use crate::batch::decode_batch;
 use crate::command::{Command, DecodeError};
@@ -242,10 +242,22 @@ impl Index {
         expired.map(|span| span.extent())
     }
 
-    /// Deletes the spans that end at or before `through`.
-    pub fn purge(&mut self, through: Timestamp) {
-        let purged_count =
-            self.spans.partition_point(|span| span.extent().range.through <= through);
+    /// Returns the size of the entries and index files that are not wholly at or before `after`.
+    pub fn get_stored_bytes(&self, after: Timestamp) -> u64 {
+        let spans = self.spans.iter().filter(|span| span.extent().range.through > after);
+        self.tail.entry_bytes + self.open_bytes + spans.map(Span::get_stored_bytes).sum::<u64>()
+    }
+
+    /// Returns the first span that ends after `after`.
+    pub fn find_span_after(&self, after: Timestamp) -> Option<Extent> {
+        self.spans.iter().map(Span::extent).find(|extent| extent.range.through > after)
+    }
+
+    /// Deletes the spans that have no record after `through`, and no commit from `first_index` on.
+    pub fn purge(&mut self, through: Timestamp, first_index: u64) {
+        let purged_count = self.spans.partition_point(|span| {
+            span.extent().range.through <= through && span.extent().next_index <= first_index
+        });
         self.spans.drain(..purged_count).for_each(|span| remove_span_file(&span));
     }
 }

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use shadowtee_capture::{RunId, SlotRange, Timestamp};
 
-use super::{Extent, Index, KeySet, Row, Span, SpanError};
-use crate::command::{Purge, PurgedCounts, PurgedRanges};
+use super::{Index, KeySet, Row, Span, SpanError};
+use crate::command::{PurgedCounts, PurgedRanges};
 use crate::{PartitionStatus, ShardStatus, TimeRange};
 
 /// Bounds the rows that one page examines, and so the entries that it reads.
@@ -119,40 +119,41 @@ impl Index {
         Ok(rows)
     }
 
-    /// Adds the retained captures to a status from `ShardState::get_partial_status`.
+    /// Adds the captures in the Raft log to a status from `ShardState::get_partial_status`.
     pub fn complete_status(&self, status: &mut ShardStatus) -> Result<(), SpanError> {
-        let retained = TimeRange { after: status.health.purged_through, ..TimeRange::ALL };
+        let retained = TimeRange {
+            after: status.health.purged_through.max(status.tier.through),
+            ..TimeRange::ALL
+        };
         let (oldest_rows, _) = self.select(&Selection::Slots(SlotRange::ALL), retained, 1)?;
         status.health.oldest = oldest_rows.first().map(|row| row.timestamp);
         for run in status.runs.values_mut() {
-            for PartitionStatus { slots, state, pending } in &mut run.partitions {
+            for PartitionStatus { slots, state, pending, start } in &mut run.partitions {
                 let count_after = |after| {
                     self.count_inbound(*slots, state.get_range_after(after).intersect(retained))
                 };
-                run.saved += count_after(run.start)?;
+                run.saved += count_after(*start)?;
                 *pending = count_after(state.cursor)?;
             }
         }
         Ok(())
     }
 
-    /// Builds the command that purges the log through `extent`.
-    pub fn build_purge(
+    /// Counts the captures after `log_start` in each of `ranges`.
+    pub fn count_purged(
         &self,
-        extent: Extent,
+        log_start: Timestamp,
         ranges: Vec<PurgedRanges>,
-    ) -> Result<Purge, SpanError> {
+    ) -> Result<Vec<(PurgedRanges, PurgedCounts)>, SpanError> {
+        let retained = TimeRange { after: log_start, ..TimeRange::ALL };
         let mut counts = Vec::new();
         for ranges in ranges {
-            let saved = self.count_inbound(ranges.partition.slots, ranges.saved)?;
-            let pending = self.count_inbound(ranges.partition.slots, ranges.pending)?;
+            let count =
+                |range| self.count_inbound(ranges.partition.slots, retained.intersect(range));
+            let (saved, pending) = (count(ranges.saved)?, count(ranges.pending)?);
             counts.push((ranges, PurgedCounts { saved, pending }));
         }
-        Ok(Purge {
-            through: extent.range.through,
-            first_retained_index: extent.resume_index,
-            counts,
-        })
+        Ok(counts)
     }
 
     /// Counts the saved inbound captures of `slots` in `range`, closed or not.
@@ -167,16 +168,18 @@ impl Index {
         Ok(count + rows.filter(|(row, _)| row.is_inbound_in(slots)).count() as u64)
     }
 
-    /// Returns the entry indexes of the first `max_count` commits of `run` from `first_index` on.
+    /// Returns the entry indexes of the first `max_count` commits from `first_index` on: those of
+    /// `run`, or any.
     pub fn find_commits(
         &self,
-        run: RunId,
+        run: Option<RunId>,
         first_index: u64,
         max_count: usize,
     ) -> Result<Vec<u64>, SpanError> {
         let select = |commits: &[(RunId, u64)]| -> Vec<u64> {
-            let matches =
-                commits.iter().filter(|commit| commit.0 == run && commit.1 >= first_index);
+            let matches = commits
+                .iter()
+                .filter(|commit| run.is_none_or(|run| commit.0 == run) && commit.1 >= first_index);
             matches.map(|&(_, entry_index)| entry_index).take(max_count).collect()
         };
         for span in self.spans.iter().filter(|span| span.extent().next_index > first_index) {

@@ -105,6 +105,13 @@ impl LookupKey {
         }
     }
 
+    pub(crate) fn get_slot(self) -> Option<Slot> {
+        match self {
+            Self::Session(slot, _) | Self::Parent(slot, _) => Some(slot),
+            Self::ContextFree => None,
+        }
+    }
+
     /// The hash that the index stores. Matches are confirmed against the record's header.
     pub(crate) fn get_hash(key: Option<Self>) -> u32 {
         match key {

@@ -60,7 +60,7 @@ fn get_checksum(bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
     (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
 }
 
-fn get_bucket(hash: u32, bucket_count: usize) -> usize {
+pub(crate) fn get_bucket(hash: u32, bucket_count: usize) -> usize {
     ((u64::from(hash) * bucket_count as u64) >> 32) as usize
 }
 

@@ -20,7 +20,7 @@ use crate::command::Command;
 use crate::{ActiveDictionary, ShardStatus, TimeRange};
 
 const DICTIONARY_BYTES: usize = 32 << 10;
-/// Dictionaries are part of every snapshot of shard 0.
+/// Dictionaries are part of every shard's snapshots.
 const MAX_DICTIONARY_COUNT: usize = 256;
 const MIN_SAMPLE_COUNT: usize = 500;
 const MAX_SAMPLE_COUNT: usize = 2000;
@@ -75,15 +75,13 @@ impl Shard {
     /// there are too few.
     async fn train_dictionary(&self, after: Timestamp) -> Result<Option<Timestamp>, Status> {
         self.check_leader()?;
-        let (now, purged_through, through, known) = self.group.read_state(|state| {
-            (state.now, state.purged_through, state.closed, state.dictionaries.clone())
+        let (now, log_start, through, known) = self.group.read_state(|state| {
+            (state.now, state.get_log_start(), state.closed, state.dictionaries.clone())
         });
         let lifetime = self.get_dictionary_lifetime();
-        let range = TimeRange { after: after.max(purged_through).max(through - lifetime), through };
+        let range = TimeRange { after: after.max(log_start).max(through - lifetime), through };
         let mut rows = self
-            .query_index(purged_through, move |index| {
-                index.select_newest(None, range, MAX_SAMPLE_COUNT)
-            })
+            .query_index(log_start, move |index| index.select_newest(None, range, MAX_SAMPLE_COUNT))
             .await?;
         rows.retain(|row| row.length as usize <= MAX_SAMPLE_BYTES);
         if rows.len() < MIN_SAMPLE_COUNT || known.len() >= MAX_DICTIONARY_COUNT {

@@ -50,12 +50,12 @@ impl Shard {
 
     /// Indexes the entries that are applied now, and follows the state's purges.
     async fn update_index(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-        let (end_index, purged_through, first_retained_index) = self.group.read_state(|state| {
-            (state.applied_index + 1, state.purged_through, state.first_retained_index)
+        let (end_index, log_start, first_retained_index) = self.group.read_state(|state| {
+            (state.applied_index + 1, state.get_log_start(), state.first_retained_index)
         });
         self.group.purge_before(first_retained_index);
         let mut index = self.index.write().await;
-        index.purge(purged_through);
+        index.purge(log_start, first_retained_index);
         index.skip_to(first_retained_index);
         let mut first_index = index.next_index();
         self.publish_progress(&index);
@@ -108,7 +108,9 @@ impl Shard {
         SpanLimits {
             row_count: MAX_SPAN_ROW_COUNT,
             entry_bytes: MAX_SPAN_ENTRY_BYTES.min(retention_step),
-            duration: MAX_SPAN_DURATION.min(self.storage.retention_age / RETENTION_STEP_COUNT),
+            duration: MAX_SPAN_DURATION
+                .min(self.storage.retention_age / RETENTION_STEP_COUNT)
+                .min(self.storage.tier_after),
         }
     }
 
@@ -128,21 +130,25 @@ impl Shard {
         Err(Status::Unavailable("the shard's index is catching up".into()))
     }
 
-    /// Runs `query` on a blocking thread. It may read only timestamps after `purged_through`, which
+    /// Runs `query` on a blocking thread. It may read only timestamps after `log_start`, which
     /// the caller took from the leader's state. A damaged index is rebuilt in the background.
     pub async fn query_index<T: Send + 'static>(
         &self,
-        purged_through: Timestamp,
+        log_start: Timestamp,
         query: impl FnOnce(&Index) -> Result<T, SpanError> + Send + 'static,
     ) -> Result<T, Status> {
         let index = self.index.clone().read_owned().await;
-        let (rebuild_after, reason) = if index.start() <= purged_through {
+        // The index drops what is tiered, so its answer could lack records and commits.
+        if self.group.read_state(|state| state.catalog.through) > log_start {
+            return Err(Status::Unavailable("a span was tiered during the request".into()));
+        }
+        let (rebuild_after, reason) = if index.start() <= log_start {
             match tokio::task::spawn_blocking(move || query(&index)).await {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(error)) => (error.after, error.to_string()),
                 Err(error) => return Err(Status::Unavailable(error.to_string())),
             }
-        } else if index.start() <= self.group.read_state(|state| state.purged_through) {
+        } else if index.start() <= self.group.read_state(|state| state.get_log_start()) {
             return Err(Status::Unavailable("retention advanced during the request".into()));
         } else {
             drop(index);

@@ -6,7 +6,10 @@ use std::time::Duration;
 use shadowtee_rpc::Status;
 
 use super::shard::Shard;
-use crate::command::Command;
+use crate::TimeRange;
+use crate::command::{Command, Purge};
+use crate::retention::find_expiry;
+use crate::tier::TierError;
 
 /// A tick costs a round of messages and fsyncs on an idle shard, and a read for each partition.
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -37,6 +40,7 @@ impl Shard {
     }
 
     async fn propose_tick(&self) -> Result<(), Status> {
+        self.check_active()?;
         let clock = self.clock.take_sample()?;
         let tick = self
             .group
@@ -58,18 +62,31 @@ impl Shard {
 
     async fn propose_purge(&self) -> Result<(), Status> {
         self.check_leader()?;
-        let (now, purged_through) =
-            self.group.read_state(|state| (state.now, state.purged_through));
-        let cutoff = now - self.storage.retention_age;
-        let max_bytes = self.storage.retention_bytes.as_u64();
-        let expired = self.index.read().await.find_expired_span(cutoff, max_bytes);
-        let Some(extent) = expired.filter(|extent| extent.range.through > purged_through) else {
-            return Ok(());
-        };
-        let ranges = self.group.read_state(|state| state.get_purged_ranges(extent.range.through));
-        let purge = self
-            .query_index(purged_through, move |index| index.build_purge(extent, ranges))
-            .await?;
-        self.propose(Command::Purge(purge)).await
+        let index = self.index.read().await;
+        let (expired, log_start, catalog) = self.group.read_state(|state| {
+            (
+                find_expiry(state, &index, &self.storage),
+                state.get_log_start(),
+                state.catalog.clone(),
+            )
+        });
+        drop(index);
+        let Some((through, first_retained_index)) = expired else { return Ok(()) };
+        let ranges = self.group.read_state(|state| state.get_purged_ranges(through));
+        let mut counts =
+            self.query_index(log_start, move |index| index.count_purged(log_start, ranges)).await?;
+        for (ranges, counts) in &mut counts {
+            let id = ranges.partition;
+            let passed = TimeRange { through: ranges.pending.after, ..ranges.saved };
+            let passed_count = match self.tier.count_inbound(&catalog, id.slots, passed).await {
+                // The next purge finds `passed` counted.
+                Err(TierError::Damaged { .. }) => return self.propose_damaged_counts(id.run).await,
+                result => result?,
+            };
+            let pending_count = self.count_expiring(&catalog, id, ranges.pending).await?;
+            counts.saved += passed_count + pending_count;
+            counts.pending += pending_count;
+        }
+        self.propose(Command::Purge(Purge { through, first_retained_index, counts })).await
     }
 }

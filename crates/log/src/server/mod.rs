@@ -1,13 +1,20 @@
 //! A log node: one replica of each shard that it is a member of, behind one RPC server.
 
 mod dictionary;
+mod dictionary_copies;
 mod indexer;
 mod leader;
 mod node_clock;
+mod object_upkeep;
+mod objects;
 mod read;
 mod read_cache;
 mod retirement;
 mod shard;
+mod shard_set;
+mod split;
+mod tier_counts;
+mod tiering;
 mod verdicts;
 
 use std::collections::BTreeMap;
@@ -29,11 +36,12 @@ use shadowtee_rpc::{
 use tokio::task::JoinSet;
 
 use self::node_clock::NodeClock;
+use self::objects::NodeContext;
 use self::shard::Shard;
-use crate::LogClient;
-use crate::index::Index;
-use crate::protocol::{self, ShardMethod};
-use crate::state::ShardState;
+use self::shard_set::{ShardSet, ShardStarter, load_topology};
+use crate::protocol::{self, AppendResponse, ShardMethod};
+use crate::tier::{SpanStore, TierError, TierReader};
+use crate::{AppendHeader, LogClient};
 
 const REPLICA_COUNT: usize = 3;
 /// No user waits for an append, so latency is traded for fewer rounds of messages and fsyncs.
@@ -52,7 +60,7 @@ pub enum ServerError {
     /// The data directory belongs to a cluster with another number of shards.
     #[error(
         "{} holds data of {stored} shards, but cluster.shard_count is {configured}; restore the \
-         setting, or remove all data with `shadowtee teardown`",
+         setting and add shards with `shadowtee shard split`, or remove all data with `shadowtee teardown`",
         path.display()
     )]
     ShardCountChanged {
@@ -77,6 +85,9 @@ pub enum ServerError {
     /// The node's address is unusable.
     #[error(transparent)]
     Bind(#[from] BindError),
+    /// `[storage.object_store]` is unusable.
+    #[error("[storage.object_store]: {0}")]
+    ObjectStore(#[from] TierError),
     /// A replica cannot start.
     #[error(transparent)]
     Start(#[from] StartError),
@@ -100,6 +111,12 @@ impl LogServer {
         });
     }
 
+    /// Returns the number of shards that the node `[log.NAME]` knew of when it last ran.
+    pub fn count_known_shards(config: &Config, name: &str) -> usize {
+        let topology = load_topology(&config.get_node_directory("log", name));
+        usize::from(config.cluster.shard_count) + topology.members.len()
+    }
+
     /// Starts the node `[log.NAME]`. It does not wait for its peers.
     /// `should_trust_disk` is [`GroupOptions::should_trust_disk`].
     pub async fn start(
@@ -121,37 +138,41 @@ impl LogServer {
         let peers: Vec<_> =
             peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
         let peer_versions = PeerVersions::new(peers.clone());
-        let mut shards = Vec::new();
-        for id in config.cluster.shard_map().shards() {
-            let options = GroupOptions { should_trust_disk, ..build_group_options(config, id) };
-            let path = directory.join(format!("{}-index", options.name));
-            let index = Index::open(&path).map_err(|error| ServerError::Storage { path, error })?;
-            let group = node.start_group(options, ShardState::new(id)).await?;
-            shards.push(Arc::new(Shard::new(
-                id,
-                config,
-                group,
-                index,
-                clock.clone(),
-                peer_versions.clone(),
-            )));
-        }
-        let shards: Arc<[Arc<Shard>]> = shards.into();
+        let (client, shards) = (LogClient::new(&transport, config), ShardSet::default());
+        _ = client.merge_topology(&load_topology(&directory));
+        let object_store = config.storage.object_store.as_ref().map(SpanStore::connect);
+        let context = NodeContext {
+            name: name.into(),
+            directory: directory.clone(),
+            transport: transport.clone(),
+            log_nodes: list_nodes(config),
+            object_store: object_store.transpose()?,
+            section_cache: TierReader::create_cache(),
+            build_lock: Arc::default(),
+        };
+        let mut starter = ShardStarter {
+            config: config.clone(),
+            directory,
+            context,
+            should_trust_disk,
+            node: node.clone(),
+            clock: clock.clone(),
+            peer_versions: peer_versions.clone(),
+            log: client.clone(),
+            shards: shards.clone(),
+            tasks: JoinSet::new(),
+        };
+        starter.start_shards().await?;
 
         let mut tasks = JoinSet::new();
-        for shard in shards.iter() {
-            tasks.spawn(shard.clone().run_indexer());
-            tasks.spawn(shard.clone().run_ticks());
-            tasks.spawn(shard.clone().run_retention());
-        }
+        tasks.spawn(starter.follow_topology());
         tasks.spawn(shadowtee_allocator::run_trimming());
-        tasks.spawn(shards[0].clone().run_dictionary_training());
+        tasks.spawn(shards.get_first_shard().run_dictionary_training());
         tasks.spawn(peer_versions.poll_peers());
-        let client = LogClient::new(&transport, config);
-        tasks.spawn(shards[0].clone().run_retirement(client.clone()));
-        tasks.spawn(clock.clone().synchronize(shards.clone(), client, peers));
+        tasks.spawn(shards.get_first_shard().run_retirement(client.clone()));
+        tasks.spawn(clock.clone().synchronize(shards.clone(), client.clone(), peers));
 
-        let mut router = build_router(&shards, &clock);
+        let mut router = build_router(&shards, &clock, client);
         node.add_methods(&mut router);
         Ok(Self { node, server: listener.serve(router), tasks })
     }
@@ -189,16 +210,20 @@ fn check_shard_count(directory: &std::path::Path, configured: u16) -> Result<(),
     }
 }
 
+fn list_nodes(config: &Config) -> Vec<Member> {
+    let to_member = |(name, node): (&String, &LogNodeConfig)| Member {
+        name: name.clone(),
+        address: node.address.clone(),
+    };
+    config.log_nodes.iter().map(to_member).collect()
+}
+
 /// Returns the replicas with which `shard` forms, and its preferred leader.
 ///
 /// Consecutive shards get consecutive triples of the nodes, which are ordered by name. Each is led
 /// by the member that leads the fewest earlier shards.
 pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
-    let to_member = |(name, node): (&String, &LogNodeConfig)| Member {
-        name: name.clone(),
-        address: node.address.clone(),
-    };
-    let mut nodes: Vec<_> = config.log_nodes.iter().map(to_member).collect();
+    let mut nodes = list_nodes(config);
     let (node_count, replica_count) = (nodes.len(), REPLICA_COUNT.min(nodes.len()));
     let (mut leader_counts, mut leader) = (BTreeMap::<String, u32>::new(), None);
     for shard_index in 0..=shard.0 {
@@ -223,7 +248,7 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
     }
 }
 
-fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
+fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Router {
     let mut routes = ShardRoutes { router: Router::new(), shards: shards.clone() };
     routes.add(protocol::READ, Shard::read);
     routes.add(protocol::LOOK_UP, Shard::look_up);
@@ -231,9 +256,10 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::FIND_VERDICTS, Shard::find_verdicts);
     routes.add(protocol::GET_STATUS_1, Shard::get_status);
     routes.add(protocol::GET_STATUS, |shard, ()| async move {
-        let mut status = shard.get_status(()).await?;
+        let mut status = shard.clone().get_status(()).await?;
         let activity = std::mem::take(&mut status.activity);
-        Ok((status, activity))
+        let tier = std::mem::take(&mut status.tier);
+        Ok((status, activity, shard.group.read_state(|state| state.splits.topology.clone()), tier))
     });
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_PARTITION, Shard::get_partition);
@@ -245,9 +271,31 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     routes.add(protocol::MANAGE, Shard::manage);
     routes.add(protocol::REPORT_EXIT, Shard::report_exit);
     routes.add(protocol::RETIRE, Shard::retire_producers);
+    routes.add(protocol::FIND_DICTIONARY, Shard::find_dictionary);
+    routes.add(protocol::GET_TOPOLOGY, Shard::get_topology);
+    routes.add(protocol::SPLIT, Shard::request_split);
+    routes.add(protocol::READ_OBJECT, |shard, (id, range)| async move {
+        shard.objects.directory.read_range(id, range).await.map_err(|error| match error {
+            TierError::Damaged { .. } => Status::Rejected(error.to_string()),
+            error => error.into(),
+        })
+    });
+    routes.add(protocol::ACQUIRE_OBJECT, |shard, object| async move {
+        Ok(shard.objects.acquire_object(&object).await?)
+    });
+    routes.add(protocol::CHECK_COPIES, Shard::check_copies);
+    routes.add(protocol::CHECK_REPLICAS, Shard::check_replicas);
     let ShardRoutes { mut router, shards } = routes;
 
-    let (reference, clock) = (shards[0].clone(), clock.clone());
+    let activated_shards = shards.clone();
+    router.add(protocol::ACTIVATE, move |(id, snapshot), _| {
+        let shard = activated_shards.find_shard(id);
+        async move { shard?.activate(snapshot).await }
+    });
+    router.add(protocol::GET_KNOWN_TOPOLOGY, move |(), _| {
+        std::future::ready(Ok(log.get_topology().as_ref().clone()))
+    });
+    let (reference, clock) = (shards.get_first_shard(), clock.clone());
     let offer_clock = clock.clone();
     router.add(protocol::OFFER_TIME, move |offer, _| {
         std::future::ready(Ok(offer_clock.receive_offer(offer)))
@@ -257,24 +305,35 @@ fn build_router(shards: &Arc<[Arc<Shard>]>, clock: &Arc<NodeClock>) -> Router {
     router.add(protocol::GET_REFERENCE_TIME, move |(), _| {
         std::future::ready(reference.check_leader().and_then(|()| reference.clock.take_sample()))
     });
-    router.add(protocol::APPEND, move |request, _| {
-        let WithPayloads { header: (id, header), mut payloads } = request;
-        let shard = find_shard(&shards, id);
-        async move { shard?.append(header, payloads.pop().unwrap_or_default()).await }
-    });
+    add_append_methods(&mut router, shards);
     router
 }
 
-fn find_shard(shards: &[Arc<Shard>], id: ShardId) -> Result<Arc<Shard>, Status> {
-    shards.get(usize::from(id.0)).cloned().ok_or_else(|| {
-        let shard_count = shards.len();
-        Status::Rejected(format!("no shard {id}: the log has cluster.shard_count = {shard_count}"))
-    })
+fn add_append_methods(router: &mut Router, shards: ShardSet) {
+    let outdated_shards = shards.clone();
+    router.add(protocol::APPEND_1, move |request, _| {
+        let WithPayloads { header: (id, header), mut payloads } = request;
+        let (shard, batch) =
+            (outdated_shards.find_active_shard(id), payloads.pop().unwrap_or_default());
+        async move { shard?.append_for_outdated_agent(header, batch).await }
+    });
+    router.add(protocol::APPEND, move |request, _| {
+        let WithPayloads { header: (id, header, last_split_time), mut payloads } = request;
+        let (shard, header) =
+            (shards.find_active_shard(id), AppendHeader { last_split_time, ..header });
+        async move {
+            let shard = shard?;
+            let reply = shard.append(header, payloads.pop().unwrap_or_default()).await?;
+            let get_topology = || shard.group.read_state(|state| state.splits.topology.clone());
+            let topology = (!reply.splits.is_empty()).then(get_topology);
+            Ok(AppendResponse { moved_drop_count: reply.moved_drop_count, topology, reply })
+        }
+    });
 }
 
 struct ShardRoutes {
     router: Router,
-    shards: Arc<[Arc<Shard>]>,
+    shards: ShardSet,
 }
 
 impl ShardRoutes {
@@ -289,7 +348,7 @@ impl ShardRoutes {
     {
         let shards = self.shards.clone();
         self.router.add(method, move |(id, request), _| {
-            let response = find_shard(&shards, id).map(|shard| handler(shard, request));
+            let response = shards.find_active_shard(id).map(|shard| handler(shard, request));
             async move { response?.await }
         });
     }

@@ -14,6 +14,7 @@ use shadowtee_rpc::{Client, Status};
 use tokio::time::{Instant, sleep};
 
 use super::shard::Shard;
+use super::shard_set::ShardSet;
 use crate::clock::read_monotonic_clock;
 use crate::protocol::{self, TimeOffer, TimeSample};
 use crate::{ClockEstimate, LogClient};
@@ -81,7 +82,7 @@ impl NodeClock {
     /// Follows the reference, or defines cluster time while this node is the reference.
     pub async fn synchronize(
         self: Arc<Self>,
-        shards: Arc<[Arc<Shard>]>,
+        shard_set: ShardSet,
         client: LogClient,
         peers: Vec<Client>,
     ) {
@@ -90,6 +91,8 @@ impl NodeClock {
         let (mut is_reference, mut followed_at) = (false, Instant::now());
         loop {
             let previous = *self.estimate.lock();
+            let mut shards = shard_set.list_shards();
+            shards.retain(|shard| shard.is_active());
             let find_led_shard =
                 || shards.iter().find(|it| it.check_leader().is_ok()).map(|it| it.id);
             let mut measured = None;

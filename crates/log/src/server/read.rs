@@ -1,4 +1,4 @@
-//! Requests that go through the index.
+//! Reads of captures, from the Raft log through the index or from objects.
 //!
 //! Closed records never change, so reading them needs no quorum.
 
@@ -12,11 +12,12 @@ use shadowtee_rpc::Status;
 
 use super::shard::Shard;
 use crate::batch::BatchItem;
-use crate::index::{Index, KeySet, Row, Selection, SpanError};
+use crate::index::{Index, KeySet, Row, Selection};
 use crate::protocol::{LookupKey, LookupRequest, PageHeader, ReadRequest, RecordPage};
-use crate::{ReplicaStatus, SessionGap, ShardHealth, ShardStatus, TimeRange};
+use crate::tier::{Catalog, Item, encode_items};
+use crate::{PartitionId, ReplicaStatus, SessionGap, ShardHealth, ShardStatus, TimeRange};
 
-const PAGE_BYTES: usize = 4 << 20;
+pub(super) const PAGE_BYTES: usize = 4 << 20;
 const ENTRY_READ_BYTES: usize = 1 << 20;
 /// Entries this close together are read in one call, with those between them.
 const MAX_ENTRY_GAP: u64 = 3;
@@ -32,42 +33,38 @@ pub(super) enum Access {
     Random,
 }
 
+/// Limits a lookup to its newest records.
+struct Newest {
+    count: usize,
+    /// Whether it looks up only context-free calls, which most objects lack.
+    is_context_free: bool,
+}
+
 impl Shard {
     pub async fn read(self: Arc<Self>, request: ReadRequest) -> Result<RecordPage, Status> {
         let ReadRequest { slots, range } = request;
         let first_timestamp = Timestamp(range.after.0.saturating_add(1)).min(range.through);
         self.wait_until_closed(first_timestamp).await?;
-        let selection = Selection::Slots(slots);
-        self.read_page(
-            range,
-            Access::Sequential,
-            |_| true,
-            move |index, range| index.select(&selection, range, PAGE_BYTES),
-        )
-        .await
+        let page = self.read_page(Selection::Slots(slots), range, None, |_| true).await?;
+        self.check_ownership(slots, page.header.through)?;
+        Ok(page)
     }
 
     pub async fn look_up(self: Arc<Self>, request: LookupRequest) -> Result<RecordPage, Status> {
         let LookupRequest { keys, range, newest_count } = request;
         self.wait_until_closed(range.through).await?;
-        let key_set = KeySet::new(&keys);
+        let selection = Selection::Keys(KeySet::new(&keys));
         let keys: HashSet<_> = keys.into_iter().collect();
         let is_match =
             |item: &BatchItem| LookupKey::from_item(item).is_some_and(|key| keys.contains(&key));
-        self.read_page(range, Access::Random, is_match, move |index, range| match newest_count {
-            None => index.select(&Selection::Keys(key_set), range, PAGE_BYTES),
-            Some(_) if index.closed() < range.through => Ok((Vec::new(), range.after)),
-            Some(count) => {
-                let rows = index.select_newest(Some(&key_set), range, count as usize)?;
-                let mut byte_count = 0;
-                let fits = |row: &Row| {
-                    byte_count += row.length as usize;
-                    byte_count - (row.length as usize) < PAGE_BYTES
-                };
-                Ok((rows.into_iter().take_while(fits).collect(), range.through))
-            }
-        })
-        .await
+        let newest = newest_count.map(|count| Newest {
+            count: count as usize,
+            is_context_free: keys.iter().all(|key| *key == LookupKey::ContextFree),
+        });
+        let page = self.read_page(selection, range, newest, is_match).await?;
+        let mut slots = keys.iter().filter_map(|key| key.get_slot());
+        slots.try_for_each(|slot| self.check_ownership(slot.into(), page.header.through))?;
+        Ok(page)
     }
 
     /// Waits briefly for `timestamp` to close. If it does not, confirms that this is still the
@@ -80,20 +77,69 @@ impl Shard {
         Ok(())
     }
 
+    /// A page comes from one tier, unless it has the `newest` records.
     async fn read_page(
         &self,
+        selection: Selection,
         range: TimeRange,
-        access: Access,
+        newest: Option<Newest>,
         is_match: impl Fn(&BatchItem) -> bool,
-        select: impl FnOnce(&Index, TimeRange) -> Result<(Vec<Row>, Timestamp), SpanError>
-        + Send
-        + 'static,
     ) -> Result<RecordPage, Status> {
-        let purged_through = self.group.read_state(|state| state.purged_through);
+        let (purged_through, log_start, catalog) = self.group.read_state(|state| {
+            (state.purged_through, state.get_log_start(), state.catalog.clone())
+        });
         let retained = TimeRange { after: range.after.max(purged_through), ..range };
-        let (rows, through) =
-            self.query_index(purged_through, move |index| select(index, retained)).await?;
-        let (mut records, mut session_gaps) = self.read_rows(rows, access, is_match).await?;
+        let in_log = TimeRange { after: range.after.max(log_start), ..range };
+        let is_item_match = |item: &Item| is_match(&item.as_batch_item());
+        let ((mut records, mut session_gaps), through) = match (selection, newest) {
+            (Selection::Keys(keys), Some(Newest { count, is_context_free })) => {
+                let keys = Arc::new(keys);
+                let index_keys = keys.clone();
+                let select = move |index: &Index| match index.closed() < in_log.through {
+                    true => Ok(None),
+                    false => index.select_newest(Some(&index_keys), in_log, count).map(Some),
+                };
+                match self.query_index(log_start, select).await? {
+                    None => (Default::default(), range.after),
+                    Some(mut rows) => {
+                        let mut byte_count = 0;
+                        rows.retain(|row| {
+                            byte_count += row.length as usize;
+                            byte_count - (row.length as usize) < PAGE_BYTES
+                        });
+                        let limits = (count - rows.len(), PAGE_BYTES.saturating_sub(byte_count));
+                        let objects = catalog.get_objects(retained).iter();
+                        let objects =
+                            objects.filter(|it| it.has_context_free_call || !is_context_free);
+                        let older = self.tier.select_newest(
+                            objects.collect(),
+                            &keys,
+                            retained,
+                            limits,
+                            is_item_match,
+                        );
+                        let mut page = encode_items(older.await?).await?;
+                        let (records, gaps) =
+                            self.read_rows(rows, Access::Random, &is_match).await?;
+                        page.0.extend(records);
+                        page.1.extend(gaps);
+                        (page, range.through)
+                    }
+                }
+            }
+            (selection, _) if retained.after < catalog.through => {
+                let (items, through) =
+                    self.tier.select(&catalog, &selection, retained, is_item_match).await?;
+                (encode_items(items).await?, through)
+            }
+            (selection, _) => {
+                let is_sequential = matches!(selection, Selection::Slots(_));
+                let access = if is_sequential { Access::Sequential } else { Access::Random };
+                let select = move |index: &Index| index.select(&selection, in_log, PAGE_BYTES);
+                let (rows, through) = self.query_index(log_start, select).await?;
+                (self.read_rows(rows, access, &is_match).await?, through)
+            }
+        };
         session_gaps.sort_unstable_by_key(|gap| gap.timestamp);
         records.sort_unstable_by_key(|record| (record.header.timestamp, record.header.id));
         let (closed, now, shard_gaps) =
@@ -172,17 +218,36 @@ impl Shard {
         if is_first { Ok(entries) } else { Err(report_damage(first_index)) }
     }
 
-    pub async fn get_status(self: Arc<Self>, (): ()) -> Result<ShardStatus, Status> {
+    /// Returns the status without the tiered captures that the state has not counted, and the
+    /// catalog and uncounted ranges of the same state.
+    pub(super) async fn get_untiered_status(
+        &self,
+    ) -> Result<(ShardStatus, Catalog, Vec<(PartitionId, TimeRange)>), Status> {
         let health = self.get_replication_health();
-        let (mut status, applied_index) = self
-            .read_latest(|state| (state.get_partial_status(health), state.applied_index))
-            .await?;
+        let read = self.read_latest(|state| {
+            let uncounted_ranges = state.list_uncounted_ranges(state.catalog.through);
+            (
+                state.get_partial_status(health),
+                state.applied_index,
+                state.catalog.clone(),
+                uncounted_ranges,
+            )
+        });
+        let (mut status, applied_index, catalog, uncounted_ranges) = read.await?;
         self.catch_up_index(applied_index).await?;
-        self.query_index(status.health.purged_through, move |index| {
-            index.complete_status(&mut status)?;
-            Ok(status)
-        })
-        .await
+        let log_start = status.health.purged_through.max(catalog.through);
+        let complete = move |index: &Index| index.complete_status(&mut status).map(|()| status);
+        Ok((self.query_index(log_start, complete).await?, catalog, uncounted_ranges))
+    }
+
+    pub async fn get_status(self: Arc<Self>, (): ()) -> Result<ShardStatus, Status> {
+        let (mut status, catalog, uncounted_ranges) = self.get_untiered_status().await?;
+        self.add_tiered_counts(&mut status, &catalog, &uncounted_ranges).await;
+        let problems = self.tier_problems.lock();
+        let problems =
+            [problems.upload.clone(), problems.deletion.clone(), self.objects.get_read_problem()];
+        status.tier.problems.extend(problems.into_iter().flatten());
+        Ok(status)
     }
 
     fn get_replication_health(&self) -> ShardHealth {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shadowtee_capture::{DictionaryId, RunId, ShardId, SlotRange};
+use shadowtee_capture::{DictionaryId, RunId, ShardId, ShardMap, SlotRange};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
 use shadowtee_rpc::{PeerVersions, Status};
@@ -13,26 +13,34 @@ use tokio::sync::{Notify, RwLock, watch};
 
 use super::indexer::IndexProgress;
 use super::node_clock::NodeClock;
+use super::objects::ShardObjects;
 use super::read_cache::ReadCache;
+use super::split::SplitObstacles;
+use super::tiering::TierProblems;
 use crate::command::Command;
 use crate::index::Index;
 use crate::protocol::{EncodedCommit, Management};
 use crate::state::{Applied, Screening, ShardState};
+use crate::tier::TierReader;
 use crate::{AppendHeader, AppendReply, CommitOutcome, ExitReport, PartitionId, PartitionState};
 
 pub(super) struct Shard {
     pub id: ShardId,
-    pub slots: SlotRange,
+    pub initial_map: ShardMap,
     pub storage: StorageConfig,
     pub group: Group<ShardState>,
     pub leadership: watch::Receiver<Leadership>,
     pub clock: Arc<NodeClock>,
-    peer_versions: PeerVersions,
+    pub peer_versions: PeerVersions,
     pub index: Arc<RwLock<Index>>,
     pub index_progress: watch::Sender<IndexProgress>,
     /// Makes the indexer run before its next interval.
     pub index_demand: Notify,
     pub read_cache: ReadCache,
+    pub split_obstacles: SplitObstacles,
+    pub objects: Arc<ShardObjects>,
+    pub tier: TierReader,
+    pub tier_problems: parking_lot::Mutex<TierProblems>,
 }
 
 impl StateMachine for ShardState {
@@ -72,10 +80,11 @@ impl Shard {
         index: Index,
         clock: Arc<NodeClock>,
         peer_versions: PeerVersions,
+        objects: Arc<ShardObjects>,
     ) -> Self {
         Self {
             id,
-            slots: config.cluster.shard_map().get_slots(id),
+            initial_map: config.cluster.shard_map(),
             storage: config.storage.clone(),
             leadership: group.watch_leadership(),
             group,
@@ -85,7 +94,17 @@ impl Shard {
             index_progress: watch::Sender::default(),
             index_demand: Notify::new(),
             read_cache: ReadCache::default(),
+            split_obstacles: SplitObstacles::default(),
+            tier: TierReader::new(objects.clone(), objects.node.section_cache.clone()),
+            objects,
+            tier_problems: Default::default(),
         }
+    }
+
+    /// Returns the slots that the shard had before its first split.
+    fn get_first_slots(&self, state: &ShardState) -> SlotRange {
+        let origin = state.slot_table().get_origin(self.id);
+        origin.map_or_else(|| self.initial_map.get_slots(self.id), |origin| origin.slots)
     }
 
     /// Fails unless this replica believes that it leads. It does not contact a quorum.
@@ -114,7 +133,7 @@ impl Shard {
         }
     }
 
-    fn check_leader_with_time(&self) -> Result<(), Status> {
+    pub fn check_leader_with_time(&self) -> Result<(), Status> {
         self.check_leader()?;
         if self.group.read_state(|state| state.timeline == 0) {
             return Err(Status::Unavailable("the shard has no cluster time yet".into()));
@@ -127,10 +146,20 @@ impl Shard {
         self.propose(Command::ReportExit(Box::new(report))).await
     }
 
-    pub async fn append(&self, header: AppendHeader, batch: Bytes) -> Result<AppendReply, Status> {
+    pub async fn append(
+        &self,
+        mut header: AppendHeader,
+        batch: Bytes,
+    ) -> Result<AppendReply, Status> {
         self.check_leader_with_time()?;
         let mut screened = Cow::Borrowed(&batch[..]);
-        if !batch.is_empty() {
+        let last_split_time =
+            self.group.read_state(|state| state.slot_table().get_last_split_time(self.id));
+        if header.last_split_time != last_split_time {
+            // The state machine ignores the append, and its reply says why.
+            screened = Cow::Borrowed(&[]);
+            (header.inbound_sequence, header.complete_through) = Default::default();
+        } else if !batch.is_empty() {
             let screening = self.build_screening(&header)?;
             let has_space = self.group.has_disk_space();
             let screening = if has_space { screening } else { screening.with_full_disk() };
@@ -148,7 +177,12 @@ impl Shard {
     fn build_screening(&self, header: &AppendHeader) -> Result<Screening, Status> {
         let clock = self.clock.take_sample()?;
         let screening = self.group.read_state(|state| {
-            state.build_screening(header.stamp, self.slots, clock.timeline, clock.time)
+            state.build_screening(
+                header.stamp,
+                self.get_first_slots(state),
+                clock.timeline,
+                clock.time,
+            )
         });
         screening.map_err(|reason| Status::Unavailable(reason.into()))
     }
@@ -164,13 +198,13 @@ impl Shard {
         if let Management::OpenRun { partitions, .. } = &change {
             let mut partitions = partitions.clone();
             partitions.sort();
-            let end = partitions.iter().try_fold(self.slots.start, |start, slots| {
+            let first_slots = self.group.read_state(|state| self.get_first_slots(state));
+            let end = partitions.iter().try_fold(first_slots.start, |start, slots| {
                 (slots.start == start && slots.end > start).then_some(slots.end)
             });
-            if end != Some(self.slots.end) {
+            if end != Some(first_slots.end) {
                 return Err(Status::Rejected(format!(
-                    "the partitions {partitions:?} do not cover the slots {} exactly once",
-                    self.slots
+                    "the partitions {partitions:?} do not cover the slots {first_slots} exactly once"
                 )));
             }
         }

@@ -12,8 +12,9 @@ use super::shard::Shard;
 use crate::command::Command;
 use crate::index::Index;
 use crate::protocol::EncodedCommit;
+use crate::tier::{Catalog, StoredCommit, TierError, run_blocking};
 
-const MAX_COMMITS_PER_PAGE: usize = 64;
+pub(super) const MAX_COMMITS_PER_PAGE: usize = 64;
 /// Verdicts compress well, so a page of them is smaller than a page of records.
 const VERDICT_PAGE_BYTES: usize = 512 << 10;
 
@@ -21,7 +22,26 @@ const VERDICT_PAGE_BYTES: usize = 512 << 10;
 struct CommitBounds {
     run: RunId,
     entry_indexes: Range<u64>,
-    purged_through: Timestamp,
+    /// The commits before this entry are in `catalog`.
+    first_log_index: u64,
+    log_start: Timestamp,
+    catalog: Catalog,
+}
+
+/// A commit in the Raft log, which is read on demand, or one from an object.
+enum FoundCommit {
+    InLog(u64),
+    Tiered(StoredCommit),
+}
+
+impl FoundCommit {
+    fn entry_index(&self) -> u64 {
+        match self {
+            Self::InLog(entry_index) | Self::Tiered(StoredCommit { entry_index, .. }) => {
+                *entry_index
+            }
+        }
+    }
 }
 
 impl Shard {
@@ -31,9 +51,9 @@ impl Shard {
     ) -> Result<WithPayloads<Option<u64>>, Status> {
         let mut page = WithPayloads::<Option<u64>>::default();
         let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(page) };
-        for entry_index in self.list_commits(&bounds, first_index).await? {
-            page.header = Some(entry_index + 1);
-            page.payloads.push(self.read_commit(entry_index).await?.verdicts);
+        for found in self.list_commits(&bounds, first_index).await? {
+            page.header = Some(found.entry_index() + 1);
+            page.payloads.push(self.load_commit(found).await?.verdicts);
             if page.payloads.iter().map(Bytes::len).sum::<usize>() >= VERDICT_PAGE_BYTES {
                 break;
             }
@@ -46,16 +66,17 @@ impl Shard {
         self: Arc<Self>,
         (run, slot, timestamp): (RunId, Slot, Timestamp),
     ) -> Result<WithPayloads<Option<Timestamp>>, Status> {
+        self.check_ownership(slot.into(), timestamp)?;
         let mut page = WithPayloads::default();
         let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(page) };
         let Range { mut start, mut end } = bounds.entry_indexes;
         while start < end {
             let middle = start.midpoint(end);
             match self.find_partition_commit(&bounds, slot, middle..end).await? {
-                Some((entry_index, commit)) if commit.range.through < timestamp => {
-                    start = entry_index + 1;
+                Some(commit) if commit.range.through < timestamp => {
+                    start = commit.entry_index + 1;
                 }
-                Some((_, EncodedCommit { range, verdicts, .. })) => {
+                Some(StoredCommit { range, verdicts, .. }) => {
                     page = WithPayloads { header: Some(range.through), payloads: vec![verdicts] };
                     end = if range.after < timestamp { start } else { middle };
                 }
@@ -65,25 +86,25 @@ impl Shard {
         Ok(page)
     }
 
-    /// Returns the first commit among `entry_indexes` by the partition of `slot`, and its index.
+    /// Returns the first commit among `entry_indexes` by the partition of `slot`.
     async fn find_partition_commit(
         self: &Arc<Self>,
         bounds: &CommitBounds,
         slot: Slot,
         mut entry_indexes: Range<u64>,
-    ) -> Result<Option<(u64, EncodedCommit)>, Status> {
+    ) -> Result<Option<StoredCommit>, Status> {
         loop {
-            let mut commit_indexes = self.list_commits(bounds, entry_indexes.start).await?;
-            commit_indexes.retain(|index| entry_indexes.contains(index));
-            if commit_indexes.is_empty() {
+            let mut commits = self.list_commits(bounds, entry_indexes.start).await?;
+            commits.retain(|found| entry_indexes.contains(&found.entry_index()));
+            if commits.is_empty() {
                 return Ok(None);
             }
-            for entry_index in commit_indexes {
-                let commit = self.read_commit(entry_index).await?;
+            for found in commits {
+                let commit = self.load_commit(found).await?;
                 if commit.partition.slots.contains(slot) {
-                    return Ok(Some((entry_index, commit)));
+                    return Ok(Some(commit));
                 }
-                entry_indexes.start = entry_index + 1;
+                entry_indexes.start = commit.entry_index + 1;
             }
         }
     }
@@ -91,10 +112,15 @@ impl Shard {
     /// Returns `None` if the shard does not have `run`.
     async fn get_commit_bounds(&self, run: RunId) -> Result<Option<CommitBounds>, Status> {
         let bounds = self.read_latest(|state| {
+            let oldest = state.catalog.objects().first();
+            let first_index =
+                oldest.map_or(state.first_retained_index, |it| it.entry_indexes.start);
             state.runs.contains_key(&run).then(|| CommitBounds {
                 run,
-                entry_indexes: state.first_retained_index..state.applied_index + 1,
-                purged_through: state.purged_through,
+                entry_indexes: first_index..state.applied_index + 1,
+                first_log_index: state.first_retained_index,
+                log_start: state.get_log_start(),
+                catalog: state.catalog.clone(),
             })
         });
         let Some(bounds) = bounds.await? else { return Ok(None) };
@@ -102,22 +128,50 @@ impl Shard {
         Ok(Some(bounds))
     }
 
-    /// Returns the indexes of the next commits from `first_index`.
+    /// Returns the next commits from `first_index`.
     async fn list_commits(
         self: &Arc<Self>,
         bounds: &CommitBounds,
         first_index: u64,
-    ) -> Result<Vec<u64>, Status> {
-        let (run, first_index) = (bounds.run, first_index.max(bounds.entry_indexes.start));
-        let find = move |index: &Index| index.find_commits(run, first_index, MAX_COMMITS_PER_PAGE);
-        self.query_index(bounds.purged_through, find).await
+    ) -> Result<Vec<FoundCommit>, Status> {
+        let CommitBounds { run, ref catalog, .. } = *bounds;
+        let tiered =
+            self.tier.find_commits(catalog, run, first_index, MAX_COMMITS_PER_PAGE).await?;
+        if !tiered.is_empty() {
+            return Ok(tiered.into_iter().map(FoundCommit::Tiered).collect());
+        }
+        let first_index = first_index.max(bounds.first_log_index);
+        let find =
+            move |index: &Index| index.find_commits(Some(run), first_index, MAX_COMMITS_PER_PAGE);
+        Ok(self
+            .query_index(bounds.log_start, find)
+            .await?
+            .into_iter()
+            .map(FoundCommit::InLog)
+            .collect())
     }
 
-    async fn read_commit(&self, entry_index: u64) -> Result<EncodedCommit, Status> {
+    /// Returns the commit with its verdicts compressed.
+    async fn load_commit(&self, found: FoundCommit) -> Result<StoredCommit, Status> {
+        let commit = match found {
+            FoundCommit::InLog(entry_index) => return self.read_commit(entry_index).await,
+            FoundCommit::Tiered(commit) => commit,
+        };
+        let compress = move || {
+            let frame =
+                zstd::bulk::compress(&commit.verdicts, 1).map_err(TierError::from_format)?;
+            Ok(StoredCommit { verdicts: frame.into(), ..commit })
+        };
+        Ok(run_blocking(compress).await?)
+    }
+
+    /// Reads the commit at `entry_index` of the Raft log.
+    pub(super) async fn read_commit(&self, entry_index: u64) -> Result<StoredCommit, Status> {
         let entries = self.read_entries(entry_index, entry_index).await?;
-        match Command::decode(&entries[0].command) {
-            Ok((Command::Commit(commit), _)) => Ok(*commit),
-            _ => Err(report_damage(entry_index)),
-        }
+        let Ok((Command::Commit(commit), _)) = Command::decode(&entries[0].command) else {
+            return Err(report_damage(entry_index));
+        };
+        let EncodedCommit { partition, range, verdicts, .. } = *commit;
+        Ok(StoredCommit { entry_index, partition, range, verdicts })
     }
 }

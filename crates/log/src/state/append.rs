@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
-    CaptureKind, DropReason, ProducerId, RecordHeader, ShardId, SlotRange, Timestamp,
+    CaptureKind, DropReason, ProducerId, RecordHeader, ShardId, SlotRange, Split, Timestamp,
 };
 
 use super::ShardState;
@@ -15,7 +15,7 @@ use crate::protocol::{AppendHeader, AppendReply, Stamp};
 use crate::{ProducerReport, ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
-const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
+pub(crate) const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
 /// An agent rebuilds a header after this long, so an age in it is at most this much too small.
 pub(super) const MAX_APPEND_DELAY: Duration = Duration::from_secs(3);
 
@@ -38,12 +38,14 @@ impl Exclusion {
 }
 
 /// The leader's check of a batch before it is replicated.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Screening {
     batch_refusal: Option<DropReason>,
     late_through: Timestamp,
     future_after: Timestamp,
+    /// The shard's first slots, and the splits that have moved some since.
     slots: SlotRange,
+    splits: Vec<Split>,
 }
 
 impl Screening {
@@ -57,12 +59,14 @@ impl Screening {
         let (mut screened, mut offset) = (None::<Vec<u8>>, 0);
         for (item, length) in decode_batch(batch) {
             let Some((timestamp, slot)) = item.get_position() else { break };
-            if item.get_class() != RecordClass::Broadcast && !self.slots.contains(slot) {
+            let is_moved = || self.splits.iter().any(|split| split.moves(slot, timestamp));
+            if item.get_class() != RecordClass::Broadcast
+                && (!self.slots.contains(slot) || is_moved())
+            {
                 return Err(format!(
-                    "slot {} is not in this shard's slots {}; the agent and the log must have the \
+                    "slot {} is not in this shard at {timestamp}; the agent and the log must have the \
                      same cluster.shard_count",
                     slot.index(),
-                    self.slots
                 ));
             }
             match (self.get_refusal(timestamp), &mut screened) {
@@ -125,6 +129,7 @@ impl ShardState {
             late_through: self.get_late_through(),
             future_after: now + FUTURE_TOLERANCE,
             slots,
+            splits: self.slot_table().iter_splits(self.shard).copied().collect(),
         })
     }
 
@@ -146,19 +151,32 @@ impl ShardState {
         let late_through = self.get_late_through();
         self.flow.add_batch(header.received_bytes);
         let newest_dictionary = self.dictionaries.last().map(|&(dictionary, _)| dictionary);
+        let splits: Vec<_> = self.slot_table().iter_splits(self.shard).copied().collect();
+        let last_split_time = self.slot_table().get_last_split_time(self.shard);
         let reply = AppendReply {
             max_batch_bytes: self.flow.get_max_batch_bytes(),
             dictionary: newest_dictionary.filter(|dictionary| dictionary.expires_at > self.now),
             timeline: self.timeline,
             ..AppendReply::default()
         };
-        if header.known_timeline.is_some() && header.known_timeline < self.first_timeline {
+        let has_unknown_split = header.last_split_time > Timestamp(0)
+            && splits.iter().all(|split| split.after != header.last_split_time);
+        if has_unknown_split
+            || (header.known_timeline.is_some() && header.known_timeline < self.first_timeline)
+        {
             self.exclusions.insert(self.applied_index, Exclusion::ALL);
             return AppendReply { is_from_previous_log: true, ..reply };
         }
         if let Some(downtime) = header.agent_downtime {
             self.add_untraced_gap(self.now - downtime - MAX_APPEND_DELAY);
             return reply;
+        }
+        // So the producer knows exactly which records were settled under its earlier slot table.
+        if header.last_split_time < last_split_time {
+            self.exclusions.insert(self.applied_index, Exclusion::ALL);
+            let next_sequence =
+                self.producers.get(&header.producer).map_or(0, |it| it.next_sequence);
+            return AppendReply { next_sequence, splits, ..reply };
         }
         let earliest_drop_at = (self.producers.get(&header.producer))
             .map_or(self.now - header.tee_age - MAX_APPEND_DELAY, |known| known.complete_through);
@@ -182,7 +200,7 @@ impl ShardState {
         }
         producer.last_seen = self.now;
 
-        let mut exclusion = Exclusion::default();
+        let (mut exclusion, mut has_moved_drop) = (Exclusion::default(), false);
         let mut has_untraced_drop = header.untraced_drop_count > producer.untraced_drop_count;
         for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch)) {
             if sequence < producer.next_sequence {
@@ -193,7 +211,10 @@ impl ShardState {
             let mut class = item.get_class();
             let mut refusal =
                 if let BatchItem::Refused(_, reason) = item { Some(reason) } else { None };
-            if let Some((timestamp, _)) = item.get_position() {
+            if let Some((timestamp, slot)) = item.get_position() {
+                // Only the gap of a late request can be this far past a split.
+                has_moved_drop |= splits.iter().any(|split| split.moves(slot, timestamp))
+                    && class == RecordClass::Gap;
                 refusal = batch_refusal.or((timestamp <= late_through).then_some(DropReason::Late));
                 if refusal.is_some() {
                     exclusion.dropped_through = exclusion.dropped_through.max(timestamp);
@@ -223,11 +244,17 @@ impl ShardState {
         let next_sequence = producer.next_sequence;
         if has_untraced_drop {
             self.add_untraced_gap(earliest_drop_at);
+            has_moved_drop |= earliest_drop_at < last_split_time;
         }
+        let moved_drop_counts = &mut self.splits.moved_drop_counts;
+        if has_moved_drop {
+            *moved_drop_counts.entry(header.producer).or_default() += 1;
+        }
+        let moved_drop_count = moved_drop_counts.get(&header.producer).copied().unwrap_or(0);
         if exclusion != Exclusion::default() {
             self.exclusions.insert(self.applied_index, exclusion);
         }
-        AppendReply { next_sequence, ..reply }
+        AppendReply { next_sequence, moved_drop_count, ..reply }
     }
 
     fn record_activity(&mut self, id: ProducerId, report: &ProducerReport) {

@@ -23,6 +23,7 @@ impl ShardState {
     /// Fences the producer, and replaces its lease with the counters in `exit`. What it had copied
     /// and not delivered then counts as `gateway_lost`.
     pub(super) fn apply_exit(&mut self, exit: ExitReport) {
+        let is_added = self.slot_table().get_origin(self.shard).is_some();
         let producer = self.producers.entry(exit.producer).or_insert_with(|| ProducerStatus {
             complete_through: self.now - exit.tee_age - MAX_APPEND_DELAY,
             last_seen: self.now,
@@ -35,7 +36,8 @@ impl ShardState {
         let has_unsaved_request =
             !exit.is_exact || report.in_tee > 0 || exit.copied > report.copied || {
                 let enqueued = report.enqueued.get(usize::from(self.shard.0));
-                enqueued.is_some_and(|&count| count > producer.inbound_sequence)
+                // An agent that does not know of an added shard queues its records for the parent.
+                enqueued.map_or(is_added, |&count| count > producer.inbound_sequence)
             };
         (report.node_name, report.tee_name) = (exit.node_name, exit.tee_name);
         report.version += EXIT_VERSION;

@@ -5,6 +5,8 @@ mod closing;
 mod exit;
 mod flow;
 mod runs;
+mod split;
+mod tier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,16 +14,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
 
-pub(crate) use self::append::{Exclusion, Screening};
+pub(crate) use self::append::{Exclusion, FUTURE_TOLERANCE, Screening};
 use self::closing::ClosingWindow;
 use self::flow::FlowControl;
 use self::runs::Run;
+use self::split::SplitState;
+pub(crate) use self::split::SplitStep;
 use crate::command::{Command, DecodeError, Tick, decode_versioned, encode_versioned};
 use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::AppendReply;
+use crate::tier::Catalog;
 use crate::{
-    ActiveDictionary, ActiveFingerprint, CommitOutcome, ProducerActivity, ProducerStatus,
-    RetiredProducers, ShardGaps, ShardHealth, ShardStatus, TimeRange,
+    ActiveDictionary, ActiveFingerprint, CommitOutcome, PartitionId, ProducerActivity,
+    ProducerStatus, RetiredProducers, ShardGaps, ShardHealth, ShardStatus, TierStatus, TimeRange,
 };
 
 /// From version 2, a run's summary has a version of its own.
@@ -44,7 +49,7 @@ pub(crate) struct ShardState {
     pub applied_index: u64,
     pub timeline: u64,
     /// The timeline of the first tick. A log that replaces a removed one starts a later timeline.
-    first_timeline: Option<u64>,
+    pub first_timeline: Option<u64>,
     pub now: Timestamp,
     pub closed: Timestamp,
     closing_window: ClosingWindow,
@@ -64,10 +69,14 @@ pub(crate) struct ShardState {
     pub exclusions: BTreeMap<u64, Exclusion>,
     pub runs: BTreeMap<RunId, Run>,
     deleted_runs: BTreeSet<RunId>,
-    /// The compression dictionaries, oldest first. Only shard 0 has any.
+    /// The compression dictionaries, oldest first. Other shards copy shard 0's.
     pub dictionaries: Vec<(ActiveDictionary, Bytes)>,
-    /// It is last, because a snapshot of version 1 ends before it.
+    /// A snapshot of version 1 ends before this field.
     activity: BTreeMap<ProducerId, ProducerActivity>,
+    pub splits: SplitState,
+    pub catalog: Catalog,
+    /// The timestamp through which each partition's tiered captures are in its run's count.
+    counted_through: BTreeMap<PartitionId, Timestamp>,
 }
 
 impl ShardState {
@@ -94,6 +103,9 @@ impl ShardState {
             deleted_runs: BTreeSet::new(),
             dictionaries: Vec::new(),
             activity: BTreeMap::new(),
+            splits: SplitState::default(),
+            catalog: Catalog::default(),
+            counted_through: BTreeMap::new(),
         }
     }
 
@@ -109,10 +121,13 @@ impl ShardState {
             Command::Commit(commit) => self.apply_commit(&commit).map(Applied::Commit),
             Command::Manage(change) => self.apply_management(change).map(|()| Applied::Done),
             Command::Purge(purge) => self.apply_purge(purge).map(|()| Applied::Done),
+            Command::Split(step) => self.apply_split_step(*step).map(|()| Applied::Done),
+            Command::Tier(change) => self.apply_tier_change(*change).map(|()| Applied::Done),
             Command::Retire(retired) => {
                 if retired.step == self.retired.step + 1 {
                     self.producers.retain(|id, _| !retired.latest.contains(id));
                     self.activity.retain(|id, _| !retired.latest.contains(id));
+                    self.splits.moved_drop_counts.retain(|id, _| !retired.latest.contains(id));
                     self.retired = *retired;
                 }
                 Ok(Applied::Done)
@@ -177,8 +192,13 @@ impl ShardState {
             active_fingerprint: self.active_fingerprint,
             producers: self.producers.clone(),
             activity: self.activity.clone(),
+            tier: TierStatus {
+                through: self.catalog.through,
+                stored_bytes: self.catalog.objects().iter().map(|object| object.length).sum(),
+                problems: Vec::new(),
+            },
             retired: self.retired.clone(),
-            runs: self.runs.iter().map(|(&id, run)| (id, run.get_partial_status())).collect(),
+            runs: self.runs.keys().map(|&id| (id, self.get_partial_run_status(id))).collect(),
         }
     }
 
@@ -187,7 +207,7 @@ impl ShardState {
     }
 
     pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        // The extra byte is an empty `activity` after version 1, and is not read otherwise.
-        Ok(decode_versioned(SNAPSHOT_VERSION, &[snapshot, &[0]].concat())?.0)
+        // The extra bytes are the empty fields that version 1 lacks, and are not read otherwise.
+        Ok(decode_versioned(SNAPSHOT_VERSION, &[snapshot, &[0; 32]].concat())?.0)
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, Epoch, RunId, SlotRange, Timestamp};
+use shadowtee_capture::{DropCounts, DropReason, Epoch, RunId, SlotRange, Split, Timestamp};
 use shadowtee_verdict::RunSummary;
 
 use super::ShardState;
 use crate::command::{Purge, PurgedRanges};
 use crate::protocol::{EncodedCommit, Management};
+use crate::topology::check_partition_count;
 use crate::{CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,8 +17,9 @@ pub(crate) struct Run {
     start: Timestamp,
     end: Option<Timestamp>,
     partitions: BTreeMap<SlotRange, Partition>,
-    /// The run's inbound captures that retention purged while the run was open.
-    purged_count: u64,
+    /// The run's inbound captures that retention purged while the run was open, and the tiered ones
+    /// through `ShardState::counted_through`.
+    pub(super) counted_saved: u64,
     compared_count: u64,
     dropped: DropCounts,
     pub summary: RunSummary,
@@ -32,26 +34,15 @@ struct Partition {
 }
 
 impl Run {
-    fn get_partition_state(&self, partition: &Partition) -> PartitionState {
-        let Partition { epoch, cursor, .. } = *partition;
-        PartitionState { epoch, cursor, end: self.end.map(|end| end.max(cursor)) }
-    }
-
-    /// Returns the run's status without the retained captures, which only the index can count:
-    /// `saved` has the purged captures alone, and `pending` is 0.
-    pub fn get_partial_status(&self) -> RunStatus {
-        let partitions = self.partitions.iter().map(|(&slots, partition)| PartitionStatus {
-            slots,
-            state: self.get_partition_state(partition),
-            pending: 0,
-        });
-        RunStatus {
-            start: self.start,
-            end: self.end,
-            saved: self.purged_count,
-            compared: self.compared_count,
-            dropped: self.dropped.clone(),
-            partitions: partitions.collect(),
+    fn new(start: Timestamp, end: Option<Timestamp>) -> Self {
+        Self {
+            start,
+            end,
+            partitions: BTreeMap::new(),
+            counted_saved: 0,
+            compared_count: 0,
+            dropped: DropCounts::default(),
+            summary: RunSummary::default(),
         }
     }
 }
@@ -66,7 +57,51 @@ impl PartitionState {
 impl ShardState {
     pub fn get_partition(&self, id: PartitionId) -> Option<PartitionState> {
         let run = self.runs.get(&id.run)?;
-        Some(run.get_partition_state(run.partitions.get(&id.slots)?))
+        let Partition { epoch, cursor, .. } = *run.partitions.get(&id.slots)?;
+        let end = Some(self.get_partition_range(id).through).filter(|&end| end < Timestamp::MAX);
+        Some(PartitionState { epoch, cursor, end: end.or(run.end).map(|end| end.max(cursor)) })
+    }
+
+    fn get_period(&self, id: PartitionId) -> TimeRange {
+        self.splits.partition_periods.get(&id).copied().unwrap_or(TimeRange::ALL)
+    }
+
+    /// Returns the timestamps of the open run `id.run` that are in the period of the partition.
+    fn get_partition_range(&self, id: PartitionId) -> TimeRange {
+        let Run { start, end, .. } = self.runs[&id.run];
+        self.get_period(id)
+            .intersect(TimeRange { after: start, through: end.unwrap_or(Timestamp::MAX) })
+    }
+
+    /// Iterates over the partitions of the open `run`, each with the timestamp after which it starts.
+    fn iter_partitions(
+        &self,
+        run: RunId,
+    ) -> impl Iterator<Item = (PartitionId, Timestamp, PartitionState)> {
+        self.runs[&run].partitions.keys().filter_map(move |&slots| {
+            let id = PartitionId { run, slots };
+            Some((id, self.get_partition_range(id).after, self.get_partition(id)?))
+        })
+    }
+
+    /// Returns the status of the open run `id` without the retained captures, which only the index
+    /// can count: `saved` is `Run::counted_saved`, and `pending` is 0.
+    pub fn get_partial_run_status(&self, id: RunId) -> RunStatus {
+        let run = &self.runs[&id];
+        let partitions = self.iter_partitions(id).map(|(id, start, state)| PartitionStatus {
+            slots: id.slots,
+            state,
+            pending: 0,
+            start,
+        });
+        RunStatus {
+            start: run.start,
+            end: run.end,
+            saved: run.counted_saved,
+            compared: run.compared_count,
+            dropped: run.dropped.clone(),
+            partitions: partitions.collect(),
+        }
     }
 
     pub(super) fn apply_management(&mut self, change: Management) -> Result<(), String> {
@@ -94,6 +129,8 @@ impl ShardState {
             },
             Management::DeleteRun(id) => {
                 self.runs.remove(&id);
+                self.splits.partition_periods.retain(|partition, _| partition.run != id);
+                self.counted_through.retain(|partition, _| partition.run != id);
                 self.deleted_runs.insert(id);
             }
         }
@@ -113,19 +150,63 @@ impl ShardState {
         if self.runs.contains_key(&id) || self.deleted_runs.contains(&id) {
             return Ok(());
         }
-        let cursor = self.purged_through.min(end.unwrap_or(Timestamp::MAX)).max(start);
-        let partition = Partition { epoch: Epoch(0), cursor, last_commit: None };
-        let run = Run {
-            start,
-            end,
-            partitions: partitions.iter().map(|&slots| (slots, partition.clone())).collect(),
-            purged_count: 0,
-            compared_count: 0,
-            dropped: DropCounts::default(),
-            summary: RunSummary::default(),
-        };
-        self.runs.insert(id, run);
+        let table = self.slot_table();
+        if table.splits().iter().all(|split| ![split.parent, split.child].contains(&self.shard)) {
+            self.runs.insert(id, Run::new(start, end));
+            self.add_partitions(id, partitions.iter().copied(), TimeRange::ALL);
+            return Ok(());
+        }
+        let ownerships = table.list_ownerships(self.shard);
+        check_partition_count(ownerships[ownerships.len() - 1].slots, partitions.len())?;
+        self.runs.insert(id, Run::new(start, end));
+        for ownership in ownerships {
+            self.add_partitions(
+                id,
+                ownership.slots.split(partitions.len() as u16),
+                ownership.into(),
+            );
+        }
         Ok(())
+    }
+
+    fn add_partitions(
+        &mut self,
+        run: RunId,
+        partitions: impl Iterator<Item = SlotRange>,
+        period: TimeRange,
+    ) {
+        for slots in partitions {
+            let id = PartitionId { run, slots };
+            if period != TimeRange::ALL {
+                self.splits.partition_periods.insert(id, period);
+            }
+            let range = self.get_partition_range(id);
+            let cursor = self.purged_through.min(range.through).max(range.after);
+            let partition = Partition { epoch: Epoch(0), cursor, last_commit: None };
+            self.runs.entry(run).and_modify(|run| _ = run.partitions.insert(slots, partition));
+        }
+    }
+
+    /// Returns the partitions of `run` that no split has ended, ordered by slot.
+    pub(super) fn list_current_partitions(&self, run: RunId) -> Vec<PartitionId> {
+        let ids = self.iter_partitions(run).map(|(id, ..)| id);
+        ids.filter(|&id| self.get_period(id).through == Timestamp::MAX).collect()
+    }
+
+    /// Ends every partition at `split`, and begins as many in this shard and in `child`.
+    pub(super) fn split_runs(&mut self, split: Split, child: &mut Self) {
+        let period = TimeRange { after: split.after, ..TimeRange::ALL };
+        for run in Vec::from_iter(self.runs.keys().copied()) {
+            let ended_ids = self.list_current_partitions(run);
+            for &id in &ended_ids {
+                let ended_period = TimeRange { through: split.after, ..self.get_period(id) };
+                self.splits.partition_periods.insert(id, ended_period);
+            }
+            let kept_slots = SlotRange { start: ended_ids[0].slots.start, end: split.slots.start };
+            self.add_partitions(run, kept_slots.split(ended_ids.len() as u16), period);
+            child.runs.insert(run, Run::new(self.runs[&run].start, self.runs[&run].end));
+            child.add_partitions(run, split.slots.split(ended_ids.len() as u16), period);
+        }
     }
 
     pub(super) fn apply_commit(&mut self, commit: &EncodedCommit) -> Result<CommitOutcome, String> {
@@ -138,6 +219,7 @@ impl ShardState {
 
     /// Returns `None` if it applied `commit`, and otherwise the answer to the worker.
     fn try_commit(&mut self, commit: &EncodedCommit) -> Result<Option<CommitOutcome>, String> {
+        let end = self.get_partition(commit.partition).and_then(|state| state.end);
         let Some(run) = self.runs.get_mut(&commit.partition.run) else {
             return Ok(Some(CommitOutcome::UnknownPartition));
         };
@@ -154,8 +236,8 @@ impl ShardState {
         if after != partition.cursor {
             return Ok(Some(CommitOutcome::CursorMismatch(partition.cursor)));
         }
-        if let Some(end) = run.end.filter(|&end| through > end) {
-            return Ok(Some(CommitOutcome::PastEnd(end.max(partition.cursor))));
+        if let Some(end) = end.filter(|&end| through > end) {
+            return Ok(Some(CommitOutcome::PastEnd(end)));
         }
         if through <= after || through > self.closed {
             return Err(format!(
@@ -172,24 +254,30 @@ impl ShardState {
         Ok(None)
     }
 
+    /// Returns each partition, with the timestamp after which its run has not counted its captures.
+    pub(super) fn list_partitions(
+        &self,
+    ) -> impl Iterator<Item = (PartitionId, Timestamp, PartitionState)> {
+        let partitions = self.runs.keys().flat_map(|&run| self.iter_partitions(run));
+        partitions.map(|(id, start, state)| {
+            (id, self.counted_through.get(&id).copied().unwrap_or(start), state)
+        })
+    }
+
     /// Returns what a purge through `through` would remove from each partition that it affects.
     pub fn get_purged_ranges(&self, through: Timestamp) -> Vec<PurgedRanges> {
         let purged = TimeRange { after: self.purged_through, through };
         let mut ranges = Vec::new();
-        for (&id, run) in &self.runs {
-            for (&slots, partition) in &run.partitions {
-                let state = run.get_partition_state(partition);
-                let saved = state.get_range_after(run.start).intersect(purged);
-                if !saved.is_empty() {
-                    // The same for every cursor past the purge, so such commits do not conflict.
-                    let after = state.cursor.clamp(saved.after, saved.through);
-                    let partition = PartitionId { run: id, slots };
-                    ranges.push(PurgedRanges {
-                        partition,
-                        saved,
-                        pending: TimeRange { after, ..saved },
-                    });
-                }
+        for (partition, counted_through, state) in self.list_partitions() {
+            let saved = state.get_range_after(counted_through).intersect(purged);
+            if !saved.is_empty() {
+                // The same for every cursor past the purge, so such commits do not conflict.
+                let after = state.cursor.clamp(saved.after, saved.through);
+                ranges.push(PurgedRanges {
+                    partition,
+                    saved,
+                    pending: TimeRange { after, ..saved },
+                });
             }
         }
         ranges
@@ -202,17 +290,17 @@ impl ShardState {
         }
         for (ranges, counts) in purge.counts {
             let run = self.runs.get_mut(&ranges.partition.run).expect("the ranges are current");
-            run.purged_count += counts.saved;
+            run.counted_saved += counts.saved;
             run.dropped.add(DropReason::RetentionExpired, counts.pending);
             run.partitions.entry(ranges.partition.slots).and_modify(|partition| {
                 partition.cursor = partition.cursor.max(ranges.pending.through);
             });
         }
         self.purged_through = self.purged_through.max(purge.through);
-        self.first_retained_index = self.first_retained_index.max(purge.first_retained_index);
+        self.catalog.purge(self.purged_through);
         self.gaps.untraced.purge(self.purged_through);
         self.gaps.unreported.purge(self.purged_through);
-        self.exclusions = self.exclusions.split_off(&self.first_retained_index);
+        self.release_entries(purge.first_retained_index);
         Ok(())
     }
 }

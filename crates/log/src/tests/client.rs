@@ -16,7 +16,7 @@ use crate::{AppendHeader, AppendReply, LogClient, protocol};
 async fn list_batch_sizes(outcomes: Vec<Result<u64, Status>>) -> Vec<usize> {
     let batch_sizes = Arc::new(Mutex::new(Vec::new()));
     let (mut router, received_sizes) = (Router::new(), batch_sizes.clone());
-    router.add(protocol::APPEND, move |request, _| {
+    router.add(protocol::APPEND_1, move |request, _| {
         let mut sizes = received_sizes.lock();
         sizes.push(request.payloads.iter().map(Bytes::len).sum());
         let outcome = outcomes[sizes.len() - 1].clone();

@@ -60,7 +60,7 @@ fn a_damaged_span_is_never_served_and_is_rebuilt() {
         let results = selections
             .iter()
             .map(|selection| replica.index.select(selection, TimeRange::ALL, usize::MAX).map(drop));
-        let commits = replica.index.find_commits(PARTITION.run, 0, 1).map(drop);
+        let commits = replica.index.find_commits(Some(PARTITION.run), 0, 1).map(drop);
         if let Some(error) = results.chain([commits]).find_map(Result::err) {
             replica.index.rewind(error.after);
             replica.update_index();

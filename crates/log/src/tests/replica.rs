@@ -12,7 +12,7 @@ use shadowtee_verdict::RunSummary;
 use tempfile::TempDir;
 
 use crate::batch::BatchItem;
-use crate::command::Command;
+use crate::command::{Command, Purge};
 use crate::index::{Index, Selection, SpanLimits};
 use crate::protocol::{EncodedCommit, Management};
 use crate::state::{Applied, ShardState};
@@ -133,7 +133,7 @@ impl Replica {
     }
 
     pub fn update_index(&mut self) {
-        self.index.purge(self.state.purged_through);
+        self.index.purge(self.state.get_log_start(), self.state.first_retained_index);
         self.index.skip_to(self.state.first_retained_index.max(1));
         let limits = SpanLimits {
             row_count: self.span_row_count,
@@ -207,7 +207,9 @@ impl Replica {
     pub fn build_purge(&self, cutoff: Timestamp) -> Option<Command> {
         let extent = self.index.find_expired_span(cutoff, u64::MAX)?;
         let ranges = self.state.get_purged_ranges(extent.range.through);
-        Some(Command::Purge(self.index.build_purge(extent, ranges).unwrap()))
+        let counts = self.index.count_purged(self.state.get_log_start(), ranges).unwrap();
+        let (through, first_retained_index) = (extent.range.through, extent.resume_index);
+        Some(Command::Purge(Purge { through, first_retained_index, counts }))
     }
 
     /// Returns the closed, retained records of `selection`, read in small pages.

@@ -32,7 +32,7 @@ fn a_repeated_commit_counts_once_even_after_fencing() {
     }
     let ledger = get_run_ledger(&replica);
     assert_eq!((ledger.saved, ledger.compared, ledger.pending), (200, 10, 190));
-    assert_eq!(replica.index.find_commits(PARTITION.run, 0, 10).unwrap().len(), 1);
+    assert_eq!(replica.index.find_commits(Some(PARTITION.run), 0, 10).unwrap().len(), 1);
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn refused_commits_change_nothing() {
     }
     let ledger = get_run_ledger(&replica);
     assert_eq!((ledger.saved, ledger.compared, ledger.pending), (100, 0, 100));
-    assert_eq!(replica.index.find_commits(PARTITION.run, 0, 10).unwrap().len(), 0);
+    assert_eq!(replica.index.find_commits(Some(PARTITION.run), 0, 10).unwrap().len(), 0);
 }
 
 #[test]

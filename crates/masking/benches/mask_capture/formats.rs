@@ -16,7 +16,7 @@ use crate::corpus::{ROUTE, generate_capture, generate_words};
 const SIZES: [usize; 5] = [100, 2500, 16 << 10, 1 << 20, 8 << 20];
 const BYTES_PER_PASS: usize = 2 << 20;
 /// A name, the media type, and the text before, of and after the records. A record has `$0` to `$2`.
-const FORMATS: [(&str, &str, [&str; 3]); 12] = [
+pub const FORMATS: [(&str, &str, [&str; 3]); 12] = [
     ("json", "application/json", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
     ("json_kept", "application/json", ["[", r#"{"sku":$0,"dish":"$1","menu":"$2"},"#, "{}]"]),
     ("json_gzip", "application/json", ["[", r#"{"id":$0,"name":"$1","note":"$2"},"#, "{}]"]),
@@ -41,7 +41,7 @@ const FORMATS: [(&str, &str, [&str; 3]); 12] = [
 ];
 
 /// Converts the records in `json` to the format `name`, by filling in a body of the same structure.
-fn encode_records(codec: &dyn BodyCodec, name: &str, json: &[u8]) -> Vec<u8> {
+pub fn encode_records(codec: &dyn BodyCodec, name: &str, json: &[u8]) -> Vec<u8> {
     let json = str::from_utf8(json).unwrap().replace(",{}]", "]");
     let record_count = json.matches('{').count();
     if name == "protobuf" {

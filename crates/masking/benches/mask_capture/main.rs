@@ -4,6 +4,7 @@
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark")]
 
+mod codecs;
 mod corpus;
 mod formats;
 mod natural_language;
@@ -91,6 +92,9 @@ fn main() {
 
     results["formats_megabytes_per_second"] =
         formats::measure_formats(&key, &mut random, is_selected);
+    if is_selected("codecs") {
+        results["codec_cost_over_json"] = codecs::measure_codecs(&key, &mut random);
+    }
     if is_selected("natural_language") {
         let rates = natural_language::measure_natural_language(&key, &mut random);
         results["masking_mb_per_second"] = rates[1].clone();

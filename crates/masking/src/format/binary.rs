@@ -9,7 +9,7 @@ use crate::policy::Cursor;
 use crate::walker::{Walker, get_constant};
 
 impl<'a> Walker<'a> {
-    pub(super) fn mask_with_codec(
+    pub(crate) fn mask_with_codec(
         &mut self,
         cursor: Cursor<'a>,
         codec: &dyn BodyCodec,

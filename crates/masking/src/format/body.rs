@@ -103,7 +103,7 @@ impl<'a> Walker<'a> {
             Format::Json => self.write_json(cursor, &text, &mut output)?,
             Format::JsonLines => self.write_json_lines(cursor, &text, &mut output)?,
             Format::Xml => self.write_xml(cursor, &text, &mut output)?,
-            _ if text.bytes().any(|byte| matches!(byte, 0..=8 | 0x0e..=0x1a)) => {
+            _ if has_binary_bytes(&text) => {
                 return Err(MaskError::undecodable("the body is binary, not text"));
             }
             Format::EventStream => self.write_event_stream(cursor, &text, &mut output)?,
@@ -120,6 +120,11 @@ impl<'a> Walker<'a> {
         }
         Ok(encode_text(output, encoding, format))
     }
+}
+
+/// It does not stop at the first such byte, so that the compiler vectorizes it.
+fn has_binary_bytes(text: &str) -> bool {
+    text.bytes().fold(false, |found, byte| found | (byte <= 8) | (0x0e..=0x1a).contains(&byte))
 }
 
 /// Returns the encoding of `content`, and the length of its byte order mark.

@@ -39,7 +39,10 @@ impl<'a> Walker<'a> {
         masked_data: &str,
         output: &mut String,
     ) -> Result<()> {
-        let mut data_lines = masked_data.split(['\r', '\n']);
+        let line_ends = memchr::memchr2_iter(b'\r', b'\n', masked_data.as_bytes());
+        let mut data_lines = line_ends
+            .chain([masked_data.len()])
+            .scan(0, |start, end| Some(&masked_data[std::mem::replace(start, end + 1)..end]));
         for Line { name, separator, value, terminator } in event.list_lines() {
             // A redacted value may have fewer lines.
             let Some(data_line) = (if name == "data" { data_lines.next() } else { Some("") })

@@ -4,6 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use encoding_rs::mem::{decode_latin1, encode_latin1_lossy, is_str_latin1};
 use shadowtee_capture::{Headers, Request};
+use shadowtee_grpc::{MESSAGE_FIELD, is_protocol_field};
 
 use super::body::MaskedBody;
 use super::percent::{Dialect, write_encoded};
@@ -27,6 +28,8 @@ pub struct Message<'a, 'm> {
     pub body: Option<&'m MaskedBody>,
     /// The unmasked body, with and without its content coding.
     pub original_bodies: [&'m [u8]; 2],
+    /// Whether the fields are the decoded metadata of a gRPC, gRPC-Web or Connect call.
+    pub is_rpc: bool,
 }
 
 impl<'a> Walker<'a> {
@@ -48,8 +51,13 @@ impl<'a> Walker<'a> {
             let value = utf8.map_or_else(|| decode_latin1(bytes), Into::into);
             self.path.clear();
             self.path.push_str("\0header");
-            let (field, key_kind) = self.enter_key(parent, name);
-            let is_replaced = self.mask_header(message, field, name, &value, &mut output)?;
+            let (mut field, key_kind) = self.enter_key(parent, name);
+            if message.is_rpc && name == MESSAGE_FIELD {
+                let step = self.get_step(&parent, name);
+                field = parent.apply_step(parent.ignore_wildcard_keep(name, step));
+            }
+            let is_replaced = !(message.is_rpc && is_protocol_field(name, &value))
+                && self.mask_header(message, field, name, &value, &mut output)?;
             let name =
                 if self.mask_key(key_kind, name, &mut masked_name)? { &masked_name } else { name };
             match utf8 {

@@ -2,8 +2,11 @@
 
 use std::borrow::Cow;
 
+use shadowtee_grpc::Document as DecodedDocument;
+
 use super::Rewriter;
 use super::json_reader::{JsonReader, needs_escape, restore_lone_surrogates};
+use super::rpc::KeySource;
 use crate::Action;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
@@ -16,6 +19,8 @@ struct Document<'s> {
     rewriter: Rewriter<'s>,
     /// Has placeholders in the rewriter's output.
     batch: TokenBatch,
+    /// Present if the text is that of a call's messages.
+    decoded: Option<&'s DecodedDocument>,
 }
 
 impl<'a> Walker<'a> {
@@ -26,10 +31,31 @@ impl<'a> Walker<'a> {
         text: &str,
         output: &mut String,
     ) -> Result<()> {
+        self.rewrite_json(cursor, text, None, output)
+    }
+
+    /// Appends the masked form of the messages in `document`.
+    pub(super) fn write_decoded_json(
+        &mut self,
+        cursor: Cursor<'a>,
+        document: &DecodedDocument,
+        output: &mut String,
+    ) -> Result<()> {
+        self.rewrite_json(cursor, &document.json, Some(document), output)
+    }
+
+    fn rewrite_json(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        decoded: Option<&DecodedDocument>,
+        output: &mut String,
+    ) -> Result<()> {
         let mut document = Document {
             reader: JsonReader::new(text),
             rewriter: Rewriter::new(text, output),
             batch: TokenBatch::default(),
+            decoded,
         };
         self.visit_json(cursor, &mut document)?;
         if document.reader.peek_byte().is_some() {
@@ -61,8 +87,12 @@ impl<'a> Walker<'a> {
         let first_byte = document.reader.peek_byte();
         let start = document.reader.index;
         let is_replaced = match first_byte {
-            Some(b'{') => return self.descend(|walker| walker.visit_object(cursor, document)),
-            Some(b'[') => return self.descend(|walker| walker.visit_array(cursor, document)),
+            Some(b'{') => {
+                return self.descend(|walker| walker.visit_object(cursor.enter_object(), document));
+            }
+            Some(b'[') => {
+                return self.descend(|walker| walker.visit_array(cursor.enter_array(), document));
+            }
             Some(b'n') => return document.reader.expect_literal("null").map(drop),
             Some(byte @ (b't' | b'f')) => {
                 let literal = if byte == b't' { "true" } else { "false" };
@@ -151,6 +181,9 @@ impl<'a> Walker<'a> {
     fn visit_object(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
         let (path_length, origin) = (self.path.len(), cursor.get_origin());
         let is_sampling = self.is_sampling;
+        let key_source = document.decoded.map_or(KeySource::Text, |decoded| {
+            self.get_key_source(cursor, decoded, document.reader.index)
+        });
         document.reader.expect_byte(b'{')?;
         if document.reader.take_byte(b'}') {
             return Ok(());
@@ -174,6 +207,7 @@ impl<'a> Walker<'a> {
                     (self.get_step(&cursor, &decoded_key), &*decoded_key)
                 }
             };
+            let step = key_source.adjust_step(cursor, key, step);
             if step.key_kind != KeyKind::Plain {
                 let output = document.rewriter.copy_until(key_start);
                 let output_start = output.len();

@@ -14,6 +14,7 @@ mod multipart;
 pub mod parameters;
 pub mod percent;
 pub mod protocol;
+pub mod rpc;
 pub mod target;
 mod xml;
 

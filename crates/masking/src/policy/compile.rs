@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use shadowtee_config::InvalidValue;
 
+use super::descriptors::Descriptors;
 use super::file::{PolicyFile, Scope, Section, check_result};
 use super::preset::PresetVersion;
 use super::{
-    ANY_TABLE, Automaton, Compiled, Direction, KnownNames, Level, Route, RoutePattern, Rule,
-    RuleSet,
+    ANY_TABLE, Automaton, Compiled, Direction, KeyTemplate, KnownNames, Level, Route, RoutePattern,
+    Rule, RuleSet,
 };
 use crate::signature::{Scheme, compile_schemes};
 
@@ -22,7 +23,7 @@ struct Compiler<'a> {
     preset_routes: Vec<(&'a str, Route)>,
 }
 
-pub fn compile_file(file: &PolicyFile, version: PresetVersion) -> Result<Compiled> {
+pub fn compile_file(file: &PolicyFile, text: &str, version: PresetVersion) -> Result<Compiled> {
     for name in file.preset_hosts.keys() {
         let is_provider = name != "http" && file.presets.contains(name);
         let requirement = "it must be a provider's preset that `presets` lists";
@@ -53,10 +54,12 @@ pub fn compile_file(file: &PolicyFile, version: PresetVersion) -> Result<Compile
     Ok(Compiled {
         text: String::new(),
         signature_schemes,
+        descriptors: Descriptors::extract(&file.descriptor_sets, text)?,
         has_operation_routes: file.graphql_operation_routes,
         known_hosts: file.known_hosts.clone(),
         shared: compiler.compile_rules("shared".into(), shared_rules, &file.shared)?,
         tables: compiler.compile_tables()?,
+        redis_keys: compiler.compile_redis_keys()?,
         empty: compiler.compile_rules(String::new(), Vec::new(), &Section::default())?.automaton,
         names: compiler.names,
         routes: routes
@@ -161,6 +164,22 @@ impl<'a> Compiler<'a> {
             tables.insert(table.trim_start_matches("public.").to_owned(), rules);
         }
         Ok(tables)
+    }
+
+    fn compile_redis_keys(&self) -> Result<Vec<(KeyTemplate, RuleSet)>> {
+        let mut sections = Vec::new();
+        for (text, section) in &self.file.redis {
+            let name = format!("redis.\"{text}\"");
+            let template = check_result(KeyTemplate::parse(text), "redis", text)?;
+            let (scope, level) = match text == ANY_TABLE {
+                true => (Scope::RedisKey(None), Level::Shared),
+                false => (Scope::RedisKey(Some(&template)), Level::Specific),
+            };
+            let rules = section.parse_rules(&name, scope, level)?;
+            sections.push((template, self.compile_rules(name, rules, section)?));
+        }
+        sections.sort_by_key(|(template, _)| std::cmp::Reverse(template.literal_length));
+        Ok(sections)
     }
 
     fn compile_rules(&self, name: String, rules: Vec<Rule>, section: &Section) -> Result<RuleSet> {

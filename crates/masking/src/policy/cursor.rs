@@ -4,7 +4,10 @@ use super::automaton::{Automaton, State};
 use super::{Action, Decision, Level};
 use crate::detect::has_sensitive_value;
 use crate::generalize::Grid;
-use crate::names::{NameClass, classify_name, is_common_name, is_plain_name, is_special_category};
+use crate::names::{
+    NameClass, classify_name, is_common_name, is_keyed_by_people, is_plain_name,
+    is_special_category,
+};
 
 /// How a key is masked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +52,12 @@ struct KeyScope {
     is_special_category: bool,
     /// Whether `known_keys` does not apply.
     ignores_key_list: bool,
+    /// Whether keys are judged as with `known_keys`, even if no section has that list.
+    requires_key_list: bool,
+    /// Whether this field's name suggests a map whose keys are people.
+    has_map_name: bool,
+    /// Whether it is also a JSON object. The keys of an array's elements name fields.
+    is_map: bool,
 }
 
 impl Step {
@@ -125,6 +134,7 @@ impl<'a> Cursor<'a> {
         let name_class = if is_named { NameClass::Ordinary } else { classify_name(key) };
         let mut scope = self.last_step.scope;
         scope.is_special_category |= is_special_category(key);
+        (scope.has_map_name, scope.is_map) = (is_keyed_by_people(key), false);
         let decision = match name_class {
             NameClass::Ordinary if is_named || !scope.is_special_category => {
                 find_strongest(inherited, true)
@@ -150,8 +160,10 @@ impl<'a> Cursor<'a> {
         let is_selected =
             |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
         let is_named = |key: &str| self.automata.iter().any(|each| each.names.keys.contains(key));
-        let has_key_list = !self.last_step.scope.ignores_key_list
-            && self.automata.iter().any(|automaton| automaton.has_key_list);
+        let scope = self.last_step.scope;
+        let has_key_list = scope.is_map
+            || scope.requires_key_list
+            || (!scope.ignores_key_list && self.automata.iter().any(|each| each.has_key_list));
         let is_field_name = || {
             // A form writes a path as one name, with the indexes of arrays.
             let is_index =
@@ -176,6 +188,36 @@ impl<'a> Cursor<'a> {
     pub fn has_rule_for(self, key: &str) -> bool {
         let parents = self.get_states(self.last_step.state_indexes);
         parents.iter().any(|state| state.successors.contains_key(key))
+    }
+
+    /// Returns `step`, which `key` leads to, as if no wildcard kept it. A field without a name of
+    /// its own cannot be told from a personal one.
+    pub fn ignore_wildcard_keep(self, key: &str, step: Step) -> Step {
+        if !step.action.is_leaf_only() || self.has_rule_for(key) {
+            return step;
+        }
+        let action = self.resolve_decision(step.inherited).map_or(Action::Tokenize, |it| it.action);
+        Step { decision: step.inherited, action, ..step }
+    }
+
+    /// Makes each key below this position data, unless it is a common name or the policy names it.
+    pub fn require_key_list(mut self) -> Self {
+        self.last_step.scope.requires_key_list = true;
+        self
+    }
+
+    /// Records that the value at this position is a JSON object.
+    #[inline(always)]
+    pub fn enter_object(mut self) -> Self {
+        self.last_step.scope.is_map = self.last_step.scope.has_map_name;
+        self
+    }
+
+    /// Records that the value at this position is a JSON array.
+    #[inline(always)]
+    pub fn enter_array(mut self) -> Self {
+        self.last_step.scope.has_map_name = false;
+        self
     }
 
     /// Moves to the field `key`.

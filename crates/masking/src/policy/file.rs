@@ -7,7 +7,7 @@ use shadowtee_config::InvalidValue;
 
 use super::route::RoutePattern;
 use super::selector::{Segment, parse_selector};
-use super::{Action, Decision, KnownNames, Level, Rule};
+use super::{Action, Decision, KeyTemplate, KnownNames, Level, Rule};
 use crate::generalize::Grid;
 
 #[derive(Deserialize)]
@@ -19,10 +19,13 @@ pub struct PolicyFile {
     pub known_hosts: Option<Vec<String>>,
     /// Off because it renames the routes that rules and the gate select. See `journal/codecs.md`.
     pub graphql_operation_routes: bool,
+    /// Paths of `FileDescriptorSet` files, relative to the policy file.
+    pub descriptor_sets: Vec<String>,
     pub shared: Section,
     pub inbound: BTreeMap<String, Section>,
     pub outbound: BTreeMap<String, Section>,
     pub table: BTreeMap<String, Section>,
+    pub redis: BTreeMap<String, Section>,
     pub signature: BTreeMap<String, toml::Table>,
 }
 
@@ -33,10 +36,12 @@ impl Default for PolicyFile {
             preset_hosts: BTreeMap::new(),
             known_hosts: None,
             graphql_operation_routes: false,
+            descriptor_sets: Vec::new(),
             shared: Section::default(),
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
             table: BTreeMap::new(),
+            redis: BTreeMap::new(),
             signature: BTreeMap::new(),
         }
     }
@@ -72,7 +77,7 @@ impl PolicyFile {
             names.path_words.extend(words.map(str::to_lowercase));
         }
         let sections = routes().map(|(_, section)| section).chain(self.table.values());
-        for section in sections.chain([&self.shared]) {
+        for section in sections.chain(self.redis.values()).chain([&self.shared]) {
             let selectors = section.list_entries(Level::Shared).into_iter();
             let segments = selectors.flat_map(|entry| parse_selector(entry.1).unwrap_or_default());
             names.keys.extend(segments.filter_map(|segment| match segment {
@@ -91,6 +96,8 @@ pub enum Scope<'a> {
     Shared,
     Route(&'a RoutePattern),
     Table,
+    /// Without a template, it applies to every key.
+    RedisKey(Option<&'a KeyTemplate>),
 }
 
 impl Section {
@@ -178,6 +185,15 @@ fn parse_patterns(
     }
     if matches!(scope, Scope::Table) {
         return Ok(vec![segments]);
+    }
+    if let Scope::RedisKey(template) = scope {
+        return match Vec::from_iter(segments.iter().map(Segment::as_key))[..] {
+            ["key", name] if template.is_some_and(|it| name != "*" && !it.has_parameter(name)) => {
+                Err("the key's template has no such parameter")
+            }
+            ["key", _] | ["value", ..] | ["score"] => Ok(vec![segments]),
+            _ => Err("a selector must be key.PARAMETER, value, value.FIELD or score"),
+        };
     }
     const ROOTS: &str =
         "a selector must start with path, query, header, cookie, claim, request, response or body";

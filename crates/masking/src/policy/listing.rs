@@ -63,7 +63,12 @@ impl Policy {
 
     fn list_sections(&self) -> impl Iterator<Item = &RuleSet> {
         let routes = self.0.routes.iter().filter(|route| !route.is_derived);
-        routes.map(|route| &route.rules).chain(self.0.tables.values()).chain([&self.0.shared])
+        let redis_keys = self.0.redis_keys.iter().map(|(_, rules)| rules);
+        routes
+            .map(|route| &route.rules)
+            .chain(self.0.tables.values())
+            .chain(redis_keys)
+            .chain([&self.0.shared])
     }
 
     /// Lists the file's `tokenize` rules, as the TOML key of a section and a selector.

@@ -3,7 +3,9 @@
 mod automaton;
 mod compile;
 mod cursor;
+mod descriptors;
 mod file;
+mod key_template;
 mod known_names;
 mod listing;
 mod preset;
@@ -16,7 +18,10 @@ use std::sync::Arc;
 
 pub(crate) use automaton::Automaton;
 pub(crate) use cursor::{Cursor, KeyKind, Origin, Step};
+use descriptors::{Descriptors, embed_descriptor_sets, remove_descriptor_set};
+use file::PolicyFile;
 pub(crate) use file::check_result;
+pub(crate) use key_template::KeyTemplate;
 pub(crate) use known_names::KnownNames;
 use preset::PresetVersion;
 pub(crate) use route::{PathSegment, RoutePattern};
@@ -27,7 +32,7 @@ use shadowtee_config::{ConfigError, parse_toml};
 
 use crate::signature::Scheme;
 
-/// The name of the table section that applies to every table.
+/// The name of the section that applies to every table, or to every Redis key.
 pub(crate) const ANY_TABLE: &str = "*";
 
 /// What happens to a value. A later variant is stricter.
@@ -143,9 +148,12 @@ pub(crate) struct Compiled {
     /// In order of precedence, with the presets' routes last.
     pub routes: Vec<Route>,
     pub tables: BTreeMap<String, RuleSet>,
+    /// In order of precedence.
+    pub redis_keys: Vec<(KeyTemplate, RuleSet)>,
     /// Whether the route of an inbound GraphQL request ends in `#OPERATION`.
     pub has_operation_routes: bool,
     pub signature_schemes: Vec<Scheme>,
+    pub descriptors: Descriptors,
     /// Stands in for the rules of an undeclared route or table.
     pub empty: Arc<Automaton>,
 }
@@ -171,26 +179,30 @@ impl Policy {
         Self::compile(Path::new("policy"), text, PresetVersion::read_marker(text))
     }
 
-    /// Reads and compiles the policy file at `path`.
+    /// Reads and compiles the policy file at `path`, and its descriptor sets.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let to_read_error = |source| ConfigError::Read { path: path.into(), source };
-        Self::compile(
-            path,
-            &std::fs::read_to_string(path).map_err(to_read_error)?,
-            PresetVersion::Current,
-        )
+        let text = std::fs::read_to_string(path).map_err(to_read_error)?;
+        let file: PolicyFile = parse_toml(path, &text)?;
+        let text = embed_descriptor_sets(path, &file.descriptor_sets, &text)?;
+        Self::compile(path, &text, PresetVersion::Current)
     }
 
     fn compile(path: &Path, text: &str, version: PresetVersion) -> Result<Self, ConfigError> {
         let file = parse_toml(path, text)?;
-        let compiled = compile::compile_file(&file, version)
+        let compiled = compile::compile_file(&file, text, version)
             .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
         Ok(Self(Arc::new(Compiled { text: version.add_marker(&file, text), ..compiled })))
     }
 
-    /// The text to store: that of the file, with the version of its providers' presets.
+    /// The text to store: that of the file, with its descriptor sets and the version of its providers' presets.
     pub fn text(&self) -> &str {
         &self.0.text
+    }
+
+    /// Returns a stored policy's `text` without its encoded descriptor sets.
+    pub fn get_readable_text(text: &str) -> &str {
+        remove_descriptor_set(text)
     }
 
     /// Returns the template that `Capture::route` has for `request`: the declared one, or `/{}/{}`.
@@ -224,16 +236,19 @@ impl Policy {
             (format!("{direction} {method} {host}{}", pattern.template), rules)
         });
         let shared = [("shared".to_owned(), &self.0.shared)];
-        let mut lines = describe_rules(routes.chain(shared).chain(self.list_table_sections()));
+        let mut lines = describe_rules(routes.chain(shared).chain(self.list_store_sections()));
         lines.extend(self.0.signature_schemes.iter().map(|scheme| scheme.description.clone()));
+        lines.extend(self.0.descriptors.digest.map(|digest| format!("descriptors {digest}")));
         lines.extend(
             self.0.known_hosts.as_ref().map(|hosts| format!("hosts {}", sort_names(hosts))),
         );
         lines
     }
 
-    fn list_table_sections(&self) -> impl Iterator<Item = (String, &RuleSet)> {
-        self.0.tables.iter().map(|(name, rules)| (format!("table {name}"), rules))
+    fn list_store_sections(&self) -> impl Iterator<Item = (String, &RuleSet)> {
+        let keys =
+            self.0.redis_keys.iter().map(|(key, rules)| (format!("redis {}", key.text), rules));
+        self.0.tables.iter().map(|(name, rules)| (format!("table {name}"), rules)).chain(keys)
     }
 }
 

@@ -91,6 +91,10 @@ impl<'a> Walker<'a> {
         if value.is_empty() {
             return Ok(Some(raw_value.into()));
         }
+        let value = match &scheme.decryption_keys {
+            Some(keys) => keys.decrypt_cookie(&value)?.unwrap_or_default().into(),
+            None => value,
+        };
         let Some(parts) = scheme.split_value(&value) else { return Ok(None) };
         let Some(mut payload) = Payload::decode(parts.payload, scheme.payload_encoding, name)
         else {

@@ -5,6 +5,7 @@
 
 pub mod digest;
 mod encoding;
+mod encryption;
 mod mask;
 mod payload;
 mod settings;
@@ -15,6 +16,7 @@ mod timestamp;
 use shadowtee_capture::Request;
 
 use self::encoding::Encoding;
+use self::encryption::DecryptionKeys;
 use self::payload::PayloadEncoding;
 pub(crate) use self::settings::compile_schemes;
 use self::settings::{Algorithm, KeyDerivation};
@@ -52,6 +54,8 @@ pub struct Scheme {
     origin: Option<String>,
     body_digest_parameter: Option<String>,
     password_hash: Option<String>,
+    /// Present for an encrypted cookie.
+    decryption_keys: Option<DecryptionKeys>,
     /// The environment variable from which the service reads the secret.
     pub secret_variable: String,
     /// The text with which the service expects its secret to start.

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use shadowtee_config::{InvalidValue, parse_toml};
 
 use super::encoding::Encoding;
+use super::encryption::DecryptionKeys;
 use super::payload::PayloadEncoding;
 use super::template::{Field, Template};
 use super::timestamp::TimestampEncoding;
@@ -14,6 +15,7 @@ use super::{Carrier, Scheme};
 use crate::policy::{RoutePattern, check_result};
 
 const FORMATS: &str = include_str!("../../presets/signatures.toml");
+const ENCRYPTED_FORMAT: &str = "rails-encrypted";
 
 /// The hash function of the HMAC.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -65,6 +67,7 @@ struct Settings {
     origin: Option<String>,
     body_digest_parameter: Option<String>,
     password_hash: Option<String>,
+    decryption_key_file: Option<String>,
     secret_variable: String,
     secret_prefix: String,
     rejection_statuses: Option<Vec<u16>>,
@@ -126,6 +129,14 @@ fn compile_scheme(key: &str, settings: Settings) -> Result<Scheme, InvalidValue>
     check(is_variable, "secret_variable", variable, "it must name an environment variable")?;
 
     let is_cookie = settings.cookie.is_some();
+    let key_file = settings.decryption_key_file.as_deref();
+    let is_encrypted = is_cookie && settings.format.as_deref() == Some(ENCRYPTED_FORMAT);
+    check(
+        key_file.map_or(!is_encrypted, |path| is_encrypted && path.starts_with('/')),
+        "decryption_key_file",
+        key_file.unwrap_or_default(),
+        "it must be an absolute path for a cookie in the format rails-encrypted, and absent otherwise",
+    )?;
     let layout_text = settings.layout.as_deref().unwrap_or(default_layout);
     let layout = Template::parse_layout(layout_text);
     let layout = check_result(layout, &format!("{key}.layout"), layout_text)?;
@@ -171,7 +182,11 @@ fn compile_scheme(key: &str, settings: Settings) -> Result<Scheme, InvalidValue>
         settings.percent_encoded,
     ]);
     Ok(Scheme {
-        description: format!("signature {description}"),
+        description: format!(
+            "signature {description}{}",
+            if is_encrypted { " encrypted" } else { "" }
+        ),
+        decryption_keys: key_file.map(|path| DecryptionKeys::new(path.into())),
         salt: settings.salt.replace("{name}", name),
         carrier,
         routes,

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use ring::aead::LessSafeKey;
 use ring::{digest, hmac, pbkdf2};
 use shadowtee_capture::{Headers, Request, Response, Scheme as UrlScheme};
 
 use super::encoding::{Quoting, decode_base64};
+use super::encryption::{create_key, encrypt_cookie};
 use super::mask::ERASED_PREFIX;
 use super::payload::Payload;
 use super::settings::{Algorithm, KeyDerivation};
@@ -23,6 +25,8 @@ const DJANGO_AUTH_HASH_SALT: &str =
 /// What one scheme derives from its secret.
 pub struct SigningKey {
     key: hmac::Key,
+    /// Present for an encrypted cookie.
+    encryption_key: Option<LessSafeKey>,
     /// The HMAC of the user's password hash, which Django checks in every session.
     django_auth_hash: Option<String>,
 }
@@ -79,7 +83,8 @@ impl Scheme {
         let django_auth_hash = self.password_hash.as_ref().map(|password_hash| {
             hex::encode(compute_hmac(hash_secret(DJANGO_AUTH_HASH_SALT).as_ref(), password_hash))
         });
-        SigningKey { key: hmac::Key::new(algorithm, &key), django_auth_hash }
+        let encryption_key = self.decryption_keys.as_ref().and_then(|_| create_key(&key));
+        SigningKey { key: hmac::Key::new(algorithm, &key), encryption_key, django_auth_hash }
     }
 
     /// Signs this scheme's header or cookie in `request`, if its signature is erased. A value that
@@ -148,6 +153,11 @@ impl Scheme {
         let timestamp = self.timestamp_encoding.shift(parts.timestamp, signing.shift_seconds);
         parts.payload = payload.as_deref().unwrap_or(parts.payload);
         parts.timestamp = timestamp.as_deref().unwrap_or_default();
+        if let Some(key) = &signing.key.encryption_key {
+            let value =
+                encrypt_cookie(key, parts.payload, (signing.choose_validity)(parts.signature))?;
+            return Some(cookie.replace_value(message.headers, &quoting.encode(&value)));
+        }
         let signature = &self.compute_signature(name, parts, message, signing);
         let value = quoting.encode(&self.layout.join(Parts { signature, ..parts }));
         let headers = cookie.replace_value(message.headers, &value);

@@ -19,11 +19,15 @@ pub const MAX_BATCH_SIZE: usize = 16;
 
 /// A keyed family of permutations.
 #[derive(Clone)]
-pub struct Ff1(Aes128Enc);
+pub struct Ff1 {
+    cipher: Aes128Enc,
+    /// Whether [`Ff1::permute`] applies the inverse permutations.
+    pub is_inverse: bool,
+}
 
 impl Ff1 {
     pub fn new(key: &[u8; 16]) -> Self {
-        Self(Aes128Enc::new(key.into()))
+        Self { cipher: Aes128Enc::new(key.into()), is_inverse: false }
     }
 
     /// Applies the permutation of `0..domain_size` that the low 56 bits of `tweak` select.
@@ -58,10 +62,13 @@ impl Ff1 {
         }
     }
 
-    /// Algorithm 7 of the standard, on each of `encryptions`.
+    /// Algorithm 7 of the standard, or its inverse, on each of `encryptions`.
     #[inline(always)]
     fn encrypt(&self, encryptions: &mut (impl AsMut<[Encryption]> + ?Sized)) {
-        self.0.encrypt_with_backend(Rounds(encryptions));
+        match self.is_inverse {
+            false => self.cipher.encrypt_with_backend(Rounds::<_, false>(encryptions)),
+            true => self.cipher.encrypt_with_backend(Rounds::<_, true>(encryptions)),
+        }
     }
 }
 
@@ -148,13 +155,15 @@ impl Encryption {
 
 /// The rounds of some encryptions. As a closure over the AES backend, it selects the CPU's
 /// instructions once. The encryptions are independent, so the CPU overlaps them within a round.
-struct Rounds<'a, E: ?Sized>(&'a mut E);
+struct Rounds<'a, E: ?Sized, const IS_INVERSE: bool>(&'a mut E);
 
-impl<E: ?Sized> BlockSizeUser for Rounds<'_, E> {
+impl<E: ?Sized, const IS_INVERSE: bool> BlockSizeUser for Rounds<'_, E, IS_INVERSE> {
     type BlockSize = U16;
 }
 
-impl<E: AsMut<[Encryption]> + ?Sized> BlockClosure for Rounds<'_, E> {
+impl<E: AsMut<[Encryption]> + ?Sized, const IS_INVERSE: bool> BlockClosure
+    for Rounds<'_, E, IS_INVERSE>
+{
     #[inline(always)]
     fn call<B: BlockBackend<BlockSize = U16>>(self, backend: &mut B) {
         let encryptions = self.0.as_mut();
@@ -164,17 +173,20 @@ impl<E: AsMut<[Encryption]> + ?Sized> BlockClosure for Rounds<'_, E> {
                 encryption.state = encrypt_block(backend, encryption.state);
             }
         }
-        for round in 0..ROUND_COUNT {
+        for index in 0..ROUND_COUNT {
+            let round = if IS_INVERSE { ROUND_COUNT - 1 - index } else { index };
             for Encryption { state, round_unit, moduli, halves, .. } in encryptions.iter_mut() {
                 let ([left, right], modulus) = (*halves, moduli[usize::from(round % 2)]);
-                let input = (u128::from(round) * *round_unit) | u128::from(right);
+                let input = (u128::from(round) * *round_unit)
+                    | u128::from(if IS_INVERSE { left } else { right });
                 let output = encrypt_block(backend, *state ^ input);
                 let offset = match *round_unit {
                     ..=0x1_0000_0000 => (output >> 64) as u64 % modulus,
                     _ => ((output >> 32) % u128::from(modulus)) as u64,
                 };
-                let sum = left + offset;
-                *halves = [right, sum.min(sum.wrapping_sub(modulus))];
+                let sum = if IS_INVERSE { right + (modulus - offset) } else { left + offset };
+                let sum = sum.min(sum.wrapping_sub(modulus));
+                *halves = if IS_INVERSE { [sum, left] } else { [right, sum] };
             }
         }
     }

@@ -89,6 +89,20 @@ impl Tokenizer {
         }
     }
 
+    /// Returns the text whose token is `text`, if that has only words, numbers and times.
+    pub fn invert_text(&self, text: &str) -> Option<String> {
+        let (mut inverse, mut output, mut copied_length) = (self.clone(), String::new(), 0);
+        inverse.cipher.is_inverse = true;
+        for (range, kind) in split_spans(text) {
+            use SpanKind::{DateTime, Decimal, Integer, Uuid, Word};
+            matches!(kind, Word | Integer | Decimal | DateTime | Uuid).then_some(())?;
+            output.push_str(&text[copied_length..range.start]);
+            copied_length = range.end;
+            inverse.write_span(&text[range], kind, &mut output);
+        }
+        Some(output + &text[copied_length..])
+    }
+
     /// Appends the token of a number literal. Its sign and exponent are kept, and so are `NaN` and
     /// `Infinity`.
     pub fn write_number(&self, literal: &str, output: &mut String) {

@@ -179,8 +179,9 @@ impl Tokenizer {
                 tweak = advance_tweak(tweak, alphabet);
                 symbol_count += 1;
             }
+            let input = value;
             value = self.cipher.permute(value, domain_size, tweak);
-            tweak ^= value as u64;
+            tweak ^= if self.cipher.is_inverse { input } else { value } as u64;
             let (chunk, rest) = symbols.split_at_mut(symbol_count);
             for symbol in chunk.iter_mut().rev().filter(|symbol| !symbol.alphabet.is_empty()) {
                 let radix = symbol.alphabet.len() as u64;

@@ -6,6 +6,7 @@ mod columns;
 mod detectors;
 mod exchanges;
 mod generalize;
+mod grpc;
 mod mutation;
 mod names;
 mod policy;

@@ -1,6 +1,9 @@
 //! Personal data in keys, names, hosts, protocol headers and booleans.
 
-use shadowtee_masking::{ColumnType, Direction};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
+use shadowtee_masking::{ColumnType, Direction, is_plain_name};
 
 use crate::{
     assert_body, build_exchange, create_masker, expand_template, mask_body, mask_request, tokenize,
@@ -153,4 +156,24 @@ fn a_boolean_with_a_special_category_name_is_redacted_unless_a_rule_names_it() {
         masker.mask_value("t", &mut output).unwrap();
         assert_eq!((&*output, masker.is_identity()), (expected, expected == "t"));
     }
+}
+
+#[test]
+fn almost_no_random_key_is_taken_for_a_name() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (length, max_plain_count) in [(8, 400), (12, 60), (16, 12), (22, 2), (32, 0)] {
+        let keys = (0..10_000).map(|_| Alphanumeric.sample_string(&mut random, length));
+        let plain_count = keys.filter(|key| is_plain_name(key)).count();
+        assert!(plain_count <= max_plain_count, "{plain_count} keys of length {length}");
+    }
+}
+
+#[test]
+fn an_object_that_is_named_after_people_has_only_known_keys() {
+    for name in ["users", "teamMembers", "total_by_owner", "scoresByName", "customer_map"] {
+        let template = format!(r#"{{"{name}":{{"«fairweather»":{{"gizmo":null}},"count":null}}}}"#);
+        assert_body("", JSON, &template);
+    }
+    assert_body("", JSON, r#"{"users":[{"gizmo":null}],"user":{"gizmo":null}}"#);
+    assert_body("shared.tokenize = ['body.users.gizmo']", JSON, r#"{"users":{"gizmo":null}}"#);
 }

@@ -23,6 +23,8 @@ const KEEP_ALL: &str = r#"shared.keep = [
 const FLASK_COOKIE: &str =
     "session=eyJ1c2VyX2lkIjo3LCJuYW1lIjoiTW9yYWcifQ.ZVPxAA.Eid_xQdv8VkOj9a-3H1QkHAIOkQ";
 const RAILS_COOKIE: &str = "session=eyJfcmFpbHMiOnsibWVzc2FnZSI6ImV5SnVZVzFsSWpvaVRXOXlZV2NpZlE9PSIsImV4cCI6IjIwMjMtMTEtMTRUMjM6MTM6MjAuMDAwWiIsInB1ciI6ImNvb2tpZS5zZXNzaW9uIn19--74faac5acd23818db676011df9a3d6028b9e10d7";
+const ENCRYPTED_COOKIE: &str = "session=IByWPsfQsQfvDSGcdMirAm7DCwbblzW4M1bKCikWMhlvqRLgybLXbhlAHPHgHCIOLq593K%2FteHswjFGpVxJBvUYhZdmO70n7fSWvtXPExRw7cKpgrxO6psrRmgsjt9ey%2FoidI%2BlW8ue9eWxwdQ35LOjlLZ9%2FwyCBzA%3D%3D--gWxuPwVvUUIQfc1b--nr34q48WOe1ajYNnBiXVXA%3D%3D";
+const DECRYPTION_KEY: &str = "358b5191cf3a1b7f5865157faaab4c45bc97b5f134fff2106dea23803b49d346";
 const RAILS_SETTINGS: &str = "format = 'rails'\nkey_derivation = 'pbkdf2-sha1'";
 
 /// The settings of a scheme, and a `Cookie` header.
@@ -111,6 +113,43 @@ fn a_payload_is_masked_by_field() {
         let expected: Vec<_> = values.iter().map(|value| tokenize(value)).collect();
         assert_eq!(list_cookie_values(&policy, &get_header(&signed, "cookie")), expected);
     }
+}
+
+/// Returns a policy for `ENCRYPTED_COOKIE`, and its `decryption_key_file` with `keys`.
+fn build_encrypted_policy(keys: &str) -> (String, tempfile::NamedTempFile) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, keys).unwrap();
+    let settings = format!(
+        "format = 'rails-encrypted'\nkey_derivation = 'pbkdf2-sha1'\ndecryption_key_file = {:?}",
+        file.path()
+    );
+    (build_cookie_policy("shared.keep = ['cookie.session.user_id']", &settings), file)
+}
+
+#[test]
+fn an_encrypted_cookie_is_masked_by_field_and_encrypted_again() {
+    let (policy, _file) =
+        build_encrypted_policy(&format!("{}\n{DECRYPTION_KEY}\n", "00".repeat(32)));
+    assert_eq!(list_cookie_values(&policy, ENCRYPTED_COOKIE), ["Morag", "7"]);
+    let encrypted = sign_request(&policy, "test-secret", mask_cookie(&policy, ENCRYPTED_COOKIE), 0);
+    let values = list_cookie_values(&policy, &get_header(&encrypted, "cookie"));
+    assert_eq!(values, [&tokenize("Morag"), "7"]);
+    assert_eq!(sign_request(&policy, "other-secret", encrypted.clone(), 60), encrypted);
+}
+
+#[test]
+fn an_altered_encrypted_cookie_is_erased_and_a_missing_key_is_an_error() {
+    let (policy, _file) = build_encrypted_policy(DECRYPTION_KEY);
+    let mut masker = create_masker(&policy);
+    for index in "session=".len()..ENCRYPTED_COOKIE.len() {
+        let altered = [&ENCRYPTED_COOKIE[..index], ".", &ENCRYPTED_COOKIE[index + 1..]].concat();
+        let exchange = build_exchange("POST /hooks", &[("cookie", &altered)], b"");
+        let masked = masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request;
+        assert!(get_header(&masked, "cookie").starts_with("session=AAAAAAAA"), "{altered}");
+    }
+    let (policy, _file) = build_encrypted_policy("");
+    let error = mask_request(&policy, "POST /hooks", &[("cookie", ENCRYPTED_COOKIE)], b"");
+    assert!(error.unwrap_err().detail.contains("decryption_key_file"));
 }
 
 #[test]
@@ -292,6 +331,7 @@ fn an_invalid_section_is_refused_with_its_key() {
     for (settings, expected) in [
         ("format = 'unknown'", "the formats are cookie-session, "),
         ("format = 'rails'", "either `header` or `cookie`"),
+        ("format = 'rails-encrypted'\ncookie = 'a'", "signature.test.decryption_key_file"),
         ("header = 'a'\nalgorithm = 'md4'", "md4"),
         ("header = 'a'\nsecret = 'b'", "unknown field `secret`"),
         ("header = 'a'\nlayout = '{timestamp}{signature}'", "signature.test.layout"),

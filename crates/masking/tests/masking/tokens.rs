@@ -303,3 +303,15 @@ fn emoji_are_tokenized_and_leave_the_tokens_around_them_alone() {
     }
     assert_eq!(create_masker("").scrub_text("paid 🎉"), "paid 🎉");
 }
+
+#[test]
+fn the_key_reveals_words_numbers_and_times_but_no_means_of_contact() {
+    let masker = create_masker("");
+    let long_word = "Pneumonoultramicroscopicsilicovolcanoconiosis";
+    for value in ["flat-rate", "GB", "7", "12345", "-20.50", "2027-01-31T12:30:05Z", long_word] {
+        assert_eq!(masker.reveal_token(&tokenize(value)).as_deref(), Some(value));
+    }
+    for value in ["ann@example.test", "+44 7700 900123", "4000056655665556"] {
+        assert_eq!(masker.reveal_token(&tokenize(value)), None);
+    }
+}

@@ -165,7 +165,7 @@ fn check_direct_reads(mounted: &Mounted, [model, client]: &[Client; 2]) -> usize
 fn check_steps(workspace: &Workspace, steps: Vec<Step>) -> Result<(), TestCaseError> {
     let scratch = OwnedDirectory::create(&workspace.create_path()).unwrap();
     let model_root = scratch.path().join("model");
-    copy_directory(&workspace.get_base_directory(), &model_root, None, CopyMethod::Copy, OWNER)
+    copy_directory(&workspace.get_base_directory(), &model_root, &[], CopyMethod::Copy, OWNER)
         .unwrap();
     let (image, directory) = (workspace.open_image(), scratch.path().join("overlay"));
     let mut mounted = Mounted::new(image.create_overlay(&directory, OWNER).unwrap());

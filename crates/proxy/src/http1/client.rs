@@ -65,8 +65,8 @@ impl IdleConnection for Box<ClientConnection> {
         self.is_reusable()
     }
 
-    fn is_reused(&self) -> bool {
-        self.reader.count_requests() > 1
+    fn count_requests(&self) -> u64 {
+        self.reader.count_requests()
     }
 }
 

@@ -42,7 +42,7 @@ impl IdleConnection for Box<Connection> {
         self.reader.is_silent()
     }
 
-    fn is_reused(&self) -> bool {
-        self.reader.count_requests() > 1
+    fn count_requests(&self) -> u64 {
+        self.reader.count_requests()
     }
 }

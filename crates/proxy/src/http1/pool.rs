@@ -3,6 +3,7 @@
 //! A server may close after each response without `Connection: close`, as uWSGI does. A request that
 //! races with that close is lost, and cannot always be told from one that crashed the server. So until
 //! the server is known to be persistent, the pool holds one connection, the *probe*, to observe it.
+//! A server may also close after a fixed number of responses, which the pool then does not exceed.
 //! `journal/upstream-closes.md` has the alternatives.
 
 use std::time::{Duration, Instant};
@@ -13,14 +14,21 @@ const PROBE_COUNT_AFTER_CLOSE: u8 = 3;
 /// A restart of the server looks like a short idle timeout, so the estimate has a floor and expires.
 const MIN_LEARNED_TIMEOUT: Duration = Duration::from_millis(20);
 const LEARNED_TIMEOUT_LIFETIME: Duration = Duration::from_secs(60);
+/// A close within this time after a response is due to the number of requests, not to idleness.
+const LIMIT_CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A connection between two exchanges.
 pub trait IdleConnection {
     /// Whether the server has neither closed the connection nor sent anything.
     fn is_silent(&mut self) -> bool;
 
+    /// How many requests the connection has carried.
+    fn count_requests(&self) -> u64;
+
     /// Whether the connection has carried more than one request.
-    fn is_reused(&self) -> bool;
+    fn is_reused(&self) -> bool {
+        self.count_requests() > 1
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +47,10 @@ pub struct IdlePool<C> {
     persistence: Persistence,
     /// Each with the time since which it is idle.
     probe: Option<(C, Instant)>,
+    /// The number of responses, above one, after which the server has closed a connection.
+    request_limit: Option<u64>,
+    /// A connection at `request_limit`. If it stays open, the close had another cause.
+    limit_probe: Option<(C, Instant)>,
     /// A stack, so that the connections that a burst opened expire.
     idle: Vec<(C, Instant)>,
 }
@@ -54,6 +66,8 @@ impl<C: IdleConnection> IdlePool<C> {
             probe_duration,
             persistence,
             probe: None,
+            request_limit: None,
+            limit_probe: None,
             idle: Vec::new(),
         }
     }
@@ -84,13 +98,19 @@ impl<C: IdleConnection> IdlePool<C> {
         }
         if self.persistence != Persistence::Persistent {
             self.probe.get_or_insert((connection, now));
+        } else if self.request_limit.is_some_and(|limit| connection.count_requests() >= limit) {
+            self.limit_probe.get_or_insert((connection, now));
         } else if self.idle.len() < MAX_IDLE_COUNT {
             self.idle.push((connection, now));
         }
     }
 
-    /// Records that the server closed a connection after its first response.
-    pub fn record_close(&mut self) {
+    /// Records that the server closed a connection right after `response_count` responses.
+    pub fn record_close(&mut self, response_count: u64) {
+        if response_count > 1 {
+            (self.request_limit, self.limit_probe) = (Some(response_count), None);
+            return self.idle.retain(|idle| idle.0.count_requests() != response_count);
+        }
         self.persistence = Persistence::Closing { remaining_probe_count: PROBE_COUNT_AFTER_CLOSE };
         self.idle.retain(|(connection, _)| connection.is_reused());
     }
@@ -107,7 +127,7 @@ impl<C: IdleConnection> IdlePool<C> {
 
     /// Whether the pool holds no connection.
     pub fn is_empty(&self) -> bool {
-        self.idle.is_empty() && self.probe.is_none()
+        self.idle.is_empty() && self.probe.is_none() && self.limit_probe.is_none()
     }
 
     fn check_connection(&mut self, connection: &mut C, idle_since: Instant, now: Instant) -> bool {
@@ -118,8 +138,10 @@ impl<C: IdleConnection> IdlePool<C> {
             let timeout = (idle_time / 2).max(MIN_LEARNED_TIMEOUT).min(idle_timeout);
             self.learned_timeout = Some((timeout, now + LEARNED_TIMEOUT_LIFETIME));
             // A later close is the server's idle timeout.
-            if !connection.is_reused() && idle_time < self.probe_duration {
-                self.record_close();
+            let close_timeout =
+                if connection.is_reused() { LIMIT_CLOSE_TIMEOUT } else { self.probe_duration };
+            if idle_time < close_timeout {
+                self.record_close(connection.count_requests());
             }
             return false;
         }
@@ -127,11 +149,19 @@ impl<C: IdleConnection> IdlePool<C> {
         is_persistent && idle_time < idle_timeout
     }
 
+    fn check_limit_probe(&mut self, now: Instant) {
+        let is_due = |probe: &mut (C, Instant)| now - probe.1 >= LIMIT_CLOSE_TIMEOUT;
+        if self.limit_probe.take_if(is_due).is_some_and(|mut probe| probe.0.is_silent()) {
+            self.request_limit = None;
+        }
+    }
+
     fn check_probe(&mut self, now: Instant) {
+        self.check_limit_probe(now);
         let Some((connection, idle_since)) = &mut self.probe else { return };
         if !connection.is_silent() {
             self.probe = None;
-            self.record_close();
+            self.record_close(1);
         } else if now - *idle_since >= self.probe_duration {
             let probe = self.probe.take();
             if let Persistence::Closing { remaining_probe_count: count @ 2.. } =
@@ -158,7 +188,7 @@ mod tests {
     #[derive(Clone, Default)]
     struct MockConnection {
         is_closed: Rc<Cell<bool>>,
-        is_reused: bool,
+        reuse_count: u64,
     }
 
     impl IdleConnection for MockConnection {
@@ -166,8 +196,8 @@ mod tests {
             !self.is_closed.get()
         }
 
-        fn is_reused(&self) -> bool {
-            self.is_reused
+        fn count_requests(&self) -> u64 {
+            self.reuse_count + 1
         }
     }
 
@@ -190,7 +220,7 @@ mod tests {
     #[test]
     fn an_early_close_ends_pooling_until_three_probes_stay_open() {
         let (mut pool, start) = create_pool();
-        pool.put_connection(MockConnection { is_reused: true, ..Default::default() }, start);
+        pool.put_connection(MockConnection { reuse_count: 1, ..Default::default() }, start);
         assert!(pool.take_connection(start).is_some());
         let closed = MockConnection::default();
         pool.put_connection(MockConnection::default(), start);
@@ -205,6 +235,24 @@ mod tests {
             pool.persistence == Persistence::Persistent
         };
         assert_eq!([0, 1, 2].map(is_pooled_after_probe), [false, false, true]);
+    }
+
+    #[test]
+    fn a_request_limit_holds_until_a_connection_stays_open_at_it() {
+        let (mut pool, start) = create_pool();
+        let mut is_pooled = |reuse_count, is_closed, now| {
+            let connection = MockConnection { reuse_count, ..Default::default() };
+            pool.put_connection(connection.clone(), now);
+            connection.is_closed.set(is_closed);
+            let is_pooled = pool.take_connection(now).is_some();
+            pool.evict_connections(now + SECOND);
+            is_pooled
+        };
+        assert!(!is_pooled(4, true, start));
+        assert!(is_pooled(3, false, start + SECOND));
+        assert!(!is_pooled(4, true, start + 2 * SECOND));
+        assert!(!is_pooled(4, false, start + 3 * SECOND));
+        assert!(is_pooled(4, false, start + 4 * SECOND));
     }
 
     #[test]

@@ -16,9 +16,11 @@ use tokio::time::timeout;
 use super::body::{Incoming, Outgoing};
 use super::convert::{from_response, to_request};
 use super::{CONNECTION_WINDOW_BYTES, MAX_STREAM_COUNT, STREAM_WINDOW_BYTES};
+use crate::error::ExchangeError;
 use crate::exchange::forward_request;
 use crate::message::{
-    BodySink, BodySize, BodySource, Frame, MAX_HEAD_BYTES, RequestSource, Response, ResponseSink,
+    BodySink, BodySize, BodySource, Frame, MAX_HEAD_BYTES, Request, RequestSource, Response,
+    ResponseSink,
 };
 use crate::socket::Socket;
 use crate::watchdog::Watchdog;
@@ -85,7 +87,9 @@ async fn serve_stream(
     let responder = RefCell::new(Responder { head, body: Outgoing::default(), is_head });
     let mut sink = ResponseStream(&responder);
     let (parts, stream) = request.into_parts();
-    let result = match to_request(parts, stream.is_end_stream()) {
+    let request = to_request(parts, stream.is_end_stream());
+    let is_grpc = request.as_ref().is_ok_and(Request::is_grpc);
+    let result = match request {
         Ok(request) => {
             let body = Incoming::new(stream, request.body_size);
             let mut source = RequestStream { body, responder: &responder };
@@ -94,12 +98,22 @@ async fn serve_stream(
         Err(refusal) => Err(refusal.into()),
     };
     let Err(error) = result else { return };
+    // A gRPC client derives its status from the reason, and retries a 502 as `UNAVAILABLE`.
+    if is_grpc && let Some(reason) = get_upstream_reset_reason(&error) {
+        return responder.borrow_mut().head.send_reset(reason);
+    }
     match error.to_refusal(client.worker.settings.is_gateway()) {
         Some(refusal) if !sink.has_responded() => {
             let _ = timeout(HANDSHAKE_TIMEOUT, sink.refuse(refusal)).await;
         }
         _ => responder.borrow_mut().head.send_reset(Reason::INTERNAL_ERROR),
     }
+}
+
+fn get_upstream_reset_reason(error: &ExchangeError) -> Option<Reason> {
+    let ExchangeError::Upstream(error) = error else { return None };
+    let error = error.get_ref()?.downcast_ref::<h2::Error>()?;
+    error.reason().filter(|_| error.is_reset() && error.is_remote())
 }
 
 impl Responder {

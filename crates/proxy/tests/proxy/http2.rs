@@ -181,3 +181,53 @@ async fn te_is_a_connection_option_over_http1() {
     block_in_place(|| upstream.accept())
         .expect("GET / HTTP/1.1\r\nHost: a\r\nconnection: te\r\nte: trailers\r\n\r\n");
 }
+
+/// A gRPC call through a gateway, whose upstream has received the first message.
+struct OpenCall {
+    reader: shadowtee_tee::TeeReader,
+    response: h2::client::ResponseFuture,
+    upload: h2::SendStream<Bytes>,
+    responder: h2::server::SendResponse<Bytes>,
+    _proxy: RunningProxy,
+}
+
+async fn open_grpc_call() -> OpenCall {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (proxy, reader) = RunningProxy::start_with_tee(build_gateway(&url));
+    let request =
+        Request::post("http://shop.test/Orders/Sync").header("content-type", "application/grpc");
+    let mut client = connect_client(proxy.address).await;
+    let (response, mut upload) = client.send_request(request.body(()).unwrap(), false).unwrap();
+    upload.send_data(Bytes::from_static(&[0; 5]), false).unwrap();
+    let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+    let (mut request, responder) = connection.accept().await.unwrap().unwrap();
+    tokio::spawn(async move { connection.accept().await.is_none() });
+    request.body_mut().data().await.unwrap().unwrap();
+    OpenCall { reader, response, upload, responder, _proxy: proxy }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_the_server_ends_first_is_copied() {
+    let mut call = open_grpc_call().await;
+    let mut stream = call.responder.send_response(Response::new(()), false).unwrap();
+    stream.send_trailers(build_trailers()).unwrap();
+    let mut body = call.response.await.unwrap().into_body();
+    assert_eq!(body.trailers().await.unwrap(), Some(build_trailers()));
+    call.upload.send_reset(h2::Reason::CANCEL);
+    let capture = block_in_place(|| {
+        shadowtee_testing::wait_until("the end of the copy", || {
+            assert_eq!(call.reader.read_counters().inbound.dropped, Default::default());
+            call.reader.read_next()
+        })
+    });
+    assert_eq!(capture.exchange.request.body, [0; 5][..]);
+    assert!(capture.exchange.outcome.response().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grpc_client_gets_the_reason_of_its_upstreams_reset() {
+    let mut call = open_grpc_call().await;
+    call.responder.send_reset(h2::Reason::CANCEL);
+    assert_eq!(call.response.await.unwrap_err().reason(), Some(h2::Reason::CANCEL));
+}

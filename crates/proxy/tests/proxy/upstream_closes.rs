@@ -126,6 +126,34 @@ fn clients_share_the_connections_of_a_persistent_upstream() {
 }
 
 #[test]
+fn a_post_avoids_a_connection_at_the_upstreams_unannounced_request_limit() {
+    let is_reused = wait_until("an attempt that observes the connection only briefly", || {
+        let (proxy, upstream) = RunningProxy::start_gateway();
+        let answer_three_requests = || {
+            let (mut client, mut server) = proxy.open(&upstream, POST);
+            for _ in 0..2 {
+                server.expect(POST).send(OK);
+                client.expect(OK).send(POST);
+            }
+            let answered_at = Instant::now();
+            server.expect(POST).send(OK);
+            client.expect(OK);
+            (client, server, answered_at)
+        };
+        let (mut client, mut server, _) = answer_three_requests();
+        client.send(POST);
+        server.expect(POST);
+        drop(server);
+        client.expect("HTTP/1.1 502");
+
+        let (_client, server, answered_at) = answer_three_requests();
+        let is_reused = send_post(&proxy, &upstream, &server).1.is_none();
+        (answered_at.elapsed() < Duration::from_millis(200)).then_some(is_reused)
+    });
+    assert!(!is_reused);
+}
+
+#[test]
 fn a_stream_above_goaway_is_sent_again_with_its_whole_body() {
     let upstream = Upstream::bind();
     let (proxy, mut reader) =

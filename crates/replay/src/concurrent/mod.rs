@@ -3,8 +3,10 @@
 //! It can only show that a request matches. Whatever else it sees makes the request a suspect, which
 //! the `exclusive` stage executes again.
 
+mod overtaking;
 mod pool;
 mod startup;
+mod windows;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -12,18 +14,18 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Capture, DropReason};
+use shadowtee_capture::{Capture, DropReason, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_diff::{Effect, KeyMap, Production, Screening};
-use shadowtee_verdict::{InconclusiveReason, Side, UncomparedKind};
+use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
+use shadowtee_verdict::{InconclusiveReason, Side};
 
+use self::overtaking::Overtaking;
 pub(crate) use self::pool::{Contention, EffectState};
-use self::pool::{EffectPool, WindowId};
+use self::pool::{EffectPool, get_uncompared_kind};
+use self::windows::WindowId;
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::instance::{
-    Instance, InstanceDatabase, OpenRequest, Purpose, UnownedEffect, start_instances,
-};
+use crate::instance::{Instance, OpenRequest, Purpose, Stores, UnownedEffect, start_instances};
 use crate::intake::RecordedRequest;
 use crate::recordings::RecordingSearch;
 use crate::routes::{RouteKey, get_route_key, list_targets};
@@ -43,6 +45,12 @@ pub(crate) struct ScreenedRequest {
     pub request: RecordedRequest,
     pub session: Rc<Session>,
     pub route: RouteKey,
+    /// When production received it.
+    pub started_at: Timestamp,
+    /// Whether it is a write that overlapped an earlier answered request of its route, and so ran second here.
+    pub is_overtaken_by_retry: bool,
+    /// Whether no earlier request of its session has been executed.
+    pub is_first: bool,
     pub screening: Screening,
     pub contentions: Vec<Contention>,
     pub refusals: Vec<(Side, String)>,
@@ -54,14 +62,24 @@ pub(crate) struct ScreenedRequest {
     pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
     pub may_lack_call: bool,
+    /// Whether a side may have been executing an earlier request of its session, or have lost that one.
+    pub follows_failure: bool,
 }
 
 impl ScreenedRequest {
-    /// Whether it may have written a column that only one side has.
-    pub fn has_other_columns(&self) -> bool {
-        self.contentions
-            .iter()
-            .any(|found| found.effect.state.get() == EffectState::PairedWithOtherColumns)
+    /// Whether the candidate may have written a row for it that the control wrote differently.
+    pub fn may_need_patches(&self) -> bool {
+        let mut states = self.contentions.iter().map(|found| found.effect.state.get());
+        self.may_write() && states.any(|state| state != EffectState::Paired)
+    }
+
+    /// Call it if no lane executes the request.
+    pub fn record_missing_patches(&self) {
+        self.session.has_unpatched_rows.update(|had_them| had_them || self.may_need_patches());
+    }
+
+    pub fn may_write(&self) -> bool {
+        !is_safe_method(self.screening.route().split(' ').next().unwrap_or_default())
     }
 }
 
@@ -80,6 +98,7 @@ pub(crate) struct Environment {
     instances: Vec<Instance>,
     /// In order of `answered_at`, which is also session order.
     answered_requests: RefCell<VecDeque<AnsweredRequest>>,
+    overtaking: RefCell<Overtaking<ScreenedRequest>>,
     pool: RefCell<EffectPool>,
     keys: RefCell<KeyMap>,
     /// When the last read of the databases began.
@@ -110,6 +129,7 @@ impl Environment {
             context,
             instances,
             answered_requests: RefCell::default(),
+            overtaking: RefCell::default(),
             pool: RefCell::new(pool),
             keys: RefCell::default(),
             read_at,
@@ -126,13 +146,13 @@ impl Environment {
         Ok(environment)
     }
 
-    pub fn get_databases(&self) -> impl Iterator<Item = &InstanceDatabase> {
-        self.instances.iter().flat_map(|instance| &instance.database)
+    pub fn list_stores(&self) -> impl Iterator<Item = &Stores> {
+        self.instances.iter().map(|instance| &instance.stores)
     }
 
     /// Whether production's changes after this generation are logged.
     pub fn has_change_log(&self) -> bool {
-        self.get_databases().any(|database| database.change_log.is_some())
+        self.list_stores().any(|stores| stores.find_followed_database().is_some())
     }
 
     /// Stores the services' output, and keeps time passing for a request that waits for it. Call it
@@ -192,7 +212,7 @@ impl Environment {
         let (id, route) = (capture.header.id, get_route_key(capture));
         context.decode_uncorrelated_recordings(capture.header.timestamp);
         self.advance_clock(capture);
-        let window = self.pool.borrow_mut().open_window(route, Instant::now());
+        let window = self.pool.borrow_mut().windows.open_window(route, Instant::now());
         let mut sends =
             self.instances.iter().zip(&prepared.sides).map(|(instance, (_, encoded))| {
                 let open_request = OpenRequest::new(
@@ -212,8 +232,9 @@ impl Environment {
             (candidate?, control.transpose()?, Instant::now());
 
         let (mut values, mut effect_counts) = (Values::default(), [0; 2]);
-        let has_unowned_effects =
-            context.run.spec.database.is_some() || context.has_uncorrelated_calls.get();
+        let has_unowned_effects = context.run.spec.database.is_some()
+            || context.has_store_writes.get()
+            || context.has_uncorrelated_calls.get();
         let observations = [&mut candidate].into_iter().chain(&mut control);
         for ((instance, observation), (sent, _)) in
             self.instances.iter().zip(observations).zip(&prepared.sides)
@@ -227,7 +248,7 @@ impl Environment {
         }
         let mut byte_count =
             OPEN_REQUEST_BYTES + size_of::<AnsweredRequest>() + values.byte_count();
-        self.pool.borrow_mut().record_answer(window, answered_at, values);
+        self.pool.borrow_mut().windows.record_answer(window, answered_at, values);
 
         let (timestamp, call_window) =
             (capture.header.timestamp, context.run.spec.replay.call_window);
@@ -237,6 +258,14 @@ impl Environment {
         {
             session.last_late_work_at.set(timestamp);
         }
+        let (started_at, previous) =
+            (timestamp - capture.latency, session.last_answer.replace((timestamp, route)));
+        let is_overtaken =
+            started_at < previous.0 && !is_safe_method(&capture.exchange.request.method);
+        let follows_failure = session.has_unanswered_request.get();
+        let mut outcomes = [&candidate].into_iter().chain(&control).map(|side| &side.outcome);
+        (session.has_unanswered_request)
+            .set(follows_failure || outcomes.any(|outcome| outcome.response().is_none()));
         let discontinuity = session.check_continuity(request.continuity, capture.latency);
         let may_lack_call = control.is_none() && context.has_uncorrelated_calls.get() && {
             let search = RecordingSearch::for_request(capture, call_window, Words::Identifiers);
@@ -250,15 +279,21 @@ impl Environment {
         }));
         let Ok(screening) = screening else {
             self.instances.iter().for_each(|instance| drop(instance.recorder.close_request(id)));
-            self.pool.borrow_mut().close_window(window);
+            self.pool.borrow_mut().windows.close_window(window);
             return Ok(Err(DropReason::Unreplayable));
         };
         byte_count += screening.estimate_size() - size_of::<Screening>() + request.byte_count();
+        if is_overtaken {
+            self.overtaking.borrow_mut().add_overtaken(request.session, started_at);
+        }
         let screened = ScreenedRequest {
             sequence,
             request,
             session: session.clone(),
             route,
+            started_at,
+            is_overtaken_by_retry: is_overtaken && previous.1 == route,
+            is_first: previous.0 == Timestamp::default(),
             screening,
             contentions: Vec::new(),
             refusals: Vec::new(),
@@ -266,6 +301,7 @@ impl Environment {
             follows_late_work,
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
+            follows_failure,
         };
         let answered = AnsweredRequest { screened, window, answered_at, effect_counts };
         self.answered_requests.borrow_mut().push_back(answered);
@@ -279,13 +315,13 @@ impl Environment {
         let commits = futures::future::try_join_all(reads).await?;
         let interval = previous_read_at..Instant::now();
         for (instance, commits) in self.instances.iter().zip(commits) {
-            let transactions = commits.transactions.into_iter().map(|rows| UnownedEffect {
-                effect: Effect::Transaction(rows),
+            let transactions = commits.into_iter().map(|effect| UnownedEffect {
+                effect,
                 recording: None,
                 interval: interval.clone(),
             });
-            for unowned in instance.recorder.take_unowned_effects().into_iter().chain(transactions)
-            {
+            // The keys of paired transactions explain values in the other effects.
+            for unowned in transactions.chain(instance.recorder.take_unowned_effects()) {
                 self.add_effect(instance.side, unowned);
             }
         }
@@ -294,15 +330,13 @@ impl Environment {
 
     fn add_effect(&self, side: Side, unowned: UnownedEffect) {
         let context = &self.context;
-        if self.instances.len() == 1 && matches!(unowned.effect, Effect::Transaction(_)) {
-            // Without a control, rows have no reference.
-            for table in list_targets(&unowned.effect) {
-                context.summary.borrow_mut().add_uncompared_effect(
-                    side,
-                    UncomparedKind::UnownedRows,
-                    &table,
-                    1,
-                );
+        if self.instances.len() == 1
+            && unowned.effect.as_call().is_none()
+            && let Some(kind) = get_uncompared_kind(&unowned.effect)
+        {
+            // Without a control, rows and store writes have no reference.
+            for target in list_targets(&unowned.effect) {
+                context.summary.borrow_mut().add_uncompared_effect(side, kind, &target, 1);
             }
             return;
         }
@@ -326,9 +360,9 @@ impl Environment {
         summary.add_schema_changes(&pairing.schema_changes);
         summary.add_rule_usage(&pairing.used_rules);
         // A later request of the session may read such a column in a lane.
-        Some(match pairing.schema_changes.is_empty() || !self.has_change_log() {
-            true => EffectState::Paired,
-            false => EffectState::PairedWithOtherColumns,
+        Some(match pairing.has_added_value && self.has_change_log() {
+            true => EffectState::PairedWithOtherColumns,
+            false => EffectState::Paired,
         })
     }
 
@@ -358,7 +392,7 @@ impl Environment {
         });
         let due_requests = answered_requests.drain(..due_count);
         let close_request = |AnsweredRequest { mut screened, window, effect_counts, .. }| {
-            screened.contentions = pool.close_window(window);
+            screened.contentions = pool.windows.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];
             for Instance { side, recorder, .. } in &self.instances {
                 effects[*side as usize] =
@@ -374,6 +408,11 @@ impl Environment {
             }
             screened
         };
-        Ok(due_requests.map(close_request).collect())
+        let (mut closed, mut overtaking) = (Vec::new(), self.overtaking.borrow_mut());
+        for screened in due_requests.map(close_request) {
+            let interval = screened.started_at..screened.request.timestamp();
+            overtaking.close_request(screened.request.session, interval, screened, &mut closed);
+        }
+        Ok(closed)
     }
 }

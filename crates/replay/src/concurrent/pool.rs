@@ -4,18 +4,19 @@
 //! that none of them turns out to have is reported as uncompared. The pool reads no clock.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
 use shadowtee_capture::Timestamp;
 use shadowtee_diff::Effect;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
+use super::windows::{Contender, Search, Windows};
+use crate::background::hash_value;
 use crate::instance::UnownedEffect;
 use crate::routes::{RouteKey, Routes, list_targets};
-use crate::values::{ValueHash, Values};
+use crate::values::Values;
 
 /// An effect waits this long for its counterpart before it gets contenders.
 const PAIRING_DELAY: Duration = Duration::from_millis(250);
@@ -23,10 +24,6 @@ const PAIRING_DELAY: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_COUNT: usize = 96;
 /// How many effects of a side wait for a second attempt at pairing.
 const MAX_EXPIRED_COUNT: usize = 1 << 14;
-/// A value that more requests have links an effect to none of them.
-const MAX_HOLDER_COUNT: usize = 8;
-/// A request may make an effect this long after its response without any timer.
-const RESPONSE_MARGIN: Duration = Duration::from_millis(20);
 
 /// What has become of an effect that had no equal counterpart in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +44,7 @@ pub(crate) struct ContendedEffect {
     pub state: Cell<EffectState>,
     pub is_explained: Cell<bool>,
     /// The routes of the contenders that were in progress, each with whether one shares a value.
-    active_routes: RefCell<Vec<(RouteKey, bool)>>,
+    active_routes: Vec<(RouteKey, bool)>,
     summary: Rc<RefCell<RunSummary>>,
     timestamp: Timestamp,
 }
@@ -70,9 +67,8 @@ impl Drop for ContendedEffect {
 /// One request's claim to an effect.
 pub(crate) struct Contention {
     pub effect: Rc<ContendedEffect>,
-    /// How long after the request's response the effect happened. Zero if it was in progress.
+    /// These two are those of its [`Contender`].
     pub lateness: Duration,
-    /// Whether they share a rare value.
     pub is_linked: bool,
 }
 
@@ -86,7 +82,7 @@ impl Contention {
     pub fn is_plausible(&self, route: RouteKey, routes: &Routes) -> bool {
         let effect = &*self.effect;
         let has_usual_owner = |needs_link: bool| {
-            (effect.active_routes.borrow().iter()).any(|&(other, is_linked)| {
+            effect.active_routes.iter().any(|&(other, is_linked)| {
                 (is_linked || !needs_link) && routes.has_targets(other, &effect.targets)
             })
         };
@@ -103,17 +99,6 @@ impl Contention {
     }
 }
 
-pub(crate) type WindowId = u64;
-
-/// A request, for as long as it can have effects.
-struct Window {
-    route: RouteKey,
-    sent_at: Instant,
-    answered_at: Option<Instant>,
-    values: Values,
-    contentions: Vec<Contention>,
-}
-
 struct PendingEffect {
     unowned: UnownedEffect,
     /// A hash of what an equal effect has in common with it.
@@ -128,8 +113,7 @@ pub(super) type PairEffects<'a> = dyn FnMut([&UnownedEffect; 2]) -> Option<Effec
 pub(crate) struct EffectPool {
     call_window: Duration,
     summary: Rc<RefCell<RunSummary>>,
-    windows: BTreeMap<WindowId, Window>,
-    next_window: WindowId,
+    pub(super) windows: Windows,
     /// Indexed by side, oldest first.
     pending: [VecDeque<PendingEffect>; 2],
     /// The unpaired effects that preceded those, for as long as a contender has no verdict.
@@ -138,49 +122,25 @@ pub(crate) struct EffectPool {
     paired_with_other_columns: Vec<PendingEffect>,
 }
 
+/// Returns how the summary counts `effect` if no request has it, or `None` for a refusal.
+pub(super) fn get_uncompared_kind(effect: &Effect) -> Option<UncomparedKind> {
+    match effect {
+        Effect::Call(_) => Some(UncomparedKind::UnownedCall),
+        Effect::Refusal(_) => None,
+        Effect::Transaction(_) => Some(UncomparedKind::UnownedRows),
+        Effect::Write(_) => Some(UncomparedKind::UnownedWrite),
+    }
+}
+
 fn hash_shape(unowned: &UnownedEffect) -> u64 {
     let recording = unowned.recording.as_ref().map(|recording| recording.header.id);
-    let hasher = foldhash::fast::FixedState::default();
-    std::hash::BuildHasher::hash_one(&hasher, (list_targets(&unowned.effect), recording))
+    hash_value((list_targets(&unowned.effect), recording))
 }
 
 impl EffectPool {
     pub fn new(call_window: Duration, summary: Rc<RefCell<RunSummary>>) -> Self {
         let (windows, pending, expired, paired_with_other_columns) = Default::default();
-        Self {
-            call_window,
-            summary,
-            windows,
-            next_window: 0,
-            pending,
-            expired,
-            paired_with_other_columns,
-        }
-    }
-
-    pub fn open_window(&mut self, route: RouteKey, sent_at: Instant) -> WindowId {
-        self.next_window += 1;
-        let window = Window {
-            route,
-            sent_at,
-            answered_at: None,
-            values: Values::default(),
-            contentions: Vec::new(),
-        };
-        self.windows.insert(self.next_window, window);
-        self.next_window
-    }
-
-    /// `values` are those of the request's messages on both sides.
-    pub fn record_answer(&mut self, id: WindowId, answered_at: Instant, values: Values) {
-        if let Some(window) = self.windows.get_mut(&id) {
-            (window.answered_at, window.values) = (Some(answered_at), values);
-        }
-    }
-
-    /// Returns the effects for which the request is a contender.
-    pub fn close_window(&mut self, id: WindowId) -> Vec<Contention> {
-        self.windows.remove(&id).map_or_else(Vec::new, |window| window.contentions)
+        Self { call_window, summary, windows, pending, expired, paired_with_other_columns }
     }
 
     /// Adds an effect of `side`, or removes its counterpart.
@@ -247,8 +207,7 @@ impl EffectPool {
     /// be paired. `timestamp` is the replay's position.
     pub fn assign_contenders(&mut self, now: Instant, timestamp: Timestamp, routes: &Routes) {
         // The counterpart may be the effect of a request that the other side has not answered yet.
-        let oldest_in_flight = self.windows.values().find(|window| window.answered_at.is_none());
-        let oldest_sent_at = oldest_in_flight.map_or(now, |window| window.sent_at);
+        let oldest_sent_at = self.windows.get_oldest_in_flight().unwrap_or(now);
         let is_overdue = |effect: &PendingEffect| {
             let (ended_at, age) =
                 (effect.unowned.interval.end, now.duration_since(effect.unowned.interval.end));
@@ -278,47 +237,37 @@ impl EffectPool {
                 .iter_mut()
                 .map(|effect| (Side::Candidate, EffectState::PairedWithOtherColumns, effect)),
         );
-        if effects.is_empty() {
-            return;
-        }
-
-        let mut holders = HashMap::<ValueHash, Vec<WindowId>>::default();
-        let value_lists = Vec::from_iter(effects.iter().map(|(_, _, effect)| {
-            let mut values = Values::default();
-            values.add_effect(&effect.unowned.effect);
-            holders.extend(values.iter().map(|hash| (hash, Vec::new())));
-            values
-        }));
-        for (&id, window) in &self.windows {
-            for hash in window.values.iter() {
-                holders
-                    .get_mut(&hash)
-                    .filter(|ids| ids.len() <= MAX_HOLDER_COUNT)
-                    .into_iter()
-                    .for_each(|ids| ids.push(id));
-            }
-        }
-        for ((side, state, effect), values) in effects.into_iter().zip(value_lists) {
+        let searches =
+            Vec::from_iter(effects.iter().map(|(_, _, PendingEffect { unowned, .. })| {
+                let mut values = Values::default();
+                values.add_effect(&unowned.effect);
+                Search {
+                    interval: unowned.interval.clone(),
+                    values,
+                    written_values: Values::from_written(&unowned.effect),
+                    targets: hash_value(list_targets(&unowned.effect)),
+                    is_background: routes.background_jobs.has_effect(&unowned.effect),
+                }
+            }));
+        let lists = self.windows.find_contenders(&searches, routes);
+        for ((side, state, effect), contenders) in effects.into_iter().zip(lists) {
+            let active = contenders.iter().filter(|contender| contender.lateness.is_zero());
+            let active_routes =
+                BTreeSet::from_iter(active.map(|found| (found.route, found.is_linked)));
             let contended = Rc::new(ContendedEffect {
                 side,
-                kind: match effect.unowned.effect {
-                    Effect::Call(_) => Some(UncomparedKind::UnownedCall),
-                    Effect::Refusal(_) => None,
-                    Effect::Transaction(_) => Some(UncomparedKind::UnownedRows),
-                },
+                kind: get_uncompared_kind(&effect.unowned.effect),
                 targets: list_targets(&effect.unowned.effect),
                 state: Cell::new(state),
                 is_explained: Cell::new(false),
-                active_routes: RefCell::default(),
+                active_routes: active_routes.into_iter().collect(),
                 summary: self.summary.clone(),
                 timestamp,
             });
-            let rare_holders = values
-                .iter()
-                .map(|hash| &holders[&hash])
-                .filter(|ids| ids.len() <= MAX_HOLDER_COUNT);
-            let linked_ids: Vec<_> = rare_holders.flatten().copied().collect();
-            add_contentions(&mut self.windows, &effect.unowned, &contended, &linked_ids, routes);
+            for Contender { id, lateness, is_linked, .. } in contenders {
+                let contention = Contention { effect: contended.clone(), lateness, is_linked };
+                self.windows.add_contention(id, contention);
+            }
             effect.contended = Some(contended);
         }
     }
@@ -345,52 +294,6 @@ impl EffectPool {
     }
 }
 
-/// The contenders are the requests that were in progress, and the earlier ones in `linked_ids`. If
-/// there is neither, they are the newest earlier request of each route. For what a background job
-/// does too, a contender must be both.
-fn add_contentions(
-    windows: &mut BTreeMap<WindowId, Window>,
-    unowned: &UnownedEffect,
-    effect: &Rc<ContendedEffect>,
-    linked_ids: &[WindowId],
-    routes: &Routes,
-) {
-    let interval = &unowned.interval;
-    let mut newest_by_route = HashMap::default();
-    let mut contenders = Vec::new();
-    let is_background = routes.background_jobs.has_effect(&unowned.effect);
-    for (&id, window) in windows.iter().take_while(|(_, window)| window.sent_at <= interval.end) {
-        let answered_at = window.answered_at.unwrap_or(interval.end);
-        let is_active = answered_at + RESPONSE_MARGIN >= interval.start;
-        let lateness = if is_active { Duration::ZERO } else { interval.end - answered_at };
-        let is_linked = linked_ids.contains(&id);
-        if is_background && !(is_active && is_linked) {
-            continue;
-        }
-        if is_active {
-            let mut active_routes = effect.active_routes.borrow_mut();
-            if !active_routes.contains(&(window.route, is_linked)) {
-                active_routes.push((window.route, is_linked));
-            }
-        }
-        if is_active
-            || is_linked
-            || answered_at + routes.get_settle_time(window.route) >= interval.start
-        {
-            contenders.push((id, lateness, is_linked));
-        } else if contenders.is_empty() {
-            newest_by_route.insert(window.route, (id, lateness, false));
-        }
-    }
-    if contenders.is_empty() {
-        contenders.extend(newest_by_route.into_values());
-    }
-    for (id, lateness, is_linked) in contenders {
-        let contention = Contention { effect: effect.clone(), lateness, is_linked };
-        windows.entry(id).and_modify(|window| window.contentions.push(contention));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use shadowtee_capture::Request;
@@ -404,7 +307,7 @@ mod tests {
     /// request's contentions after its call window.
     fn create_unpaired_calls() -> (EffectPool, Vec<Contention>) {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let window = pool.open_window(1, start);
+        let window = pool.windows.open_window(1, start);
         for &side in Side::ALL {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
             let unowned = UnownedEffect {
@@ -414,11 +317,11 @@ mod tests {
             };
             pool.add_effect(side, unowned, &mut |_| None);
         }
-        pool.record_answer(window, start, Values::default());
+        pool.windows.record_answer(window, start, Values::default());
         for elapsed in [PAIRING_DELAY * 16, CALL_WINDOW * 2] {
             pool.assign_contenders(start + elapsed, Timestamp(0), &Routes::default());
         }
-        let contentions = pool.close_window(window);
+        let contentions = pool.windows.close_window(window);
         (pool, contentions)
     }
 
@@ -442,8 +345,8 @@ mod tests {
     #[test]
     fn a_request_stays_open_for_an_effect_that_is_read_after_a_pause() {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let (window, resumed_at) = (pool.open_window(1, start), start + CALL_WINDOW * 2);
-        pool.record_answer(window, start, Values::default());
+        let (window, resumed_at) = (pool.windows.open_window(1, start), start + CALL_WINDOW * 2);
+        pool.windows.record_answer(window, start, Values::default());
         let effect = Effect::Refusal("pay.test:443".into());
         let unowned = UnownedEffect { effect, recording: None, interval: start..resumed_at };
         pool.add_effect(Side::Candidate, unowned, &mut |_| None);
@@ -451,7 +354,7 @@ mod tests {
             pool.assign_contenders(now, Timestamp(0), &Routes::default());
             assert_eq!(pool.is_window_complete(start, now), is_complete);
         }
-        assert_eq!(pool.close_window(window).len(), 1);
+        assert_eq!(pool.windows.close_window(window).len(), 1);
     }
 
     #[test]

@@ -20,6 +20,10 @@ const MAX_BYTES: usize = 128 << 20;
 /// A commit's timestamp precedes its flush and its replication, so a read can miss it for this long.
 const MAX_VISIBILITY_DELAY: Duration = Duration::from_millis(250);
 
+/// How many transactions are searched for the update that a stale read missed, and for how many values.
+const MAX_STALE_COUNT: usize = 1 << 14;
+const MAX_STALE_VALUE_COUNT: usize = 16;
+
 pub(super) type State = usize;
 
 pub(super) struct ChangeWindow {
@@ -143,6 +147,7 @@ impl ChangeWindow {
         let states = StateRange {
             oldest: barrier.map_or(oldest, |(state, _)| state + 1),
             earliest: self.find_state(start),
+            nominal: self.find_state(interval.start),
             latest: self.find_state(end),
         };
         let can_go_back = self
@@ -153,6 +158,30 @@ impl ChangeWindow {
             && states.oldest <= states.earliest
             && can_go_back)
             .then_some(states)
+    }
+
+    /// Returns the newest state before `state` that lacks an update from the first to the second of each
+    /// of `values`.
+    pub fn find_state_before_updates(
+        &self,
+        state: State,
+        mut values: Vec<(String, String)>,
+    ) -> Option<State> {
+        if values.is_empty() || values.len() > MAX_STALE_VALUE_COUNT {
+            return None;
+        }
+        let earlier = self.list_transactions(self.first_state..state).rev().take(MAX_STALE_COUNT);
+        let mut reversible = earlier.take_while(|found| is_reversible(found.1));
+        let found = reversible.find(|(_, transaction)| {
+            let rows = transaction.changes.iter().map(|change| &change.row);
+            for (old, new) in rows.flat_map(|row| row.old_values.iter().zip(&row.new_values)) {
+                values.retain(|value| {
+                    (Some(&value.0), Some(&value.1)) != (old.as_ref(), new.as_ref())
+                });
+            }
+            values.is_empty()
+        });
+        found.map(|(state, _)| state)
     }
 
     /// Iterates over the transactions that lead through `states`, each with the state before it.

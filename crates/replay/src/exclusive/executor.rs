@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use shadowtee_capture::{Capture, RowChange, RowOperation, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_database::{RowWriter, SequenceValues, SetupSession, StatementError};
+use shadowtee_database::SequenceValues;
 use shadowtee_diff::{
     CallAnswer, Caveat, Effect, Observation, Production, Round, RowPatch, SessionIdentifiers,
 };
@@ -19,25 +19,23 @@ use crate::ReplayError;
 use crate::context::RunContext;
 use crate::credentials::AssumedSignature;
 use crate::http_client::WireRequest;
-use crate::instance::{Instance, OpenRequest, Purpose, start_instances};
+use crate::instance::store::{SavedWrites, Store};
+use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
 use crate::values::{Values, Words};
 
 /// The clock stands still for this long, so that both sides see one instant. Then it runs, for a
 /// request that waits until some time.
 const MAX_FROZEN_TIME: Duration = Duration::from_millis(500);
-/// A sandbox that is busy for longer has a thread that never sleeps.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A side may make a late call this much later than production did, plus half of production's delay.
 const LATE_CALL_MARGIN: Duration = Duration::from_millis(200);
 const CALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const EFFECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A background job can change a row while it is being written.
-pub(super) const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
 /// How long a service that gets no request is watched for background jobs, at most.
 const BACKGROUND_PROBE_TIME: Duration = Duration::from_millis(1500);
 const MAX_STRAY_COUNT: usize = 16;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy)]
 pub(super) struct RoundOptions {
     /// What the clock shows.
     pub time: Timestamp,
@@ -53,14 +51,29 @@ pub(super) struct Execution {
     pub caveats: Vec<Caveat>,
 }
 
+/// Whether a side gave no response in `round`. A stalled sandbox looks like a service that hangs, so
+/// this counts only if it recurs later, in new sandboxes.
+pub(crate) fn lacks_response(round: &Round) -> bool {
+    round.list_observations().any(|side| side.outcome.response().is_none())
+}
+
 /// One side, with what it has written since its state was prepared.
 pub(super) struct UndoableSide {
     pub instance: Instance,
-    pub writers: Option<(RowWriter, SetupSession)>,
-    written_rows: Vec<RowChange>,
-    has_schema_change: bool,
     /// What it has written between executions, since the last check for background jobs.
     stray_effects: Vec<Effect>,
+    /// When its last execution ended.
+    pub executed_at: Instant,
+}
+
+/// What was written before an undo: the writes of each side's stores.
+#[derive(Default)]
+pub(super) struct SuspendedWrites(Vec<Vec<SavedWrites>>);
+
+impl SuspendedWrites {
+    pub fn count_rows(&self) -> usize {
+        self.0.iter().flatten().map(|writes| writes.row_count).sum()
+    }
 }
 
 struct SideResult {
@@ -74,6 +87,7 @@ pub(super) struct Executor {
     /// The candidate, then the control if the run has one.
     pub sides: Vec<UndoableSide>,
     has_new_processes: bool,
+    has_unlogged_access: bool,
     collected_at: Instant,
 }
 
@@ -88,26 +102,20 @@ impl Executor {
         for instance in
             start_instances(context, generation, start_time, Purpose::Exclusive(log_suffix)).await?
         {
-            let mut writers = None;
-            if let Some(database) = &instance.database {
-                writers =
-                    Some(database.open_writers().await.map_err(|error| instance.to_error(&error))?);
-            }
             // What a service does as it starts is part of every state.
-            instance.wait_until_idle(IDLE_TIMEOUT).await;
-            instance.read_commits().await?;
+            instance.wait_until_idle().await;
+            instance.set_baseline().await?;
             sides.push(UndoableSide {
                 instance,
-                writers,
-                written_rows: Vec::new(),
-                has_schema_change: false,
                 stray_effects: Vec::new(),
+                executed_at: Instant::now(),
             });
         }
         Ok(Self {
             context: context.clone(),
             sides,
             has_new_processes: true,
+            has_unlogged_access: false,
             collected_at: Instant::now(),
         })
     }
@@ -117,8 +125,8 @@ impl Executor {
         self.sides.iter().for_each(|side| side.instance.restart());
         for side in &mut self.sides {
             side.instance.wait_until_ready().await?;
-            side.instance.wait_until_idle(IDLE_TIMEOUT).await;
-            side.read_transactions().await?;
+            side.instance.wait_until_idle().await;
+            side.instance.read_commits().await?;
         }
         self.has_new_processes = true;
         Ok(())
@@ -162,12 +170,13 @@ impl Executor {
     /// Returns the position of each sequence on the side that is further ahead.
     pub async fn read_sequences(&self) -> Result<SequenceValues, ReplayError> {
         let mut values = SequenceValues::new();
-        for side in &self.sides {
-            let Some((_, session)) = &side.writers else { continue };
-            for (name, value) in
-                session.read_sequences().await.map_err(|error| side.instance.to_error(&error))?
-            {
-                values.entry(name).and_modify(|known| *known = value.max(*known)).or_insert(value);
+        for UndoableSide { instance, .. } in &self.sides {
+            for database in instance.stores.list_databases() {
+                let result = database.read_sequences().await;
+                for (name, value) in result.map_err(|error| instance.to_error(&error))? {
+                    let known = values.entry(name).or_insert(value);
+                    *known = value.max(*known);
+                }
             }
         }
         Ok(values)
@@ -179,27 +188,24 @@ impl Executor {
         values: &SequenceValues,
         step_count: i64,
     ) -> Result<(), ReplayError> {
-        for side in &self.sides {
-            let Some((_, session)) = &side.writers else { continue };
-            session
-                .set_sequences(values, step_count)
-                .await
-                .map_err(|error| side.instance.to_error(&error))?;
+        for UndoableSide { instance, .. } in &self.sides {
+            for database in instance.stores.list_databases() {
+                let result = database.set_sequences(values, step_count).await;
+                result.map_err(|error| instance.to_error(&error))?;
+            }
         }
         Ok(())
     }
 
     /// Gives the candidate's rows the values that it wrote earlier in the session, until the next undo.
-    pub async fn apply_patches(&mut self, patches: &[RowPatch]) -> Result<(), ReplayError> {
-        let side = &mut self.sides[0];
-        let Some((_, session)) = side.writers.as_ref().filter(|_| !patches.is_empty()) else {
-            return Ok(());
-        };
-        for RowPatch { table, key, control, candidate } in patches {
-            let result = session.update_column(table, key, control.as_ref(), candidate).await;
-            result.map_err(|error| side.instance.to_error(&error))?;
+    pub async fn apply_patches(&mut self, patches: &[&RowPatch]) -> Result<(), ReplayError> {
+        let instance = &self.sides[0].instance;
+        let database = instance.stores.find_followed_database();
+        let Some(database) = database.filter(|_| !patches.is_empty()) else { return Ok(()) };
+        for patch in patches {
+            database.apply_patch(patch).await.map_err(|error| instance.to_error(&error))?;
         }
-        side.read_transactions().await.map(drop)
+        instance.read_commits().await.map(drop)
     }
 
     /// Undoes all that the sides have written since the last call.
@@ -209,6 +215,33 @@ impl Executor {
             self.collect_statistics().await?;
         }
         Ok(())
+    }
+
+    fn list_stores(&self) -> impl Iterator<Item = &Stores> {
+        self.sides.iter().map(|side| &side.instance.stores)
+    }
+
+    /// Undoes the writes, and returns what restores them.
+    pub async fn suspend_writes(&mut self) -> Result<SuspendedWrites, ReplayError> {
+        let sides =
+            self.list_stores().map(|stores| stores.iter().map(Store::save_writes).collect());
+        let writes = SuspendedWrites(sides.collect());
+        self.undo_writes().await.map(|()| writes)
+    }
+
+    /// Makes `writes` again, on the state that their undo left.
+    pub async fn resume_writes(&mut self, writes: SuspendedWrites) -> Result<(), ReplayError> {
+        let sides = self.sides.iter().zip(writes.0);
+        try_join_all(sides.map(|(side, writes)| side.instance.redo_writes(writes))).await.map(drop)
+    }
+
+    /// Returns whether a round since the last call may have used a named store.
+    pub fn take_unlogged_access(&mut self) -> bool {
+        std::mem::take(&mut self.has_unlogged_access)
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        self.list_stores().any(Stores::is_over_quota)
     }
 
     pub async fn collect_statistics(&mut self) -> Result<(), ReplayError> {
@@ -264,6 +297,9 @@ impl Executor {
             }
         };
 
+        let has_unlogged_access =
+            self.sides.iter().any(|side| side.instance.stores.has_unlogged_access());
+        self.has_unlogged_access |= has_unlogged_access;
         // Production's own attempts of this kind are not recorded.
         let mut connections = std::mem::take(&mut candidate.request.refused_connections);
         let shared_connections =
@@ -275,6 +311,9 @@ impl Executor {
         let is_clock_exact =
             context.run.spec.replay.virtual_clock && results().all(|side| side.is_clock_exact);
         let has_awaited_body = results().any(|side| side.request.has_awaited_body);
+        // A candidate that alone exceeds the limit has more writes than the control.
+        let has_omitted_writes =
+            control.as_ref().is_some_and(|side| side.request.has_omitted_writes);
         let calls =
             std::mem::take(&mut control.as_mut().unwrap_or(&mut candidate).request.recordings);
         let round = Round {
@@ -289,19 +328,26 @@ impl Executor {
         };
         let mut routes = context.routes.borrow_mut();
         let history = routes.get_mut(subject.route);
+        history.has_unlogged_access |= has_unlogged_access;
         round
             .list_observations()
             .flat_map(|side| &side.effects)
             .for_each(|effect| history.add_effect(effect));
         // The task that makes a late call may also have written these rows.
         let delay = subject.get_last_call_delay();
-        if delay > history.settle_time && round.get_reference().1.list_rows().next().is_some() {
+        if delay > history.settle_time && round.has_reference_rows() {
             history.add_late_effect(delay, context.run.spec.replay.call_window);
         }
         let mut caveats = list_caveats(subject, &round, prepared.assumed_signature);
         caveats.extend(
             has_awaited_body.then_some(Caveat::Unequal(InconclusiveReason::IncompleteRecording)),
         );
+        if has_omitted_writes {
+            caveats.extend(
+                [Caveat::Unequal, Caveat::Unverified]
+                    .map(|to_caveat| to_caveat(InconclusiveReason::UnverifiedRows)),
+            );
+        }
         Ok(Some(Execution { round, caveats }))
     }
 }
@@ -343,52 +389,16 @@ fn list_caveats(
 }
 
 impl UndoableSide {
-    /// Returns the transactions since the last call, and remembers their rows for the undo.
-    async fn read_transactions(&mut self) -> Result<Vec<Vec<RowChange>>, ReplayError> {
-        read_transactions(&self.instance, &mut self.written_rows, &mut self.has_schema_change).await
-    }
-
     pub async fn undo_writes(&mut self) -> Result<(), ReplayError> {
-        if self.has_schema_change {
-            return Err(self
-                .instance
-                .to_error(&"the service changed the schema, which cannot be undone"));
-        }
-        let Some((writer, _)) = self.writers.as_mut().filter(|_| !self.written_rows.is_empty())
-        else {
-            return Ok(());
-        };
-        if writer.undo_rows(&self.written_rows).await.is_ok() {
-            self.written_rows.clear();
-            return Ok(());
-        }
-        // A background job has changed one of the rows since, or had changed one that is gone by now.
-        let mut failure_count = 0;
-        self.read_transactions().await?;
-        while let Some(((writer, _), row)) = self.writers.as_mut().zip(self.written_rows.last()) {
-            match writer.undo_rows(std::slice::from_ref(row)).await {
-                Ok(()) | Err(StatementError::RowCount { .. }) => drop(self.written_rows.pop()),
-                Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
-                    return Err(self
-                        .instance
-                        .to_error(&format_args!("cannot undo its writes: {error}")));
-                }
-                Err(_) => {
-                    failure_count += 1;
-                    self.read_transactions().await?;
-                }
-            }
-        }
-        Ok(())
+        self.instance.undo_writes().await
     }
 
     /// Returns whether the side has written since its last undo. A background job can do that at any time.
     pub async fn has_stray_writes(&mut self) -> Result<bool, ReplayError> {
         self.instance.recorder.take_unowned_effects();
-        let transactions = self.read_transactions().await?;
-        self.stray_effects.extend(transactions.into_iter().map(Effect::Transaction));
+        self.stray_effects.extend(self.instance.read_commits().await?);
         self.stray_effects.truncate(MAX_STRAY_COUNT);
-        Ok(!self.written_rows.is_empty())
+        Ok(self.instance.stores.has_writes())
     }
 
     /// Returns what the service does while it gets no request, with `rows` as the work that may await it.
@@ -400,15 +410,14 @@ impl UndoableSide {
         // What a service does as it starts is no job. If a job has run already, this makes it run again.
         self.undo_writes().await?;
         self.instance.recorder.take_unowned_effects();
-        if let Some((writer, _)) = &mut self.writers
-            && writer.write_rows(rows).await.is_ok()
-        {
-            self.written_rows.extend_from_slice(rows);
+        for database in self.instance.stores.list_databases() {
+            // Without the rows, a job may still find other work.
+            _ = database.write_rows(rows).await;
         }
         tokio::time::sleep(duration).await;
         let calls =
             self.instance.recorder.take_unowned_effects().into_iter().map(|unowned| unowned.effect);
-        let transactions = self.read_transactions().await?.into_iter().map(Effect::Transaction);
+        let transactions = self.instance.read_commits().await?;
         self.undo_writes().await?;
         Ok(calls.chain(transactions).collect())
     }
@@ -423,10 +432,9 @@ impl UndoableSide {
         options: &RoundOptions,
     ) -> Result<SideResult, ReplayError> {
         let &RoundOptions { time, min_wait: wait, awaits_late_calls, .. } = options;
-        let Self { instance, written_rows, has_schema_change, .. } = self;
-        let (instance, id) = (&*instance, subject.production.capture.header.id);
+        let (instance, id) = (&self.instance, subject.production.capture.header.id);
         instance.wait_until_ready().await?;
-        instance.set_clock(time, Some(time));
+        instance.start_execution(time).await?;
         instance.recorder.open_request(id, request, true);
         let is_frozen = Cell::new(true);
         let release_clock = async {
@@ -441,16 +449,14 @@ impl UndoableSide {
             let call_window = context.run.spec.replay.call_window;
             let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };
             wait_for_late_calls(instance, subject, answered_at, margin, call_window).await;
-            let mut collect_effects = async |effects: &mut Vec<Effect>, call_count: &mut usize| {
-                instance.wait_until_idle(IDLE_TIMEOUT).await;
-                let transactions =
-                    read_transactions(instance, written_rows, has_schema_change).await?;
+            let collect_effects = async |effects: &mut Vec<Effect>, call_count: &mut usize| {
+                instance.wait_until_idle().await;
+                let transactions = instance.read_commits().await?.into_iter();
                 let old_count = effects.len();
                 instance.recorder.use_request(id, |request| {
                     effects.extend_from_slice(&request.effects[*call_count..]);
                     *call_count = request.effects.len();
                 });
-                let transactions = transactions.into_iter().map(Effect::Transaction);
                 let jobs = &context.routes.borrow().background_jobs;
                 effects.extend(transactions.filter(|effect| !jobs.has_effect(effect)));
                 Ok::<_, ReplayError>(old_count)
@@ -458,14 +464,26 @@ impl UndoableSide {
             let mut call_count = 0;
             collect_effects(&mut observation.effects, &mut call_count).await?;
             let mut is_clock_exact = is_frozen.get();
-            while answered_at.elapsed() < wait {
-                sleep_until((answered_at + wait).min(Instant::now() + EFFECT_POLL_INTERVAL).into())
-                    .await;
+            let idle_at = Instant::now();
+            loop {
+                let flush_deadline = instance.recorder.get_flush_deadline(idle_at);
+                let flush_deadline =
+                    flush_deadline.unwrap_or(idle_at).min(answered_at + call_window);
+                let (deadline, now) = (flush_deadline.max(answered_at + wait), Instant::now());
+                if now >= deadline {
+                    break;
+                }
+                sleep_until(deadline.min(now + EFFECT_POLL_INTERVAL).into()).await;
                 let delay = answered_at.elapsed();
                 let old_count = collect_effects(&mut observation.effects, &mut call_count).await?;
                 if observation.effects.len() > old_count {
                     is_clock_exact &= is_frozen.get();
-                    if has_related_effect(subject, &observation, old_count) {
+                    // A producer's own delay is awaited for every route.
+                    let is_buffered = now < flush_deadline
+                        && observation.effects[old_count..]
+                            .iter()
+                            .all(|effect| effect.as_write().is_some());
+                    if !is_buffered && has_related_effect(subject, &observation, old_count) {
                         context
                             .routes
                             .borrow_mut()
@@ -474,6 +492,7 @@ impl UndoableSide {
                     }
                 }
             }
+            instance.stores.fold_effects(&mut observation.effects);
             Ok((observation, is_clock_exact))
         };
         let result: Result<_, ReplayError> = tokio::select! {
@@ -483,23 +502,13 @@ impl UndoableSide {
         // The database's timeouts need a clock that runs.
         instance.set_clock(time, None);
         let request = instance.recorder.close_request(id);
+        self.executed_at = Instant::now();
         result.map(|(observation, is_clock_exact)| SideResult {
             observation,
             request,
             is_clock_exact,
         })
     }
-}
-
-async fn read_transactions(
-    instance: &Instance,
-    written_rows: &mut Vec<RowChange>,
-    has_schema_change: &mut bool,
-) -> Result<Vec<Vec<RowChange>>, ReplayError> {
-    let commits = instance.read_commits().await?;
-    *has_schema_change |= commits.has_schema_change;
-    written_rows.extend(commits.transactions.iter().flatten().cloned());
-    Ok(commits.transactions)
 }
 
 /// Waits until the side has made the calls that production made after its response, or is overdue.

@@ -17,14 +17,20 @@ use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::Subject;
 use super::change_window::{ChangeWindow, State};
-use super::executor::{Execution, Executor, MAX_WRITE_ATTEMPT_COUNT, RoundOptions, UndoableSide};
+use super::executor::{Execution, Executor, RoundOptions, UndoableSide};
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::instance::store::MAX_WRITE_ATTEMPT_COUNT;
+use crate::patches::Patches;
 
 const MAX_ROUND_COUNT: usize = 64;
 /// A change log that has not advanced for this long is not waited for.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A lane that was used this recently is not checked for writes that no request made.
+const MAX_UNREAD_TIME: Duration = Duration::from_millis(20);
+/// After looking for the state of a stale read, a lane does other work for this many times as long.
+const STALE_SEARCH_PAUSE_FACTOR: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How many transactions are applied at once.
 const MAX_STEP_COUNT: usize = 4096;
@@ -35,6 +41,10 @@ pub(crate) struct LaneResult {
     pub reexecution: Reexecution,
     /// What the candidate wrote differently, or `None` if patches cannot express that.
     pub patches: Option<Vec<RowPatch>>,
+    /// When production began to commit its rows, or else the time of its state.
+    pub committed_at: Timestamp,
+    /// Whether it may have used a store without a change log, which a lane has as the snapshot has it.
+    pub has_unlogged_access: bool,
 }
 
 /// The best attempt of a search.
@@ -58,6 +68,10 @@ pub(crate) struct Lane {
     /// Indexed by side.
     states: [State; 2],
     input_id: u64,
+    /// The earliest time at which it looks for the state of a stale read again.
+    next_stale_search_at: Instant,
+    /// Whether the services may have cached the rows of such a state.
+    has_stale_memory: bool,
 }
 
 impl Lane {
@@ -77,6 +91,8 @@ impl Lane {
             advanced_at: Instant::now(),
             states: [0; 2],
             input_id: 0,
+            next_stale_search_at: Instant::now(),
+            has_stale_memory: false,
         })
     }
 
@@ -85,12 +101,11 @@ impl Lane {
     }
 
     fn get_change_log(&self) -> Option<&ChangeLogDescription> {
-        self.executor.sides[0].instance.database.as_ref()?.change_log.as_deref()
+        self.executor.sides[0].instance.stores.find_followed_database()?.change_log()
     }
 
     pub fn is_over_quota(&self) -> bool {
-        let mut databases = self.executor.sides.iter().flat_map(|side| &side.instance.database);
-        databases.any(|database| database.is_over_quota())
+        self.executor.is_over_quota()
     }
 
     pub async fn collect_statistics(&mut self) -> Result<(), ReplayError> {
@@ -102,12 +117,15 @@ impl Lane {
     pub async fn execute(
         &mut self,
         subject: &Subject,
-        patches: &[RowPatch],
+        patches: &Patches,
     ) -> Result<Option<LaneResult>, ReplayError> {
         if !self.has_change_log() {
             return Ok(None);
         }
         let Some(range) = self.load_states(subject).await? else { return Ok(None) };
+        if std::mem::take(&mut self.has_stale_memory) {
+            self.executor.restart_services().await?;
+        }
         if self.executor.take_unexplained_strays()
             && self.context.routes.borrow_mut().background_probes.try_acquire()
         {
@@ -144,9 +162,19 @@ impl Lane {
                 continue;
             }
             let round = reexecution.get_deciding_round();
-            let (_, keys) = self.find_own_transactions(subject, round, state);
+            let (rows, keys) = self.find_own_transactions(subject, round, state);
+            let committed_at = match rows {
+                RowEvidence::Found { next_state, .. } => self.window.get_timestamp(next_state + 1),
+                _ => self.window.get_timestamp(state),
+            };
             let patches = self.context.comparator.list_row_patches(round, &keys);
-            return Ok(Some(LaneResult { reexecution, patches }));
+            let has_unlogged_access = self.executor.take_unlogged_access();
+            return Ok(Some(LaneResult {
+                reexecution,
+                patches,
+                committed_at,
+                has_unlogged_access,
+            }));
         }
     }
 
@@ -154,7 +182,7 @@ impl Lane {
     async fn measure_noise(
         &mut self,
         subject: &Subject,
-        patches: &[RowPatch],
+        patches: &Patches,
         state: State,
     ) -> Result<(), ReplayError> {
         let time = self.window.get_timestamp(state).clamp(subject.get_start(), subject.get_end());
@@ -210,7 +238,10 @@ impl Lane {
         let moves =
             self.executor.sides.iter_mut().zip(&mut self.states).map(async |(side, state)| {
                 let origin = *state;
-                side.has_stray_writes().await?;
+                // A write since then is no likelier than one during the round.
+                if has_jobs || side.executed_at.elapsed() > MAX_UNREAD_TIME {
+                    side.has_stray_writes().await?;
+                }
                 for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
                     side.undo_writes().await?;
                     apply_transition(side, window, state, target).await?;
@@ -229,12 +260,14 @@ impl Lane {
     async fn execute_round(
         &mut self,
         subject: &Subject,
-        patches: &[RowPatch],
+        patches: &Patches,
         (state, time): (State, Timestamp),
         min_wait: Duration,
     ) -> Result<Option<Execution>, ReplayError> {
         self.move_to_state(state).await?;
-        self.executor.apply_patches(patches).await?;
+        self.executor
+            .apply_patches(&patches.list_through(self.window.get_timestamp(state)))
+            .await?;
         let options = RoundOptions {
             time,
             input_id: self.input_id,
@@ -250,7 +283,7 @@ impl Lane {
     async fn search_state(
         &mut self,
         subject: &Subject,
-        patches: &[RowPatch],
+        patches: &Patches,
         range: StateRange,
     ) -> Result<Option<ChosenState>, ReplayError> {
         let exchange = &subject.production.capture.exchange;
@@ -294,6 +327,16 @@ impl Lane {
                 });
             }
         }
+        let Some(mut best) = best else { return Ok(None) };
+        // A rule about the time may have read the clock late in the request.
+        if !search.is_reproduced() && best.time != end {
+            let state = best.state;
+            self.try_inputs(subject, patches, &mut best, (state, end)).await?;
+        }
+        let is_read = is_safe_method(&exchange.request.method);
+        let is_stale_read = is_read
+            && !search.is_reproduced()
+            && self.find_stale_state(subject, patches, &mut best).await?;
         if let Some(was_useful) = search.was_wide_search_useful() {
             self.context
                 .routes
@@ -302,19 +345,60 @@ impl Lane {
                 .wide_searches
                 .record_attempt(was_useful);
         }
-        Ok(best.map(|mut best| {
-            let caveats = &mut best.execution.caveats;
-            caveats.push(Caveat::Shared(InconclusiveReason::State));
-            caveats.extend(
-                (!search.are_writes_verified())
-                    .then_some(Caveat::Unverified(InconclusiveReason::State)),
-            );
-            ChosenState {
-                is_exact: search.is_exact(),
-                unmeasured_state: search.find_unmeasured_state(),
-                ..best
-            }
-        }))
+        let caveats = &mut best.execution.caveats;
+        caveats.push(Caveat::Shared(InconclusiveReason::State));
+        caveats.extend(
+            (!search.are_writes_verified())
+                .then_some(Caveat::Unverified(InconclusiveReason::State)),
+        );
+        let is_exact = search.is_exact() || is_stale_read;
+        Ok(Some(ChosenState { is_exact, unmeasured_state: search.find_unmeasured_state(), ..best }))
+    }
+
+    /// Replaces `best` if `inputs` give a result that is closer to production's. Returns whether they
+    /// reproduce it.
+    async fn try_inputs(
+        &mut self,
+        subject: &Subject,
+        patches: &Patches,
+        best: &mut ChosenState,
+        inputs: (State, Timestamp),
+    ) -> Result<bool, ReplayError> {
+        self.input_id += 1;
+        let execution = self.execute_round(subject, patches, inputs, Duration::ZERO).await?;
+        let Some(execution) = execution else { return Ok(false) };
+        let [distance, best_distance] = [&execution, &best.execution]
+            .map(|found| self.context.comparator.measure_distance(&found.round));
+        if distance < best_distance {
+            ((best.state, best.time), best.execution) = (inputs, execution);
+        }
+        Ok(distance == 0)
+    }
+
+    /// Tries the state before the updates that production's response lacks, since it may have come
+    /// from a cache or a replica. Returns whether that state reproduces it.
+    async fn find_stale_state(
+        &mut self,
+        subject: &Subject,
+        patches: &Patches,
+        best: &mut ChosenState,
+    ) -> Result<bool, ReplayError> {
+        let (started_at, time) = (Instant::now(), best.time);
+        let values = self.context.comparator.list_changed_values(&best.execution.round);
+        let state = self.window.find_state_before_updates(best.state, values);
+        let Some(state) = state.filter(|_| started_at >= self.next_stale_search_at) else {
+            return Ok(false);
+        };
+        let mut is_reproduced = self.try_inputs(subject, patches, best, (state, time)).await?;
+        if !is_reproduced {
+            // The earlier attempts have filled the services' own caches.
+            self.executor.restart_services().await?;
+            self.has_stale_memory = true;
+            is_reproduced = self.try_inputs(subject, patches, best, (state, time)).await?;
+        }
+        self.next_stale_search_at =
+            Instant::now() + started_at.elapsed() * STALE_SEARCH_PAUSE_FACTOR;
+        Ok(is_reproduced)
     }
 
     /// Finds the reference side's transactions in `round` among those that production committed after
@@ -383,18 +467,23 @@ impl Lane {
     async fn repeat_rounds(
         &mut self,
         subject: &Subject,
-        patches: &[RowPatch],
+        patches: &Patches,
         chosen: ChosenState,
         measuring: Measuring,
     ) -> Result<Reexecution, ReplayError> {
         let context = self.context.clone();
         let ChosenState { state, mut time, execution: Execution { round, caveats }, .. } = chosen;
-        let has_rows = |round: &Round| round.get_reference().1.list_rows().next().is_some();
         // No attempt of the search had production's status, so restarts would not show noise.
         let has_other_status = context.comparator.measure_distance(&round) >= OTHER_STATUS_DISTANCE;
         let measuring = if has_other_status { Measuring::Never } else { measuring };
-        let (had_rows, limits) =
-            (has_rows(&round), RoundLimits { max_round_count: MAX_ROUND_COUNT, measuring });
+        let (had_rows, limits) = (
+            round.has_reference_rows(),
+            RoundLimits {
+                max_round_count: MAX_ROUND_COUNT,
+                measuring,
+                shown_fields: subject.shown_fields.clone(),
+            },
+        );
         let mut reexecution = Reexecution::new(&context.comparator, round, caveats, limits);
         let (mut sequences, mut round_count) = (SequenceValues::new(), 1);
         let (mut needs_restart, mut restart_guard, job_version) =
@@ -440,7 +529,7 @@ impl Lane {
                 break;
             };
             // The service remembers the request in memory, and has skipped its logic.
-            if had_rows && !has_rows(&execution.round) && !is_restarted {
+            if had_rows && !execution.round.has_reference_rows() && !is_restarted {
                 needs_restart = true;
                 continue;
             }
@@ -461,8 +550,9 @@ async fn apply_transition(
     let mut failure_count = 0;
     while *state != target {
         let next = target.clamp(state.saturating_sub(MAX_STEP_COUNT), *state + MAX_STEP_COUNT);
-        let (writer, _) = side.writers.as_mut().expect("a lane has a database");
-        match writer.apply_logged(&window.plan_transition(*state, next)).await {
+        let database = side.instance.stores.find_followed_database();
+        let database = database.expect("a lane has a change log");
+        match database.apply_logged(&window.plan_transition(*state, next)).await {
             Ok(()) => *state = next,
             Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
                 return Err(side

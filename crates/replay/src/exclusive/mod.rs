@@ -7,10 +7,13 @@
 mod change_window;
 mod executor;
 mod lane;
+mod session_job;
 mod session_replay;
 mod state_search;
 mod subject;
 
+pub(crate) use self::executor::lacks_response;
 pub(crate) use self::lane::{Lane, LaneResult};
-pub(crate) use self::session_replay::{SessionJob, SessionTarget, replay_sessions};
+pub(crate) use self::session_job::{SessionJob, SessionTarget};
+pub(crate) use self::session_replay::SessionReplayer;
 pub(crate) use self::subject::Subject;

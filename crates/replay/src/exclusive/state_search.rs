@@ -11,7 +11,7 @@ use shadowtee_diff::OTHER_PATH_DISTANCE;
 use super::change_window::State;
 
 /// The most attempts of a narrow search and of a wide one.
-const NARROW_ATTEMPT_COUNT: usize = 3;
+const NARROW_ATTEMPT_COUNT: usize = 4;
 const WIDE_ATTEMPT_COUNT: usize = 32;
 /// How many states before the earliest are tried.
 const MAX_OLD_STATE_COUNT: usize = 8;
@@ -22,6 +22,8 @@ pub(super) struct StateRange {
     /// The request saw this one only if commits became visible late.
     pub oldest: State,
     pub earliest: State,
+    /// The one at the request's start, if the clocks have no error.
+    pub nominal: State,
     pub latest: State,
 }
 
@@ -57,9 +59,10 @@ pub(super) struct StateSearch {
 
 impl StateSearch {
     pub fn new(range: StateRange, may_write: bool) -> Self {
-        let StateRange { oldest, earliest, latest } = range;
-        // The second attempt is at the request's end, even in the same state.
-        let mut untried = VecDeque::from([earliest, latest]);
+        let StateRange { oldest, earliest, nominal, latest } = range;
+        // One attempt is at the request's end, even in the same state.
+        let inner = Some(nominal).filter(|&state| earliest < state && state < latest);
+        let mut untried = VecDeque::from_iter([earliest].into_iter().chain(inner).chain([latest]));
         let mut old_states = (oldest..earliest).rev().take(MAX_OLD_STATE_COUNT);
         let mut intervals = VecDeque::from([(earliest, latest)]);
         while untried.len() < WIDE_ATTEMPT_COUNT - MAX_OLD_STATE_COUNT
@@ -67,7 +70,7 @@ impl StateSearch {
         {
             if end - start > 1 {
                 let middle = start.midpoint(end);
-                untried.push_back(middle);
+                untried.extend(Some(middle).filter(|_| Some(middle) != inner));
                 intervals.extend([(start, middle), (middle, end)]);
             }
         }
@@ -128,6 +131,11 @@ impl StateSearch {
         writers.min_by_key(|(_, attempt)| attempt.rank()).map(|(state, _)| *state)
     }
 
+    /// Whether the best attempt has production's response and calls.
+    pub fn is_reproduced(&self) -> bool {
+        self.get_best().is_some_and(|(_, attempt)| attempt.distance == 0)
+    }
+
     /// Whether the best attempt reproduces all that production did.
     pub fn is_exact(&self) -> bool {
         self.get_best().is_some_and(|(state, attempt)| {
@@ -185,8 +193,10 @@ mod tests {
         may_write: bool,
         execute: impl Fn(State) -> Attempt,
     ) -> (State, bool, usize) {
-        let mut search =
-            StateSearch::new(StateRange { oldest: 8, earliest: 10, latest }, may_write);
+        let mut search = StateSearch::new(
+            StateRange { oldest: 8, earliest: 10, nominal: 10, latest },
+            may_write,
+        );
         while let Some(state) = search.take_next_state() {
             search.add_attempt(state, execute(state));
         }
@@ -203,6 +213,13 @@ mod tests {
         assert_eq!(run_search(300, false, |state| build_read(state > 200)), (300, true, 2));
         assert_eq!(run_search(20, false, |state| build_read(state == 13)).0, 13);
         assert_eq!(run_search(20, false, |state| build_read(state == 8)).0, 8);
+    }
+
+    #[test]
+    fn a_large_clock_error_costs_one_attempt() {
+        let range = StateRange { oldest: 0, earliest: 10, nominal: 700, latest: 2000 };
+        let mut search = StateSearch::new(range, false);
+        assert_eq!([(); 2].map(|()| search.take_next_state()), [Some(10), Some(700)]);
     }
 
     #[test]
@@ -224,8 +241,10 @@ mod tests {
     #[test]
     fn a_write_with_other_values_is_measured_before_its_stored_response_is_accepted() {
         for (distance, expected) in [(4, Some(10)), (OTHER_PATH_DISTANCE, None)] {
-            let mut search =
-                StateSearch::new(StateRange { oldest: 10, earliest: 10, latest: 11 }, true);
+            let mut search = StateSearch::new(
+                StateRange { oldest: 10, earliest: 10, nominal: 10, latest: 11 },
+                true,
+            );
             let rows = RowEvidence::Found { difference_count: 2, next_state: 10 };
             search.add_attempt(10, Attempt { distance, rows });
             search.add_attempt(11, build_read(true));

@@ -27,6 +27,8 @@ pub(crate) struct Subject {
     pub uncorrelated: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
     /// Its next execution waits at least this long after the response.
     pub next_wait: Cell<Duration>,
+    /// The fields in which the concurrent replay has shown a difference of the candidate alone.
+    pub shown_fields: Vec<String>,
 }
 
 impl Subject {
@@ -82,6 +84,7 @@ impl Subject {
             request_values,
             uncorrelated,
             next_wait: Cell::default(),
+            shown_fields: Vec::new(),
         }))
     }
 

@@ -6,15 +6,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{GenerationId, RunId};
-use shadowtee_database::DatabaseImage;
 use tokio::sync::OnceCell;
+
+use super::store::StoreImage;
 
 /// An image outlasts a restart of its partitions, which the controller delays by a minute at most.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// A run, a generation, and the service whose migration has been applied, if any.
 type ImageKey = (RunId, GenerationId, Option<String>);
-pub(super) type ImageCell = OnceCell<DatabaseImage>;
+/// One image for each store of a generation.
+pub(super) type Images = Vec<Arc<dyn StoreImage>>;
+pub(super) type ImageCell = OnceCell<Images>;
 
 /// Each image, and when it was last seen in use.
 #[derive(Default)]

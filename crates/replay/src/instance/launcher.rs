@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::NamedService;
-use shadowtee_config::ServiceConfig;
+use shadowtee_config::{DatabaseConfig, ServiceConfig};
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use shadowtee_verdict::Side;
 use tokio_util::task::AbortOnDropHandle;
@@ -45,12 +45,7 @@ impl Launcher<'_> {
         let run = &self.context.run.spec;
         let mut spec = SandboxSpec {
             egress: run.egress.clone(),
-            database_addresses: run.database.iter().flat_map(|to| to.addresses.clone()).collect(),
-            replica_addresses: run
-                .database
-                .iter()
-                .flat_map(|to| to.replica_addresses.clone())
-                .collect(),
+            store_addresses: run.database.iter().flat_map(DatabaseConfig::list_addresses).collect(),
             service: Some(self.service.config.clone()),
             clock_start: run.replay.virtual_clock.then(|| to_system_time(self.start_time)),
             ..self.context.host.sandbox_spec.clone()

@@ -1,35 +1,43 @@
-//! One side of a replay: a sandbox with its database and its service.
+//! One side of a replay: a sandbox with its stores and its service.
 
-mod database;
 mod images;
 mod launcher;
+mod messages;
 mod recorder;
 mod service_log;
+pub(crate) mod store;
+mod stores;
 
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Failure, Outcome, RowChange, Timestamp};
+use futures::future::try_join_all;
+use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_diff::Observation;
+use shadowtee_diff::{Effect, Observation};
 use shadowtee_sandbox::{SandboxError, Service};
 use shadowtee_verdict::{Side, UncomparedKind};
 use tokio::time::{sleep, timeout, timeout_at};
 
-pub(crate) use self::database::InstanceDatabase;
 pub(crate) use self::images::ImageCache;
 use self::launcher::{Launcher, ServedSandbox};
 pub(crate) use self::recorder::{EffectRecorder, OpenRequest, UnownedEffect};
 use self::service_log::ServiceLog;
+use self::store::{Commits, SavedWrites, Store, StoreError};
+pub(crate) use self::stores::Stores;
 use crate::ReplayError;
-use crate::content_coding::decode_body;
 use crate::context::{RunContext, to_system_time};
-use crate::http_client::{Connection, ConnectionPool, WireRequest, wrap_stream};
+use crate::http_client::{Connection, ConnectionPool, WireRequest};
+use crate::rpc::decode_response;
 
+/// A sandbox that is busy for longer has a thread that never sleeps.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const DATABASE_TIMEOUT: Duration = Duration::from_mins(2);
+const CLOCK_STEP_MARGIN: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT: Duration = Duration::from_mins(2);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What a pair of instances is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,15 +48,7 @@ pub(crate) enum Purpose {
     Exclusive(&'static str),
 }
 
-/// The transactions that a service has committed.
-#[derive(Default)]
-pub(crate) struct Commits {
-    /// The rows of each, in commit order.
-    pub transactions: Vec<Vec<RowChange>>,
-    pub has_schema_change: bool,
-}
-
-/// Dropping it kills the service, then the database, then the sandbox.
+/// Dropping it kills the service, then the stores, then the sandbox.
 pub(crate) struct Instance {
     pub side: Side,
     context: Rc<RunContext>,
@@ -61,7 +61,13 @@ pub(crate) struct Instance {
     /// When the service last responded or was restarted.
     alive_at: Cell<Instant>,
     pub recorder: Rc<EffectRecorder>,
-    pub database: Option<InstanceDatabase>,
+    pub stores: Stores,
+    /// The latest time that the clock has shown since the last execution started, until it was last set.
+    latest_time: Cell<Timestamp>,
+    /// Whether the stores have a baseline.
+    has_baseline: Cell<bool>,
+    /// Whether the last wait for the stores ended with an uncommitted write, such as a held lock.
+    has_lasting_write: Cell<bool>,
     sandbox: ServedSandbox,
 }
 
@@ -75,7 +81,7 @@ pub(crate) async fn start_instances(
     let sides = Side::ALL.iter().filter(|&&side| context.get_service(side).is_some());
     let startups =
         sides.map(|&side| start_instance(context, generation, start_time, purpose, side));
-    Box::pin(futures::future::try_join_all(startups)).await
+    Box::pin(try_join_all(startups)).await
 }
 
 /// Starts a `side` that the run has.
@@ -102,13 +108,12 @@ impl Instance {
         let (context, side) = (launcher.context.clone(), launcher.side);
         let sandbox = launcher.create_sandbox().await?;
         let mut config = launcher.build_service_config();
-        let mut database = None;
+        let mut stores = Stores::default();
         if let Some((database_config, generation)) =
             context.run.spec.database.as_ref().zip(generation)
         {
-            let start =
-                InstanceDatabase::start(&launcher, &sandbox.sandbox, database_config, generation);
-            database = Some(Box::pin(start).await?);
+            let start = Stores::start(&launcher, &sandbox.sandbox, database_config, generation);
+            stores = Box::pin(start).await?;
             config.migration_command.clear();
         }
         let service = Service::start(&sandbox.sandbox, &config, Vec::new()).await;
@@ -128,7 +133,10 @@ impl Instance {
             alive_at: Cell::new(Instant::now()),
             recorder: launcher.recorder,
             context,
-            database,
+            stores,
+            latest_time: Cell::default(),
+            has_baseline: Cell::new(false),
+            has_lasting_write: Cell::new(false),
             sandbox,
         })
     }
@@ -140,18 +148,61 @@ impl Instance {
         }
     }
 
+    fn to_store_error(&self, error: StoreError) -> ReplayError {
+        match error {
+            StoreError::Storage(cause) => {
+                ReplayError::Storage { side: self.side, cause: self.context.scrub_text(&cause) }
+            }
+            StoreError::Failed(cause) => self.to_error(&cause),
+        }
+    }
+
+    /// Awaits `call` on every store at once.
+    async fn call_stores<'a, T, F: Future<Output = Result<T, StoreError>>>(
+        &'a self,
+        call: impl FnMut(&'a dyn Store) -> F,
+    ) -> Result<Vec<T>, ReplayError> {
+        let calls = Box::pin(timeout(STORE_TIMEOUT, try_join_all(self.stores.iter().map(call))));
+        let result = calls.await.map_err(|_| {
+            self.to_error(&format_args!("the database did not answer within {STORE_TIMEOUT:?}"))
+        })?;
+        result.map_err(|error| self.to_store_error(error))
+    }
+
     /// Makes the sandbox's clock show `time`, and then run until `ceiling`.
     pub fn set_clock(&self, time: Timestamp, ceiling: Option<Timestamp>) {
+        self.latest_time.update(|latest| latest.max(self.read_clock()));
         self.sandbox.sandbox.set_clock(to_system_time(time), ceiling.map(to_system_time));
+    }
+
+    /// Stops the clock at `time` for a request that is executed alone, and prepares the stores for it.
+    pub async fn start_execution(&self, time: Timestamp) -> Result<(), ReplayError> {
+        self.set_clock(time, Some(time));
+        // The clock kept running between its last reading and the step.
+        let latest_time = self.latest_time.take() + CLOCK_STEP_MARGIN;
+        self.call_stores(|store| store.start_execution(latest_time)).await.map(drop)
     }
 
     pub fn read_clock(&self) -> Timestamp {
         self.sandbox.sandbox.read_clock().into()
     }
 
-    /// Returns false if a process of the sandbox is still busy after `timeout`.
-    pub async fn wait_until_idle(&self, timeout: Duration) -> bool {
-        self.sandbox.sandbox.wait_until_idle(timeout).await
+    /// Returns false if a process of the sandbox is still busy after [`IDLE_TIMEOUT`], or if a store that has
+    /// a baseline still has an uncommitted write.
+    pub async fn wait_until_idle(&self) -> bool {
+        let deadline = Instant::now() + IDLE_TIMEOUT;
+        let get_remaining_time = || deadline.saturating_duration_since(Instant::now());
+        while self.sandbox.sandbox.wait_until_idle(get_remaining_time()).await {
+            // The next `read_commits` reports a failed store.
+            let is_idle = !self.has_baseline.get()
+                || !self.call_stores(Store::is_idle).await.unwrap_or_default().contains(&false);
+            if is_idle || self.has_lasting_write.get() || get_remaining_time().is_zero() {
+                self.has_lasting_write.set(!is_idle);
+                return is_idle;
+            }
+            sleep(STORE_POLL_INTERVAL).await;
+        }
+        false
     }
 
     /// Kills the service, which then starts again on the same overlay.
@@ -170,16 +221,20 @@ impl Instance {
         }
         let service = self.context.get_service(self.side).expect("the side has a service");
         let startup_timeout = service.config.startup_timeout;
-        Box::pin(timeout(startup_timeout * 2, self.service.wait_until_ready())).await.map_err(
-            |_| {
-                let cause = format!(
-                    "it crashed and was not ready again within twice startup_timeout \
+        let wait = async {
+            tokio::select! {
+                result = timeout(startup_timeout * 2, self.service.wait_until_ready()) => Ok(result),
+                error = self.sandbox.sandbox.wait_for_failure() => Err(self.to_error(&error)),
+            }
+        };
+        Box::pin(wait).await?.map_err(|_| {
+            let cause = format!(
+                "it crashed and was not ready again within twice startup_timeout \
                  ({startup_timeout:?}); see {}",
-                    self.service_log.borrow().path().display()
-                );
-                ReplayError::Restart { side: self.side, service: service.name.clone(), cause }
-            },
-        )
+                self.service_log.borrow().path().display()
+            );
+            ReplayError::Restart { side: self.side, service: service.name.clone(), cause }
+        })
     }
 
     /// Sends `request` once, and returns the outcome without any effect. A service that has answered
@@ -188,7 +243,7 @@ impl Instance {
         let request_timeout = self.context.run.spec.replay.request_timeout;
         let mut started_at = Instant::now();
         let connections = self.connections.borrow().clone();
-        let mut connection = connections.take_connection(started_at);
+        let mut connection = connections.take_connection(request, started_at);
         if connection.is_none() {
             connection = Box::pin(self.connect(request_timeout)).await?;
             started_at = if connection.is_some() { Instant::now() } else { started_at };
@@ -205,7 +260,7 @@ impl Instance {
         match &mut outcome {
             Outcome::Response(response) => {
                 self.alive_at.set(ended_at);
-                decode_body(&mut response.headers, &mut response.body);
+                decode_response(request.call.as_ref(), response);
             }
             Outcome::Failure(Failure::Timeout | Failure::ConnectFailed)
                 if self.alive_at.get() <= started_at =>
@@ -230,7 +285,7 @@ impl Instance {
                 deadline = Instant::now() + connect_timeout;
             }
             match timeout_at(deadline.into(), self.service.connect()).await {
-                Ok(Ok(stream)) => return Ok(Some(wrap_stream(stream))),
+                Ok(Ok(stream)) => return Ok(Some(Connection::New(stream))),
                 Ok(Err(SandboxError::Connect { .. })) | Err(_) => {}
                 Ok(Err(error)) => {
                     return Err(self.to_error(&error));
@@ -242,46 +297,44 @@ impl Instance {
     }
 
     /// Returns what was committed since the last call. Success also proves that the sandbox works.
-    pub async fn read_commits(&self) -> Result<Commits, ReplayError> {
-        let mut commits = Commits::default();
-        if let Some(database) = &self.database {
-            Box::pin(self.read_database(database, &mut commits)).await?;
-        }
-        self.sandbox.failure.get().map_or(Ok(commits), |cause| Err(self.to_error(cause)))
+    pub async fn read_commits(&self) -> Result<Vec<Effect>, ReplayError> {
+        self.collect_effects(self.call_stores(Store::read_commits).await?)
     }
 
-    async fn read_database(
-        &self,
-        database: &InstanceDatabase,
-        commits: &mut Commits,
-    ) -> Result<(), ReplayError> {
-        loop {
-            let result =
-                timeout(DATABASE_TIMEOUT, database.read_committed()).await.map_err(|_| {
-                    self.to_error(&format_args!(
-                        "the database did not answer within {DATABASE_TIMEOUT:?}"
-                    ))
-                })?;
-            if let Some(cause) = database.find_storage_failure().await {
-                return Err(ReplayError::Storage {
-                    side: self.side,
-                    cause: self.context.scrub_text(&cause),
-                });
+    fn collect_effects(&self, stores: Vec<Commits>) -> Result<Vec<Effect>, ReplayError> {
+        let mut effects = Vec::new();
+        for commits in stores {
+            for statement in &commits.schema_changes {
+                self.count_uncompared(UncomparedKind::SchemaChange, statement, 1);
             }
-            let batch = result.map_err(|error| self.to_error(&error))?;
-            for transaction in batch.transactions {
-                for statement in &transaction.schema_changes {
-                    commits.has_schema_change = true;
-                    self.count_uncompared(UncomparedKind::SchemaChange, statement, 1);
-                }
-                commits
-                    .transactions
-                    .extend(Some(transaction.changes).filter(|rows| !rows.is_empty()));
-            }
-            if batch.is_caught_up {
-                return Ok(());
+            effects.extend(commits.effects);
+        }
+        for effect in &mut effects {
+            // Field names and the summary show the target.
+            if let Effect::Write(write) = effect {
+                std::sync::Arc::make_mut(write).target = self.context.scrub_text(&write.target);
             }
         }
+        self.sandbox.failure.get().map_or(Ok(effects), |cause| Err(self.to_error(cause)))
+    }
+
+    /// Makes the stores' current state the one that `undo_writes` restores.
+    pub async fn set_baseline(&self) -> Result<(), ReplayError> {
+        self.collect_effects(self.call_stores(Store::set_baseline).await?)?;
+        self.has_baseline.set(true);
+        Ok(())
+    }
+
+    /// Undoes the writes that `read_commits` has returned since the baseline was set or restored.
+    pub async fn undo_writes(&self) -> Result<(), ReplayError> {
+        self.call_stores(Store::undo_writes).await.map(drop)
+    }
+
+    /// Makes the writes again that each of its stores has saved.
+    pub async fn redo_writes(&self, writes: Vec<SavedWrites>) -> Result<(), ReplayError> {
+        let mut writes = writes.into_iter();
+        let mut take_writes = || writes.next().expect("each store has saved its writes");
+        self.call_stores(|store| store.redo_writes(take_writes())).await.map(drop)
     }
 
     fn count_uncompared(&self, kind: UncomparedKind, name: &str, count: u64) {
@@ -315,12 +368,7 @@ impl Instance {
         {
             self.count_uncompared(UncomparedKind::ServiceTraffic, &name, byte_count);
         }
-        let connection_counts = match &self.database {
-            Some(database) => {
-                database.update_statistics().await.map_err(|error| self.to_error(&error))?
-            }
-            None => Vec::new(),
-        };
+        let connection_counts = self.call_stores(Store::update_statistics).await?;
         if self.purpose != Purpose::Concurrent {
             return Ok(());
         }
@@ -331,7 +379,7 @@ impl Instance {
             let destination = self.context.scrub_text(&refusal.destination);
             self.context.count_refusals(self.side, &destination, refusal_count);
         }
-        for connections in connection_counts {
+        for connections in connection_counts.into_iter().flatten() {
             let [role, name] = [&connections.role, &connections.database]
                 .map(|text| self.context.scrub_text(text));
             let mut summary = self.context.summary.borrow_mut();

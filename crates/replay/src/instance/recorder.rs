@@ -11,22 +11,27 @@ use std::time::Instant;
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CallContext, Capture, CaptureId, Outcome, Request, Timestamp};
 use shadowtee_diff::{
-    CallAnswer, Effect, ObservedCall, SessionState, echo_generated_values, get_idempotency_key,
+    CallAnswer, Effect, ObservedCall, SessionState, StoreWrite, echo_generated_values,
+    get_idempotency_key,
 };
 use shadowtee_interceptor::{
-    FeatureCache, InterceptorEvent, PendingCall, Refusal, RefusalReason, Responder, find_recording,
+    FeatureCache, InterceptorEvent, PendingCall, Refusal, RefusalReason, find_recording,
 };
-use shadowtee_verdict::Side;
+use shadowtee_verdict::{Side, UncomparedKind};
 
-use crate::content_coding::decode_body;
+use super::messages::{KafkaActivity, build_write};
 use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
+use crate::routes::list_targets;
+use crate::rpc::CallResponder;
 use crate::values::Words;
 
 /// A request's effects beyond this count and its recordings are not kept. It already differs.
 const MAX_EXTRA_EFFECT_COUNT: usize = 1024;
 /// The same for the bodies of its calls that have no recording.
 const MAX_EXTRA_CALL_BYTES: usize = 32 << 20;
+/// The store writes of one request, and the unowned ones that wait to be taken, are kept up to this size.
+const MAX_WRITE_BYTES: usize = 64 << 20;
 /// How many unowned effects wait to be taken, and how many of their recordings are remembered.
 const MAX_UNOWNED_COUNT: usize = 1 << 16;
 /// The kernel records no more destinations.
@@ -51,6 +56,10 @@ pub(crate) struct OpenRequest {
     extra_call_bytes: usize,
     /// Whether the side waited for a part of a response body that is not recorded.
     pub has_awaited_body: bool,
+    write_count: usize,
+    write_bytes: usize,
+    /// Whether its store writes exceeded [`MAX_WRITE_BYTES`].
+    pub has_omitted_writes: bool,
 }
 
 impl OpenRequest {
@@ -74,12 +83,21 @@ impl OpenRequest {
     }
 
     fn add_effect(&mut self, effect: Effect) {
-        if self.effects.len() < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
+        if self.effects.len() - self.write_count < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
             && self.extra_call_bytes < MAX_EXTRA_CALL_BYTES
         {
             let extra_call = effect.as_call().filter(|call| call.answer == CallAnswer::Unanswered);
             self.extra_call_bytes += extra_call.map_or(0, |call| call.request.body.len());
             self.effects.push(effect);
+        }
+    }
+
+    fn add_write(&mut self, write: Effect, byte_count: usize) {
+        self.write_bytes += byte_count;
+        self.has_omitted_writes = self.write_bytes > MAX_WRITE_BYTES;
+        if !self.has_omitted_writes {
+            self.write_count += 1;
+            self.effects.push(write);
         }
     }
 
@@ -145,12 +163,15 @@ struct RecorderState {
     /// The request that is executed alone.
     exclusive_request: Option<CaptureId>,
     unowned_effects: Vec<UnownedEffect>,
+    /// The size of the store writes among them.
+    unowned_write_bytes: usize,
     /// The recordings that have answered unowned calls, as a set and oldest first.
     used_recordings: (HashSet<CaptureId>, VecDeque<CaptureId>),
     /// The destinations of refused HTTP calls.
     undeclared_origins: HashSet<String>,
     /// By destination, the kernel's refusals that have become effects.
     recorded_packet_counts: HashMap<String, u64>,
+    kafka_activity: KafkaActivity,
 }
 
 impl RecorderState {
@@ -194,6 +215,13 @@ impl EffectRecorder {
         let mut state = self.state.borrow_mut();
         state.open_requests.insert(id, request);
         state.exclusive_request = is_exclusive.then_some(id);
+        state.kafka_activity.published_at = None;
+    }
+
+    /// Returns until when a Kafka producer may hold messages of the request that is executed alone,
+    /// although the sandbox was idle at `idle_at`.
+    pub fn get_flush_deadline(&self, idle_at: Instant) -> Option<Instant> {
+        self.state.borrow().kafka_activity.get_flush_deadline(idle_at)
     }
 
     /// Calls `action` with the open request `id`.
@@ -208,7 +236,45 @@ impl EffectRecorder {
     }
 
     pub fn take_unowned_effects(&self) -> Vec<UnownedEffect> {
-        std::mem::take(&mut self.state.borrow_mut().unowned_effects)
+        let mut state = self.state.borrow_mut();
+        state.unowned_write_bytes = 0;
+        std::mem::take(&mut state.unowned_effects)
+    }
+
+    /// Takes only the store writes among the unowned effects.
+    pub fn take_unowned_writes(&self) -> Vec<Effect> {
+        let state = &mut *self.state.borrow_mut();
+        state.unowned_write_bytes = 0;
+        let writes = state.unowned_effects.extract_if(.., |it| it.effect.as_write().is_some());
+        writes.map(|unowned| unowned.effect).collect()
+    }
+
+    /// Records a write to a store. It belongs to the request that is executed alone, unless a
+    /// background job has such writes. Returns whether a request has it.
+    pub(super) fn record_write(&self, mut write: StoreWrite) -> bool {
+        self.context.has_store_writes.set(true);
+        // Field names and the summary show the target.
+        write.target = self.context.scrub_text(&write.target);
+        let (state, byte_count) = (&mut *self.state.borrow_mut(), write.estimate_size());
+        let effect = Effect::Write(write.into());
+        let is_background = self.context.routes.borrow().background_jobs.has_effect(&effect);
+        if let Some(owner) = state.get_owner(None).filter(|_| !is_background) {
+            owner.add_write(effect, byte_count);
+            return true;
+        }
+        state.unowned_write_bytes += byte_count;
+        if state.unowned_write_bytes <= MAX_WRITE_BYTES
+            && state.unowned_effects.len() < MAX_UNOWNED_COUNT
+        {
+            state.add_unowned_effect(effect, None);
+            return false;
+        }
+        for label in list_targets(&effect) {
+            let (mut summary, kind) =
+                (self.context.summary.borrow_mut(), UncomparedKind::UnownedWrite);
+            summary.add_uncompared_effect(self.side, kind, &label, self.is_counted.into());
+        }
+        false
     }
 
     /// Returns how many of the kernel's `packet_count` refusals of `destination` are no effect yet.
@@ -223,6 +289,14 @@ impl EffectRecorder {
     }
 
     pub(super) fn handle_event(&self, event: InterceptorEvent) {
+        if let InterceptorEvent::Published { cluster, messages } = event {
+            for message in messages {
+                if self.record_write(build_write(&cluster, message)) {
+                    self.state.borrow_mut().kafka_activity.published_at = Some(Instant::now());
+                }
+            }
+            return;
+        }
         let state = &mut *self.state.borrow_mut();
         match event {
             InterceptorEvent::Call(call) => self.answer_call(state, call),
@@ -240,13 +314,21 @@ impl EffectRecorder {
                     .into_iter()
                     .for_each(|owner| owner.has_awaited_body = true);
             }
-            InterceptorEvent::Stubbed { .. } => {}
+            InterceptorEvent::KafkaConnected => {
+                state.kafka_activity.connected_at = Some(Instant::now())
+            }
+            InterceptorEvent::Stubbed { .. } | InterceptorEvent::Published { .. } => {}
         }
     }
 
     fn answer_call(&self, state: &mut RecorderState, call: PendingCall) {
-        let PendingCall { mut request, context, responder } = call;
-        decode_body(&mut request.headers, &mut request.body);
+        // An open call uses up no recording and is no effect, because the whole call follows.
+        let (context, is_open) = (call.context, call.is_open);
+        let Some((request, responder)) =
+            CallResponder::decode_call(self.context.masker.policy(), call)
+        else {
+            return;
+        };
         let tokenize = |word: &str| self.context.masker.tokenize_text(word);
         let words = Words::WithTokens(&tokenize);
         // Where production propagates a context, a recording without one is another request's.
@@ -269,10 +351,13 @@ impl EffectRecorder {
         let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)
         else {
             let recording = may_be_uncorrelated
-                .then(|| self.select_recording(state, &request, words))
+                .then(|| self.select_recording(state, &request, words, is_open))
                 .flatten();
             if let Some(recording) = &recording {
                 self.send_shared_recording(recording, &request, responder);
+            }
+            if is_open {
+                return;
             }
             let answer =
                 recording.as_ref().map_or(CallAnswer::Unanswered, |_| CallAnswer::Recording(0));
@@ -286,7 +371,7 @@ impl EffectRecorder {
             .or_else(|| owner.find_retried_index(&request));
         match index {
             Some(index) => {
-                owner.is_used[index] = true;
+                owner.is_used[index] |= !is_open;
                 owner.feature_cache.remove(index);
                 let (recording, identifiers) =
                     (&owner.recordings[index], owner.identifiers.borrow());
@@ -302,7 +387,9 @@ impl EffectRecorder {
             None => responder.refuse(RefusalReason::NoRecording),
         }
         let answer = index.map_or(CallAnswer::Unanswered, CallAnswer::Recording);
-        owner.add_effect(Effect::Call(ObservedCall { request, answer }));
+        if !is_open {
+            owner.add_effect(Effect::Call(ObservedCall { request, answer }));
+        }
     }
 
     /// Chooses and consumes a recording for a call that any request in progress may have made.
@@ -311,6 +398,7 @@ impl EffectRecorder {
         state: &mut RecorderState,
         call: &Request,
         words: Words,
+        is_open: bool,
     ) -> Option<Rc<Capture>> {
         let (position, call_window) =
             (self.context.replay_position.get(), self.context.run.spec.replay.call_window);
@@ -323,6 +411,9 @@ impl EffectRecorder {
         let recordings = self.context.uncorrelated_recordings.borrow();
         let recording = recordings
             .select_recording(call, &search, words, |found| !used.contains(&found.header.id))?;
+        if is_open {
+            return Some(recording);
+        }
         used.insert(recording.header.id);
         order.push_back(recording.header.id);
         if order.len() > MAX_UNOWNED_COUNT {
@@ -331,7 +422,7 @@ impl EffectRecorder {
         Some(recording)
     }
 
-    fn send_shared_recording(&self, recording: &Capture, call: &Request, responder: Responder) {
+    fn send_shared_recording(&self, recording: &Capture, call: &Request, responder: CallResponder) {
         let mut outcome = recording.exchange.outcome.clone();
         if let Some(response) = outcome.received_response_mut() {
             echo_generated_values(&recording.exchange.request, call, response);
@@ -339,11 +430,11 @@ impl EffectRecorder {
         self.send_answer(recording, outcome, responder);
     }
 
-    fn send_answer(&self, recording: &Capture, mut outcome: Outcome, responder: Responder) {
+    fn send_answer(&self, recording: &Capture, mut outcome: Outcome, responder: CallResponder) {
         if let Some(response) = outcome.received_response_mut() {
             self.context.signer.sign_response(response, self.context.get_replay_time(recording));
         }
-        responder.answer(recording.header.id, &outcome, recording.latency);
+        responder.answer(recording, outcome);
     }
 
     fn record_refusal(&self, state: &mut RecorderState, refusal: Refusal) {

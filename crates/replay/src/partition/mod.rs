@@ -1,10 +1,14 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
 mod dispatch;
+mod lanes;
 mod poison;
+mod precedence;
 mod purge_margin;
 mod reader;
-mod reexecution;
+mod runners;
+mod session_queue;
+mod session_replays;
 mod settlement;
 mod supervisor;
 mod triage;
@@ -20,14 +24,16 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
 
 use self::dispatch::Job;
+use self::lanes::Lanes;
 use self::poison::PoisonDetector;
-use self::reexecution::Suspects;
+pub(crate) use self::runners::RunnerId;
+use self::session_replays::SessionReplays;
 use self::settlement::Settlement;
 pub(crate) use self::supervisor::PartitionThread;
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::generations::Generations;
-use crate::instance::InstanceDatabase;
+use crate::instance::Stores;
 use crate::run_log::RunLog;
 use crate::scheduler::{LagLimit, OrderGate, Scheduler, Sequence};
 use crate::session::Session;
@@ -73,7 +79,8 @@ struct Partition {
     generations: Generations,
     /// The generations that an earlier attempt could not get.
     lost_generations: Vec<GenerationId>,
-    suspects: Suspects,
+    lanes: Lanes,
+    session_replays: SessionReplays,
     poison_detector: Rc<RefCell<PoisonDetector>>,
     /// Held for writing by a request that runs alone because it may be a poison request.
     isolation_lock: RwLock<()>,
@@ -114,7 +121,8 @@ impl Partition {
             sessions: RefCell::new(SessionTable::new(replay.into())),
             generations: Generations::new(context.clone()),
             lost_generations: Vec::new(),
-            suspects: Suspects::default(),
+            lanes: Lanes::default(),
+            session_replays: SessionReplays::default(),
             poison_detector,
             isolation_lock: RwLock::new(()),
             dispatch_signal: Notify::new(),
@@ -143,7 +151,6 @@ impl Partition {
             self.context.spawn(self.clone().execute_requests());
         }
         self.context.spawn(self.clone().finalize_requests());
-        self.context.spawn(self.clone().run_session_replays());
         self.commit_results().await
     }
 
@@ -172,6 +179,7 @@ impl Partition {
                 }
             }
             self.add_lane_if_needed();
+            self.add_session_runners();
             self.poison_detector.borrow_mut().clear(&ended_requests);
             self.buffer_signal.notify_one();
             self.dispatch_signal.notify_one();
@@ -262,15 +270,14 @@ impl Partition {
             let oldest_usable = scheduler.settled_through() - call_window;
             self.context.remove_shared_recordings(oldest_usable - SHARED_RECORDING_MARGIN);
             environments.iter().for_each(|environment| environment.run_maintenance());
-            let newest_databases =
-                || environments.last().into_iter().flat_map(|last| last.get_databases());
+            let newest_stores =
+                || environments.last().into_iter().flat_map(|last| last.list_stores());
             self.status.send_modify(|status| {
                 status.generations = self.generations.get_generation_ids();
-                status.overlay_backend =
-                    newest_databases().next().map(InstanceDatabase::get_overlay_backend);
-                status.is_over_quota = newest_databases().any(InstanceDatabase::is_over_quota)
+                status.overlay_backend = newest_stores().find_map(Stores::get_overlay_backend);
+                status.is_over_quota = newest_stores().any(Stores::is_over_quota)
                     || newest_generation
-                        .is_some_and(|id| self.suspects.over_quota_generation.get() == Some(id));
+                        .is_some_and(|id| self.lanes.over_quota_generation.get() == Some(id));
             });
         }
     }

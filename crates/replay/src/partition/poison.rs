@@ -2,7 +2,8 @@
 //! that it cannot stall the run.
 //!
 //! A request that ran just before two failures is a suspect. The next attempt at the partition runs
-//! each suspect alone and checks the environment after it. One that causes a failure then is a
+//! each suspect alone and checks the environment after it. A failure then may still be an earlier
+//! suspect's, so the last few run alone again with a longer wait. One that causes a failure then is a
 //! poison request, and is skipped.
 
 use std::collections::BTreeSet;
@@ -27,6 +28,8 @@ pub(super) struct PoisonDetector {
     /// The requests that were unchecked at the last failure.
     previously_unchecked: BTreeSet<CaptureId>,
     suspects: BTreeSet<CaptureId>,
+    /// The suspects that have run alone in this attempt, each with the time of its end.
+    isolated: Vec<(CaptureId, Instant)>,
     pub running_alone: Option<CaptureId>,
     poison_requests: BTreeSet<CaptureId>,
 }
@@ -53,7 +56,7 @@ impl PoisonDetector {
 
     pub fn record_end(&mut self, id: CaptureId) {
         self.unchecked.insert(id, Some(Instant::now()));
-        self.suspects.remove(&id);
+        self.isolated.extend(self.suspects.take(&id).map(|id| (id, Instant::now())));
     }
 
     /// Returns the requests that a later successful health check clears.
@@ -76,14 +79,21 @@ impl PoisonDetector {
     pub fn end_attempt(&mut self, has_environment_failed: bool) -> bool {
         let (unchecked, running_alone) =
             (std::mem::take(&mut self.unchecked), self.running_alone.take());
+        let isolated = std::mem::take(&mut self.isolated);
         if !has_environment_failed {
             return false;
         }
-        self.poison_requests.extend(running_alone);
+        let poison_request = running_alone.filter(|_| self.check_delay == SLOW_DETECTION_TIME);
+        self.poison_requests.extend(poison_request);
+        if poison_request.is_none() && (running_alone.is_some() || !isolated.is_empty()) {
+            let recent = isolated.iter().filter(|entry| entry.1.elapsed() < SLOW_DETECTION_TIME);
+            self.suspects.extend(recent.map(|entry| entry.0));
+            self.check_delay = SLOW_DETECTION_TIME;
+        }
         let unchecked: BTreeSet<_> = unchecked.into_keys().collect();
         self.suspects.extend(unchecked.intersection(&self.previously_unchecked));
         self.previously_unchecked = unchecked;
-        running_alone.is_some()
+        poison_request.is_some()
     }
 
     pub fn is_suspect(&self, id: CaptureId) -> bool {
@@ -98,6 +108,25 @@ impl PoisonDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_failure_that_is_noticed_during_the_next_suspect_is_not_blamed_on_that_one() {
+        let (mut detector, ids) = (PoisonDetector::default(), [1, 2].map(|id| CaptureId([id; 16])));
+        for attempt_count in 1..=3 {
+            detector.begin_attempt(attempt_count);
+            detector.record_start(ids[0]);
+            detector.record_end(ids[0]);
+            detector.record_start(ids[1]);
+            detector.running_alone = detector.is_suspect(ids[1]).then_some(ids[1]);
+            assert!(!detector.end_attempt(true));
+        }
+        detector.begin_attempt(4);
+        assert!(detector.is_suspect(ids[0]));
+        assert_eq!(detector.get_detection_time(), SLOW_DETECTION_TIME);
+        detector.running_alone = Some(ids[0]);
+        assert!(detector.end_attempt(true));
+        assert_eq!(ids.map(|id| detector.is_poison(id)), [true, false]);
+    }
 
     #[test]
     fn finds_a_request_whose_failure_is_noticed_after_a_health_check() {

@@ -11,7 +11,7 @@ use super::dispatch::Job;
 use crate::ReplayError;
 use crate::gaps::{Continuity, GapTable};
 use crate::generations::select_generation;
-use crate::history::{SessionHistory, fetch_histories};
+use crate::history::{MAX_LATENCY, SessionHistory, fetch_histories};
 use crate::intake::{Intake, RecordedRequest};
 use crate::run_log::retry_call;
 use crate::session::Session;
@@ -117,7 +117,9 @@ impl Partition {
             history;
         let is_first_of_session = started_at.is_none();
         let started_at = started_at.unwrap_or(request.timestamp());
-        let (session, snapshot_timestamp) = self.create_session(started_at);
+        let first = history.iter().find(|first| first.timestamp() == started_at);
+        let (session, snapshot_timestamp) =
+            self.create_session(self.get_earliest_write(first.unwrap_or(&request)));
         // The snapshot already has the writes of the requests that precede it.
         history.retain(|request| request.timestamp() > snapshot_timestamp);
         session.has_gap.set(last_gap_at > snapshot_timestamp);
@@ -161,6 +163,16 @@ impl Partition {
         let session = previous.filter(|_| !was_dropped).unwrap_or_else(|| Rc::new(session));
         self.sessions.borrow_mut().insert(request.session, timestamp, timestamp, session.clone());
         Ok(Job { request, session, is_first_of_session: false, history })
+    }
+
+    /// Returns a time before all that `request` wrote. A generation that was cut while it was in flight may
+    /// have its rows. Only then is it worth decoding.
+    fn get_earliest_write(&self, request: &RecordedRequest) -> Timestamp {
+        let (end, plan) = (request.timestamp(), self.plan.borrow());
+        let mut timestamps = plan.generations.iter().map(|generation| generation.timestamp);
+        let is_near = timestamps.any(|timestamp| (end - MAX_LATENCY..=end).contains(&timestamp));
+        let capture = is_near.then(|| self.context.decode_record(&request.record).ok()).flatten();
+        end - capture.map_or(Duration::ZERO, |capture| capture.latency)
     }
 
     /// Returns a new session on the newest generation that precedes it, and that one's timestamp.

@@ -1,14 +1,14 @@
-//! Decides which screened requests are executed again, and which execution gives the verdict.
+//! Decides which screened requests are executed again.
 
 use std::time::Duration;
 
-use shadowtee_diff::{Effect, Measuring, Reexecution, is_safe_method};
-use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
+use shadowtee_capture::Timestamp;
+use shadowtee_diff::Reexecution;
+use shadowtee_verdict::InconclusiveReason;
 
 use super::Partition;
-use super::settlement::{ComparedRequest, Settlement};
+use super::session_queue::Order;
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
-use crate::routes::list_targets;
 
 /// How many of a route's first matches are executed again in a lane. A stale row can make both sides
 /// skip a branch that the response does not show.
@@ -21,33 +21,76 @@ const PROBE_WAIT: Duration = Duration::from_millis(250);
 /// A request that waits to be executed again.
 pub(super) struct Suspect {
     pub screened: ScreenedRequest,
-    /// Whether it is executed again even if the concurrent replay shows a match.
-    pub is_verified: bool,
+    /// Why it is executed again even if the concurrent replay shows a match.
+    pub verification: Option<Need>,
     /// Its execution in a lane, if that leaves the verdict open.
     pub lane_result: Option<Reexecution>,
     /// Whether a lane has failed while it executed the request.
     pub has_failed_lane: bool,
+    /// Whether a lane has shown a mismatch, but without all of the session's writes.
+    pub is_lane_void: bool,
+    /// Whether it follows every write of its session that it overlaps.
+    pub is_ordered_by_end: bool,
+    /// The time of the patches from a first execution that is to be repeated.
+    pub provisional_commit: Option<Timestamp>,
+    /// Whether its lane used a store that lacks the writes of the session's earlier requests.
+    pub lacks_own_writes: bool,
 }
 
 /// Why a request is executed again.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The concurrent replay shows a match.
+    /// The concurrent replay shows a match, and this is one of a random few.
+    Sample,
+    /// It shows a match, but too little is known about the route or the request to rely on that.
     Verification,
     Suspicion,
 }
 
 impl Suspect {
     pub fn new(screened: ScreenedRequest) -> Self {
-        Self { screened, is_verified: false, lane_result: None, has_failed_lane: false }
+        let is_ordered_by_end = !screened.may_write();
+        Self {
+            screened,
+            is_ordered_by_end,
+            provisional_commit: None,
+            verification: None,
+            lane_result: None,
+            has_failed_lane: false,
+            is_lane_void: false,
+            lacks_own_writes: false,
+        }
+    }
+
+    pub fn get_order(&self) -> Order {
+        let ScreenedRequest { request, started_at, sequence, .. } = &self.screened;
+        let time = if self.is_ordered_by_end { request.timestamp() } else { *started_at };
+        (time, sequence.unwrap_or_default())
     }
 }
 
-fn may_write(screened: &ScreenedRequest) -> bool {
-    !is_safe_method(screened.screening.route().split(' ').next().unwrap_or_default())
-}
-
 impl Partition {
+    /// Settles `screened`, or queues it. `has_change_log` is about its session's generation.
+    pub(super) fn route_screened(&self, screened: ScreenedRequest, has_change_log: bool) {
+        let has_lanes = has_change_log && self.context.run.spec.replay.max_lanes > 0;
+        if screened.sequence.is_none() {
+            screened.contentions.iter().for_each(Contention::excuse);
+            // Production's rows stand for a request that precedes the run.
+            if screened.request.timestamp() <= self.context.run.start {
+                return;
+            }
+            // It was compared before this attempt. A lane can only restore its patches.
+            if !has_lanes || !screened.may_need_patches() {
+                return screened.record_missing_patches();
+            }
+        }
+        match self.triage(Box::new(Suspect::new(screened)), has_lanes) {
+            Some((suspect, _)) if has_lanes => self.lanes.push(suspect),
+            Some((suspect, _)) => self.session_replays.push(suspect),
+            None => {}
+        }
+    }
+
     /// Returns why `suspect` has to be executed again, by all that has been learned so far. If it does
     /// not, or is over budget, it is settled.
     pub(super) fn triage(
@@ -67,8 +110,14 @@ impl Partition {
                 found.effect.state.get() == state && found.is_plausible(screened.route, &routes)
             })
         };
-        let has_other_columns = has_contention(EffectState::PairedWithOtherColumns);
-        let is_suspected = has_contention(EffectState::Unpaired)
+        // A write may replace a row in which the session has a value of a column that production lacks.
+        let may_outdate_patch = screened.may_write()
+            && (screened.session.patches.borrow().list_extended_tables())
+                .any(|table| routes.has_targets(screened.route, &[table]));
+        let has_other_columns =
+            may_outdate_patch || has_contention(EffectState::PairedWithOtherColumns);
+        let is_suspected = suspect.is_lane_void
+            || has_contention(EffectState::Unpaired)
             || screened.may_lack_call
             || !context.comparator.is_screened_match(&mut screened.screening);
         if is_suspected {
@@ -80,44 +129,43 @@ impl Partition {
                 std::collections::BTreeSet::from_iter(unpaired.map(|effect| &effect.targets))
             );
         }
-        let may_have_derived_value = screened.screening.has_derived_value()
-            || routes.has_derived_effect && may_write(screened);
+        // The pairing of effects checks neither a derived value nor the order of store writes.
+        let may_be_unchecked = screened.screening.has_derived_value()
+            || (routes.has_derived_effect || context.has_store_writes.get())
+                && screened.may_write();
         let history = routes.get_mut(screened.route);
         // Where the concurrent replay has missed a mismatch, its match is no verdict at any lag.
         // Nor is it where a late effect may have had no contender, because the settle time was unknown.
         let is_suspected = is_suspected
             || (has_lanes && history.is_always_verified)
             || (history.has_effect_mismatch && history.settle_time > screened.settle_time * 2);
-        suspect.is_verified = suspect.is_verified
-            || has_other_columns
-            || match has_lanes {
-                _ if is_suspected => false,
-                true => history.select_for_verification(id, LANE_VERIFICATION_COUNT),
-                false => {
-                    may_have_derived_value
-                        && history.select_for_verification(id, SESSION_VERIFICATION_COUNT)
-                }
-            };
+        let mut select_match = |first_count| {
+            let is_first = history.select_for_verification(id, first_count)?;
+            Some(if is_first { Need::Verification } else { Need::Sample })
+        };
+        suspect.verification = suspect.verification.or_else(|| match has_lanes {
+            _ if has_other_columns || screened.is_overtaken_by_retry => Some(Need::Verification),
+            _ if is_suspected => None,
+            true => select_match(LANE_VERIFICATION_COUNT),
+            false if may_be_unchecked => select_match(SESSION_VERIFICATION_COUNT),
+            false => None,
+        });
         drop(routes);
-        let need = if is_suspected { Need::Suspicion } else { Need::Verification };
-        if (is_suspected || suspect.is_verified) && !self.is_over_budget(timestamp, need) {
+        let need = if is_suspected { Some(Need::Suspicion) } else { suspect.verification };
+        if let Some(need) = need.filter(|&need| !self.is_over_budget(timestamp, need)) {
             return Some((suspect, need));
         }
-        if has_other_columns || (is_suspected && !screened.contentions.is_empty()) {
-            screened.session.has_unpatched_rows.set(true);
+        if is_suspected || has_other_columns {
+            screened.record_missing_patches();
         }
-        self.settle_unexecuted(*suspect, need, InconclusiveReason::Budget);
+        self.settle_screened(*suspect, is_suspected.then_some(InconclusiveReason::Budget));
         None
     }
 
     /// Whether a live run is too far behind to execute the request at `timestamp` again.
-    pub(super) fn is_over_budget(
-        &self,
-        timestamp: shadowtee_capture::Timestamp,
-        need: Need,
-    ) -> bool {
+    pub(super) fn is_over_budget(&self, timestamp: Timestamp, need: Need) -> bool {
         let run = &self.context.run;
-        let divisor = if need == Need::Suspicion { 2 } else { 8 };
+        let divisor = if need == Need::Sample { 8 } else { 2 };
         let max_lag = run.spec.replay.max_lag.min(self.context.host.retention_age / 2);
         run.is_live && self.get_lag(timestamp) > run.spec.replay.call_window + max_lag / divisor
     }
@@ -133,7 +181,7 @@ impl Partition {
         history.execution_count += 1;
         let count = history.execution_count;
         let is_probe =
-            may_write(screened) && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
+            screened.may_write() && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
         let wait = match lateness > history.settle_time && history.long_waits.try_acquire() {
             true => {
                 // A batch plans all of its waits at once, so each is useless until it finds an effect.
@@ -144,197 +192,5 @@ impl Partition {
             false => Duration::ZERO,
         };
         wait.min(self.context.run.spec.replay.call_window)
-    }
-
-    /// Settles `suspect` with its `lane_result`, or returns it if its session has to be replayed too.
-    pub(super) fn weigh_lane_result(
-        &self,
-        mut suspect: Box<Suspect>,
-        need: Need,
-        reexecution: Reexecution,
-    ) -> Option<Box<Suspect>> {
-        let (comparator, screened) = (&self.context.comparator, &suspect.screened);
-        let needs_session = match reexecution.get_verdict(comparator) {
-            VerdictKind::Mismatch => screened.session.has_unpatched_rows.get(),
-            // The cause may be what the session left in memory, or in a row that no patch restores.
-            VerdictKind::Match => screened.screening.find_lone_side() == Some(Side::Candidate),
-            VerdictKind::Inconclusive(_) => {
-                reexecution.record_failure(comparator);
-                if need == Need::Verification {
-                    self.settle_screened(*suspect, None);
-                    return None;
-                }
-                true
-            }
-        };
-        if !needs_session {
-            self.settle_reexecuted(*suspect, need, reexecution, Stage::PointInTime);
-            return None;
-        }
-        suspect.lane_result = Some(reexecution);
-        Some(suspect)
-    }
-
-    /// Settles `suspect` with its inconclusive lane result if replaying sessions does not help its route.
-    pub(super) fn check_session_backoff(&self, mut suspect: Box<Suspect>) -> Option<Box<Suspect>> {
-        let route = suspect.screened.route;
-        let is_skipped = |result: &mut Reexecution| {
-            matches!(result.get_verdict(&self.context.comparator), VerdictKind::Inconclusive(_))
-                && !self.context.routes.borrow_mut().get_mut(route).session_replays.try_acquire()
-        };
-        let Some(result) = suspect.lane_result.take_if(is_skipped) else { return Some(suspect) };
-        self.settle_reexecuted(*suspect, Need::Suspicion, result, Stage::PointInTime);
-        None
-    }
-
-    /// Returns whether the session replay of `suspect` spends restarts on the control.
-    pub(super) fn plan_measuring(&self, suspect: &Suspect) -> Measuring {
-        match &suspect.lane_result {
-            None => Measuring::IfDue,
-            Some(result) if result.is_measuring() && !result.is_reproduced() => Measuring::Always,
-            Some(_) => Measuring::Never,
-        }
-    }
-
-    /// Settles `suspect` after the replay of its session.
-    pub(super) fn weigh_session_result(
-        &self,
-        mut suspect: Box<Suspect>,
-        need: Need,
-        result: Result<Reexecution, InconclusiveReason>,
-    ) {
-        use VerdictKind::{Inconclusive, Match, Mismatch};
-        let comparator = &self.context.comparator;
-        let Some(mut lane_result) = suspect.lane_result.take() else {
-            return match result {
-                Ok(result) => match result.get_verdict(comparator) {
-                    Inconclusive(_) if need == Need::Verification => {
-                        self.settle_screened(*suspect, None)
-                    }
-                    _ => {
-                        self.settle_reexecuted(*suspect, need, result, Stage::Session);
-                    }
-                },
-                Err(reason) => self.settle_unexecuted(*suspect, need, reason),
-            };
-        };
-        let lane_verdict = lane_result.get_verdict(comparator);
-        let is_decisive =
-            |result: &Reexecution| match (lane_verdict, result.get_verdict(comparator)) {
-                (Mismatch, Mismatch) => false,
-                // Only production's own path shows what the candidate would have done there.
-                (_, Mismatch) => {
-                    result.is_reproduced()
-                        || self.context.run.spec.control.is_none() && lane_verdict != Match
-                }
-                (Match, _) | (_, Inconclusive(_)) => false,
-                (_, Match) => true,
-            };
-        if matches!(lane_verdict, Inconclusive(_)) {
-            let mut routes = self.context.routes.borrow_mut();
-            routes
-                .get_mut(suspect.screened.route)
-                .session_replays
-                .record_attempt(result.as_ref().is_ok_and(is_decisive));
-        }
-        match result {
-            Ok(result) if is_decisive(&result) => {
-                self.settle_reexecuted(*suspect, need, result, Stage::Session);
-            }
-            result => {
-                if lane_verdict == Mismatch
-                    && !result.is_ok_and(|result| result.get_verdict(comparator) == Mismatch)
-                {
-                    lane_result
-                        .caveats
-                        .insert(0, shadowtee_diff::Caveat::Unequal(InconclusiveReason::State));
-                    lane_result.update_decision(comparator);
-                }
-                self.settle_reexecuted(*suspect, need, lane_result, Stage::PointInTime);
-            }
-        }
-    }
-
-    /// Settles a request that could not be executed again, for `reason`.
-    pub(super) fn settle_unexecuted(
-        &self,
-        suspect: Suspect,
-        need: Need,
-        reason: InconclusiveReason,
-    ) {
-        self.settle_screened(suspect, (need == Need::Suspicion).then_some(reason));
-    }
-
-    /// Settles a request with the result of the concurrent replay: a match, unless there is a `reason`.
-    fn settle_screened(&self, suspect: Suspect, reason: Option<InconclusiveReason>) {
-        let ScreenedRequest { sequence, screening, contentions, refusals, .. } = suspect.screened;
-        // An inconclusive verdict says itself that the request's effects were not compared.
-        contentions.iter().filter(|_| reason.is_some()).for_each(Contention::excuse);
-        let comparison = self.context.comparator.conclude_screening(screening, reason);
-        self.settle_request(
-            sequence,
-            Settlement::Compared(Box::new(ComparedRequest { comparison, refusals })),
-        );
-    }
-
-    fn settle_reexecuted(
-        &self,
-        suspect: Suspect,
-        need: Need,
-        reexecution: Reexecution,
-        stage: Stage,
-    ) {
-        let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
-        let mut routes = self.context.routes.borrow_mut();
-        let history = routes.get_mut(screened.route);
-        let round = reexecution.get_deciding_round();
-        let targets: Vec<_> = round
-            .list_observations()
-            .flat_map(|side| &side.effects)
-            .flat_map(list_targets)
-            .collect();
-        let is_screened_match = comparator.is_screened_match(&mut screened.screening);
-        for contention in &screened.contentions {
-            if contention.effect.targets.iter().any(|target| targets.contains(target)) {
-                contention.effect.is_explained.set(true);
-            } else if !is_screened_match {
-                // It took another path in the concurrent replay, and may have had the effect there.
-                contention.excuse();
-            }
-        }
-        let mut refusals = Vec::new();
-        for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {
-            refusals.extend(
-                observation
-                    .effects
-                    .iter()
-                    .filter_map(Effect::as_refusal)
-                    .map(|to| (side, to.to_owned())),
-            );
-        }
-        let has_effect_deviation = reexecution.has_effect_deviation();
-        let mut comparison =
-            reexecution.finish(comparator, &mut screened.session.identifiers.borrow_mut());
-        screened.screening.copy_measurements(&mut comparison);
-        comparison.stage = stage;
-        match comparison.verdict.kind {
-            VerdictKind::Match
-                if comparison.verdict.differences.is_empty() && !screened.follows_late_work =>
-            {
-                comparison.unreproduced_sides.extend(screened.screening.find_lone_side());
-            }
-            VerdictKind::Mismatch => {
-                history.is_always_verified |= need == Need::Verification;
-                history.has_effect_mismatch |= has_effect_deviation;
-            }
-            _ => {}
-        }
-        // Each attempt is counted once, although both stages have seen it.
-        refusals.retain(|refusal| !screened.refusals.contains(refusal));
-        refusals.extend(screened.refusals);
-        self.settle_request(
-            screened.sequence,
-            Settlement::Compared(Box::new(ComparedRequest { comparison, refusals })),
-        );
     }
 }

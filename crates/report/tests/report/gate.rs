@@ -215,6 +215,21 @@ fn shared_sessions_combine_rare_differences_but_not_those_of_every_request() {
 }
 
 #[test]
+fn a_message_on_the_wrong_topic_is_one_finding_apart_from_the_rest_of_its_session() {
+    let mut results = build_results(10);
+    for session in 1..4 {
+        let differences = vec![build_difference("body.total", Disposition::Regression)];
+        results.summary.add(&build_comparison(session, "GET /orders/{id}", differences));
+        let differences = vec![
+            build_regression(Channel::Writes, "bus produce orders", DifferenceKind::Missing),
+            build_regression(Channel::Writes, "bus produce orders.v2", DifferenceKind::Extra),
+        ];
+        results.summary.add(&build_comparison(session, CHECKOUT, differences));
+    }
+    assert_eq!(build_report(&results, "").list_findings().len(), 2);
+}
+
+#[test]
 fn a_baseline_tells_what_went_away_from_what_was_not_tested() {
     let build = |differences: &[(&str, &str)], config| {
         let mut results = build_results(10);

@@ -6,16 +6,10 @@
 
 mod tree;
 
-use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
-use tokio::net::unix::pipe;
 
 pub(crate) use self::tree::ProcessTree;
 use self::tree::Scope;
@@ -24,14 +18,12 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The poll interval is this fraction of the time waited so far, which bounds the relative overshoot.
 const POLL_INTERVAL_DIVISOR: u32 = 4;
-/// Other tasks run after the files of this many threads have been read.
-const THREADS_PER_BATCH: usize = 128;
 
-pub(crate) type SharedTree = Arc<tokio::sync::Mutex<ProcessTree>>;
+pub(crate) type SharedTree = Arc<Mutex<ProcessTree>>;
 
 #[derive(Default)]
 pub(crate) struct IdleMonitor {
-    trees: Mutex<Vec<Weak<tokio::sync::Mutex<ProcessTree>>>>,
+    trees: Mutex<Vec<Weak<Mutex<ProcessTree>>>>,
 }
 
 impl IdleMonitor {
@@ -43,44 +35,38 @@ impl IdleMonitor {
         tree
     }
 
-    /// `has_backlog` tells whether the caller itself has work of the sandbox to do.
+    /// `has_backlog` tells whether the caller itself has work of the sandbox to do. The checks read
+    /// several files for each thread of the sandbox, so they run on another thread.
     pub(crate) async fn wait_until_idle(
-        &self,
+        self: Arc<Self>,
         timeout: Duration,
-        has_backlog: impl Fn() -> bool,
+        has_backlog: impl Fn() -> bool + Send + 'static,
     ) -> bool {
-        let (start_time, mut timer) = (Instant::now(), None);
-        loop {
-            if !has_backlog() && self.are_trees_idle(&has_backlog).await {
-                return true;
+        let (start_time, (sender, receiver)) = (Instant::now(), tokio::sync::oneshot::channel());
+        tokio::task::spawn_blocking(move || {
+            while has_backlog() || !self.are_trees_idle(&has_backlog) {
+                let elapsed = start_time.elapsed();
+                if elapsed >= timeout || sender.is_closed() {
+                    return;
+                }
+                let interval = (elapsed / POLL_INTERVAL_DIVISOR)
+                    .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+                    .min(timeout - elapsed);
+                std::thread::sleep(interval);
             }
-            let elapsed = start_time.elapsed();
-            if elapsed >= timeout {
-                return false;
-            }
-            let interval = (elapsed / POLL_INTERVAL_DIVISOR)
-                .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
-                .min(timeout - elapsed);
-            if sleep_precisely(&mut timer, interval).await.is_err() {
-                tokio::time::sleep(interval).await;
-            }
-        }
+            _ = sender.send(());
+        });
+        receiver.await.is_ok()
     }
 
-    async fn are_trees_idle(&self, has_backlog: impl Fn() -> bool) -> bool {
+    fn are_trees_idle(&self, has_backlog: impl Fn() -> bool) -> bool {
         let shared_trees: Vec<_> = self.trees.lock().iter().filter_map(Weak::upgrade).collect();
-        let mut trees = Vec::new();
-        for tree in &shared_trees {
-            trees.push(tree.lock().await);
-        }
+        let mut trees = Vec::from_iter(shared_trees.iter().map(|tree| tree.lock()));
         if trees.iter_mut().any(|tree| tree.is_last_busy_thread_awake()) {
             return false;
         }
-        let mut budget = Budget::default();
-        for tree in &mut trees {
-            if !tree.record_counters(&mut budget).await {
-                return false;
-            }
+        if !trees.iter_mut().all(|tree| tree.record_counters()) {
+            return false;
         }
         // Only here is this conclusive. A later event changes its sender's counters, and an earlier
         // answer has already woken its receiver.
@@ -90,52 +76,13 @@ impl IdleMonitor {
         // A running thread is marked as asleep just before it checks for work a last time. The second
         // snapshot sees it running again.
         for scope in [Scope::AllThreads, Scope::ActiveThreads] {
-            for tree in &mut trees {
-                if !tree.are_threads_asleep(scope, &mut budget).await {
-                    return false;
-                }
-            }
-            for tree in &mut trees {
-                if !tree.are_counters_unchanged(scope, &mut budget).await {
-                    return false;
-                }
+            if !trees.iter_mut().all(|tree| tree.are_threads_asleep(scope))
+                || !trees.iter().all(|tree| tree.are_counters_unchanged(scope))
+            {
+                return false;
             }
         }
         trees.iter_mut().for_each(|tree| tree.mark_idle());
         true
     }
-}
-
-/// Keeps a sandbox with thousands of threads from stalling the caller's runtime.
-#[derive(Default)]
-struct Budget {
-    thread_count: usize,
-}
-
-impl Budget {
-    async fn count_thread(&mut self) {
-        self.thread_count += 1;
-        if self.thread_count.is_multiple_of(THREADS_PER_BATCH) {
-            tokio::task::yield_now().await;
-        }
-    }
-}
-
-/// tokio's timers round up to a whole millisecond.
-async fn sleep_precisely(timer: &mut Option<pipe::Receiver>, duration: Duration) -> io::Result<()> {
-    let timer = match timer {
-        Some(timer) => timer,
-        None => {
-            let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
-            let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-            timer.insert(pipe::Receiver::from_owned_fd_unchecked(descriptor)?)
-        }
-    };
-    let it_value = duration.try_into().map_err(io::Error::other)?;
-    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-    timerfd_settime(&*timer, TimerfdTimerFlags::empty(), &setting)?;
-    timer.readable().await?;
-    // Reporting `WouldBlock` clears the readiness.
-    let _ = timer.try_io(|| io::Result::<()>::Err(io::ErrorKind::WouldBlock.into()));
-    Ok(())
 }

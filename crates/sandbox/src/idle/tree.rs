@@ -10,8 +10,6 @@ use rustix::io::{Errno, Result, pread};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::Budget;
-
 /// One permit for each descriptor that stays open, in all sandboxes together. Further files are opened
 /// for each read, so services with many threads cannot exhaust the worker's descriptors.
 static DESCRIPTOR_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -82,13 +80,12 @@ impl ProcessTree {
     }
 
     /// Starts a series of snapshots. Returns false if threads are being created or are ending.
-    pub(super) async fn record_counters(&mut self, budget: &mut Budget) -> bool {
+    pub(super) fn record_counters(&mut self) -> bool {
         // The list is checked after the counters are read: a thread that creates another one later
         // changes its own counters. The second attempt has an updated list.
         for _ in 0..2 {
             let mut ended_threads = Vec::new();
             for (&id, thread) in &mut self.threads {
-                budget.count_thread().await;
                 match thread.schedstat.read_prefix(&self.proc_directory) {
                     Ok(counters) => {
                         thread.is_active |=
@@ -107,9 +104,8 @@ impl ProcessTree {
         false
     }
 
-    pub(super) async fn are_threads_asleep(&mut self, scope: Scope, budget: &mut Budget) -> bool {
+    pub(super) fn are_threads_asleep(&mut self, scope: Scope) -> bool {
         for (&id, thread) in self.threads.iter().filter(|(_, thread)| scope.contains(thread)) {
-            budget.count_thread().await;
             if thread.is_asleep(&self.proc_directory) != Ok(true) {
                 self.last_busy_thread = Some(id);
                 return false;
@@ -118,9 +114,8 @@ impl ProcessTree {
         true
     }
 
-    pub(super) async fn are_counters_unchanged(&self, scope: Scope, budget: &mut Budget) -> bool {
+    pub(super) fn are_counters_unchanged(&self, scope: Scope) -> bool {
         for thread in self.threads.values().filter(|thread| scope.contains(thread)) {
-            budget.count_thread().await;
             if thread.schedstat.read_prefix(&self.proc_directory) != Ok(thread.counters) {
                 return false;
             }

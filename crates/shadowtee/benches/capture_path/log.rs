@@ -82,7 +82,10 @@ async fn send_records(
     shard: ShardId,
 ) -> Vec<Duration> {
     let producer = ProducerId(producer_index.to_be_bytes());
-    let (slots, shard_count) = (log.shard_map().get_slots(shard), log.shard_map().shard_count);
+    let (slots, shard_count) = (
+        log.get_slot_table().initial_map().get_slots(shard),
+        log.get_slot_table().initial_map().shard_count,
+    );
     let start =
         load.start + load.flush_interval.mul_f64(StdRng::seed_from_u64(producer_index).random());
     let mut random = StdRng::seed_from_u64(producer_index << 16 | u64::from(shard.0));
@@ -163,7 +166,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     let clock = clients[0].measure_clock(ShardId(0), None, Duration::ZERO).await.unwrap();
     // Opens the connections, and finds the leaders.
     join_all(clients.iter().map(async |log| {
-        for shard in log.shard_map().shards() {
+        for shard in log.get_slot_table().shards() {
             log.append(shard, AppendHeader::default(), Default::default()).await.unwrap();
         }
     }))
@@ -184,9 +187,9 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
     for (producer_index, log) in (1..).zip(&clients) {
         let spawn =
             |shard| tokio::spawn(send_records(load.clone(), log.clone(), producer_index, shard));
-        tasks.extend(log.shard_map().shards().map(spawn));
+        tasks.extend(log.get_slot_table().shards().map(spawn));
     }
-    let shard_map = cluster.log.shard_map();
+    let shard_map = cluster.log.get_slot_table().initial_map();
     let partitions = shard_map
         .shards()
         .flat_map(|shard| shard_map.get_slots(shard).split(options.partition_count));
@@ -221,7 +224,7 @@ pub async fn measure_log(cluster: &Cluster, options: &Options) -> Value {
 
     // The cost includes closing and indexing, which end one closing lag after the last append.
     let through = cluster.log.get_cluster_time().await.unwrap();
-    for shard in cluster.log.shard_map().shards() {
+    for shard in cluster.log.get_slot_table().shards() {
         cluster.log.get_context_free_calls(shard, through, 1).await.unwrap();
     }
     join_all(followers).await.into_iter().for_each(Result::unwrap);

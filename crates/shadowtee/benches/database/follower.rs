@@ -100,7 +100,7 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
     let sandbox = Sandbox::create(spec).await?.0;
     let image = DatabaseImage::open(&snapshot, &builder.config, directory.path()).await?;
     let lane = ShadowDatabase::start(&sandbox, &image, &directory.path().join("lane")).await?;
-    let mut writer = lane.open_row_writer().await?;
+    let mut writer = lane.get_first_database().open_row_writer().await?;
 
     let Options { transaction_count, round_count } = options;
     let row_count = (transaction_count * ROWS_PER_TRANSACTION) as f64;
@@ -135,7 +135,8 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
             anyhow::Ok(client.query_one(CHECKSUM_QUERY, &[]).await?.get::<_, String>(0))
         };
         anyhow::ensure!(
-            read_checksum(&client).await? == read_checksum(&lane.connect_as_admin().await?).await?,
+            read_checksum(&client).await?
+                == read_checksum(&lane.get_first_database().connect_as_admin().await?).await?,
             "the overlay differs from production"
         );
         let result = json!({

@@ -94,12 +94,15 @@ impl Bench {
             .await?;
         server.stop().await?;
         Ok(partial.publish(SnapshotDescription {
-            change_log: None,
             timestamp: SystemTime::now().into(),
             fingerprint: Default::default(),
-            database_name: DATABASE.into(),
-            major_version: self.programs.major_version,
-            settings: Default::default(),
+            cluster: Some(shadowtee_database::ClusterDescription {
+                database_name: DATABASE.into(),
+                major_version: self.programs.major_version,
+                ..Default::default()
+            }),
+            named_clusters: Default::default(),
+            redis_stores: Default::default(),
         })?)
     }
 
@@ -174,11 +177,18 @@ impl Bench {
             ShadowDatabase::start(&self.sandbox, image, &self.directory.join("overlay")).await?;
         let (start_seconds, initial_size) =
             (started_at.elapsed().as_secs_f32(), database.get_size().await?);
-        let [select_rate, tpcb_rate] =
-            self.run_pgbench(|path| database.create_client_command(path)).await?;
+        let [select_rate, tpcb_rate] = self
+            .run_pgbench(|path| database.get_first_database().create_client_command(path))
+            .await?;
         let query = "SELECT (SELECT sum(bbalance) FROM public.pgbench_branches) = sum(delta) FROM public.pgbench_history";
         ensure!(
-            database.connect_as_admin().await?.query_one(query, &[]).await?.get::<_, bool>(0),
+            database
+                .get_first_database()
+                .connect_as_admin()
+                .await?
+                .query_one(query, &[])
+                .await?
+                .get::<_, bool>(0),
             "the balances are wrong"
         );
         let result = json!({
@@ -217,7 +227,7 @@ impl Bench {
         let image = self.open_image(snapshot, OverlayBackend::Fuse).await?;
         let (directory, started_at) = (self.directory.join("migration"), Instant::now());
         let database = ShadowDatabase::start(&self.sandbox, &image, &directory).await?;
-        database.connect_as_admin().await?.batch_execute(script).await?;
+        database.get_first_database().connect_as_admin().await?.batch_execute(script).await?;
         let _migrated_image = database.freeze().await?;
         let seconds = started_at.elapsed().as_secs_f32();
         let layer_mib = shadowtee_overlay::get_directory_size(&directory)? >> 20;
@@ -260,7 +270,12 @@ impl Bench {
                 &self.directory.join(index.to_string()),
             )
             .await?;
-            database.connect_as_admin().await?.batch_execute(SCAN_QUERY).await?;
+            database
+                .get_first_database()
+                .connect_as_admin()
+                .await?
+                .batch_execute(SCAN_QUERY)
+                .await?;
             databases.push(database);
             samples.push(read_counters());
         }

@@ -59,7 +59,7 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
     }
     print_status!("Keep the key and the credentials out of version control.");
     print_status!(
-        "Next: edit {CONFIG_FILE_NAME} and policy.toml, then use `shadowtee doctor` and `shadowtee up`."
+        "Next: edit {CONFIG_FILE_NAME}, then use `shadowtee doctor`, `shadowtee setup` and `shadowtee up`."
     );
     Ok(ExitCode::SUCCESS)
 }

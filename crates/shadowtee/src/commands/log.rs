@@ -30,7 +30,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // More threads than shards would only steal work from each other.
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(config.cluster.shard_count.into()).max(2))
+        .worker_threads(
+            core_count.min(LogServer::count_known_shards(&config, &arguments.name)).max(2),
+        )
         .enable_all()
         .build()?;
     runtime.block_on(async {

@@ -5,8 +5,10 @@
 
 pub mod options;
 mod output;
+mod progress;
 mod proxy;
 mod replicas;
+mod sampling;
 pub mod shutdown;
 
 use std::process::ExitCode;
@@ -31,6 +33,7 @@ macro_rules! define_commands {
 
 mod agent;
 mod apply;
+mod calibrate;
 mod capture;
 mod completions;
 mod controller;
@@ -52,6 +55,7 @@ mod report;
 mod run;
 mod sandbox;
 mod scan;
+mod setup;
 mod shard;
 mod snapshot;
 mod status;
@@ -62,6 +66,7 @@ mod worker;
 define_commands! {
     Agent => agent,
     Apply => apply,
+    Calibrate => calibrate,
     Capture => capture,
     Completions => completions,
     Controller => controller,
@@ -82,6 +87,7 @@ define_commands! {
     Run => run,
     Sandbox => sandbox,
     Scan => scan,
+    Setup => setup,
     Shard => shard,
     Snapshot => snapshot,
     Status => status,

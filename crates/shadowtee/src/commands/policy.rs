@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use shadowtee_audit::{
-    DatabaseSample, Sample, check_policy, read_har, read_openapi, record_live_samples,
-    suggest_policy,
+    DatabaseSample, Sample, check_policy, list_variables, read_har, read_openapi, suggest_policy,
 };
 use shadowtee_masking::{Direction, Policy};
 
 use super::options::ConfigOption;
 use super::output::print_json;
+use super::sampling::{bind_sampler, record_samples};
 
 /// Drafts and checks the masking policy. No sampled value is stored or printed.
 #[derive(clap::Args)]
@@ -67,7 +67,7 @@ struct Sources {
     /// An HTTP Archive of the service's own calls. May be repeated.
     #[arg(long, value_name = "FILE")]
     outbound_har: Vec<PathBuf>,
-    /// Samples the tees that have this as their agent socket. Restart them before an agent uses it.
+    /// Samples the tees that have this as their agent socket. No agent may be listening there.
     #[arg(long, value_name = "SOCKET")]
     live_socket: Option<PathBuf>,
     /// The longest time to sample live traffic.
@@ -86,8 +86,8 @@ impl Sources {
         // The other sources are files, which are on disk already.
         let reads_production = self.database || self.live_socket.is_some();
         let has_config = reads_production && config.config.exists();
-        let capture = if has_config { config.load()?.capture } else { Default::default() };
-        shadowtee_agent::harden_process(capture.allow_swap || !reads_production)?;
+        let settings = if has_config { config.load()? } else { Default::default() };
+        shadowtee_agent::harden_process(settings.capture.allow_swap || !reads_production)?;
         let mut samples = Vec::new();
         for path in &self.openapi {
             samples.extend(read_openapi(path)?);
@@ -100,14 +100,11 @@ impl Sources {
             }
         }
         if let Some(socket) = &self.live_socket {
-            let live_samples =
-                record_live_samples(socket, &capture, self.duration, self.sample_size)?;
-            ensure!(
-                !live_samples.is_empty(),
-                "no tee sent an exchange to {} within --duration",
-                socket.display()
+            let mut samplers = [bind_sampler(socket, &settings)?];
+            let never = std::future::pending();
+            samples.extend(
+                record_samples(&mut samplers, self.duration, self.sample_size, never).await?,
             );
-            samples.extend(live_samples);
         }
         if !self.database {
             return Ok((samples, None));
@@ -132,7 +129,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 has_input,
                 "no samples: pass --database, --openapi, --har, --outbound-har or --live-socket"
             );
-            let draft = runtime.block_on(suggest_policy(&samples, database.as_ref()))?;
+            let variables = config.load().map(|config| list_variables(&config)).unwrap_or_default();
+            let draft =
+                runtime.block_on(suggest_policy(&samples, database.as_ref(), &variables))?;
             write!(std::io::stdout(), "{draft}")?;
             Ok(ExitCode::SUCCESS)
         }

@@ -10,7 +10,7 @@ use shadowtee_cluster::ReplicaListing;
 use shadowtee_config::Config;
 use shadowtee_logging::print_diagnostic;
 use shadowtee_replication::{Member, admin};
-use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
+use shadowtee_rpc::{CallError, LeaderClient, Role, Transport};
 use tokio::time::{Instant, sleep};
 
 use super::output::{print_json, print_table};
@@ -32,6 +32,10 @@ impl ReplicaAdmin {
         let credentials = config.cluster.credentials_directory.as_deref();
         let addresses = nodes.into_iter().map(|node| node.address).collect();
         Ok(Self { role, transport: Transport::new(Role::Admin, credentials)?, addresses })
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.transport
     }
 
     /// Removes the `drained_names` from the configured `nodes`, unless too few would remain.
@@ -81,26 +85,9 @@ impl ReplicaAdmin {
         let leader = LeaderClient::new(&self.transport, self.role, &self.addresses);
         let (leader, request) =
             (leader.with_attempt_timeout(STEP_TIMEOUT), (group.into(), members));
-        let (start_time, mut last_message) = (Instant::now(), String::new());
-        loop {
-            let error = match leader.call(admin::CHANGE_MEMBERS, &request, STEP_TIMEOUT).await {
-                Ok(None) => return Ok(()),
-                Ok(Some(obstacle)) => Status::Unavailable(obstacle).into(),
-                Err(error) => error,
-            };
-            if !error.is_transient() || start_time.elapsed() >= timeout {
-                return Err(error).with_context(|| format!("cannot change the members of {group}"));
-            }
-            let message = match error {
-                CallError::Status(Status::Unavailable(obstacle)) => obstacle,
-                error => error.to_string(),
-            };
-            if message != last_message {
-                print_diagnostic!("{group}: {message}");
-                last_message = message;
-            }
-            sleep(POLL_INTERVAL).await;
-        }
+        let step = async || leader.call(admin::CHANGE_MEMBERS, &request, STEP_TIMEOUT).await;
+        let result = repeat_step(group, timeout, step, CallError::is_transient).await;
+        result.with_context(|| format!("cannot change the members of {group}"))
     }
 
     /// Prints the replicas on `nodes`. The exit code is 1 if a node does not answer.
@@ -120,6 +107,30 @@ impl ReplicaAdmin {
 
     async fn list_replicas(&self, nodes: Vec<Member>) -> ReplicaListing {
         ReplicaListing::fetch(&self.transport, self.role, nodes, STATUS_TIMEOUT).await
+    }
+}
+
+/// Repeats `step`, which returns what it waits for, until it returns `None`. Prints each new obstacle.
+pub async fn repeat_step<E: std::error::Error + Send + Sync + 'static>(
+    group: &str,
+    timeout: Duration,
+    mut step: impl AsyncFnMut() -> Result<Option<String>, E>,
+    is_transient: fn(&E) -> bool,
+) -> anyhow::Result<()> {
+    let (start_time, mut last_message) = (Instant::now(), String::new());
+    loop {
+        let message = match step().await {
+            Ok(None) => return Ok(()),
+            Ok(Some(obstacle)) => obstacle,
+            Err(error) if is_transient(&error) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        ensure!(start_time.elapsed() < timeout, "{message}");
+        if message != last_message {
+            print_diagnostic!("{group}: {message}");
+            last_message = message;
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -1,10 +1,9 @@
 //! `shadowtee run`
 
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{
@@ -15,10 +14,9 @@ use shadowtee_logging::print_diagnostic;
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
+use super::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Without a terminal, `--wait` prints a line this often, and whenever a problem starts or ends.
-const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 /// `--wait` gives up when a partition has failed this many times in a row.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 
@@ -205,11 +203,7 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
 
 /// Shows progress until the run ends. It outlasts an outage of the controller or the log.
 async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Result<()> {
-    let style = ProgressStyle::with_template(
-        "{bar:30} {human_pos} of {human_len} requests, {eta} left {msg}",
-    )?;
-    let progress = ProgressBar::new(0).with_style(style);
-    let mut last_line: Option<(Instant, usize)> = None;
+    let mut progress = Progress::new();
     loop {
         match tokio::try_join!(controller.get_report(Some(id)), controller.get_status()) {
             Ok((report, _)) if !report.run.is_running() => break,
@@ -227,27 +221,15 @@ async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Resul
                 }
                 let (saved_count, problems) = (report.ledger.saved, &report.problems);
                 let settled_count = saved_count.saturating_sub(report.ledger.pending);
-                progress.set_length(saved_count);
-                progress.set_position(settled_count);
-                progress.set_message(problems.first().cloned().unwrap_or_default());
-                let is_line_due = last_line.is_none_or(|(printed_at, problem_count)| {
-                    printed_at.elapsed() >= PROGRESS_LINE_INTERVAL
-                        || problem_count != problems.len()
-                });
-                if progress.is_hidden() && is_line_due {
-                    last_line = Some((Instant::now(), problems.len()));
-                    print_diagnostic!(
-                        "Run {id}: {settled_count} of {saved_count} requests settled"
-                    );
-                    problems.iter().for_each(|problem| print_diagnostic!("Problem: {problem}"));
-                }
+                let message =
+                    format!("Run {id}: {settled_count} of {saved_count} requests settled");
+                progress.update(settled_count, saved_count, &message, problems);
             }
             Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
-            Err(error) => progress.suspend(|| print_diagnostic!("still waiting: {error}")),
+            Err(error) => progress.print_line(&format!("still waiting: {error}")),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    progress.finish_and_clear();
     Ok(())
 }
 

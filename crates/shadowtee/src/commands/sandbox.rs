@@ -207,6 +207,7 @@ impl RefusalCounts {
     async fn count_events(&mut self, events: &mut InterceptorEvents) {
         while let Some(event) = events.receive().await {
             match event {
+                InterceptorEvent::Call(call) if call.is_open => {}
                 InterceptorEvent::Call(call) => {
                     self.add(call.request.authority, RefusalReason::NoRecording, 1)
                 }
@@ -215,6 +216,8 @@ impl RefusalCounts {
                 }
                 InterceptorEvent::Stubbed { .. }
                 | InterceptorEvent::BodyAwaited { .. }
+                | InterceptorEvent::KafkaConnected
+                | InterceptorEvent::Published { .. }
                 | InterceptorEvent::PacketRefused(_) => {}
             }
         }

@@ -1,5 +1,6 @@
 //! `shadowtee teardown`
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::process::ExitCode;
@@ -9,7 +10,8 @@ use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
-use shadowtee_logging::print_status;
+use shadowtee_log::{SpanStore, list_store_prefixes};
+use shadowtee_logging::{print_diagnostic, print_status};
 
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
@@ -35,6 +37,10 @@ pub struct Arguments {
     /// Removes the data. Without it, the command only lists it.
     #[arg(long)]
     yes: bool,
+    /// Also removes the whole log's objects from [storage.object_store]. This is the default only
+    /// if every log node is on this host.
+    #[arg(long)]
+    object_store: bool,
     /// Prints the list as JSON.
     #[arg(long)]
     json: bool,
@@ -74,6 +80,41 @@ async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<Stri
     })
 }
 
+/// Returns the URL and size of each shard's objects in `[storage.object_store]`. With
+/// `arguments.yes`, it deletes them.
+async fn find_objects(
+    config: &Config,
+    arguments: &Arguments,
+) -> anyhow::Result<Vec<(String, u64)>> {
+    let Some(store_config) = &config.storage.object_store else { return Ok(Vec::new()) };
+    let directories = config.log_nodes.keys().map(|name| config.get_node_directory("log", name));
+    let directories: Vec<_> = directories.filter(|directory| directory.exists()).collect();
+    if directories.is_empty() {
+        return Ok(Vec::new());
+    }
+    if !arguments.object_store && directories.len() < config.log_nodes.len() {
+        print_diagnostic!(
+            "The object store is left alone, because log nodes on other hosts use it. To remove the \
+             whole log, pass --object-store on a host that still has its data."
+        );
+        return Ok(Vec::new());
+    }
+    let mut prefixes = BTreeSet::new();
+    for directory in directories {
+        prefixes.extend(list_store_prefixes(&directory)?);
+    }
+    let (store, mut items) = (SpanStore::connect(store_config)?, Vec::new());
+    for prefix in prefixes {
+        let shard_store = store.with_prefix(&prefix);
+        let path = Path::new(&store_config.bucket).join(&store_config.prefix).join(prefix);
+        items.push((format!("s3://{}", path.display()), shard_store.get_stored_bytes().await?));
+        if arguments.yes {
+            shard_store.delete_all_objects().await?;
+        }
+    }
+    Ok(items)
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.config.load()?;
@@ -95,6 +136,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(name) = find_slot(&config, arguments.yes).await? {
         items.push(("production's replication slot", name, ByteSize(0)));
     }
+    let objects = find_objects(&config, &arguments).await.context(
+        "nothing is removed from this host, because [storage.object_store] may still have captures. \
+         If the store is gone, delete that section first",
+    )?;
+    items.extend(objects.into_iter().map(|(url, size)| ("tiered captures", url, ByteSize(size))));
     for (name, content) in SUBDIRECTORIES {
         let path = data_directory.join(name);
         if path.exists() {

@@ -87,9 +87,11 @@ impl Followed {
     }
 }
 
-/// Returns `rows` without the values that `transactions` omit.
+/// Returns `rows` without the values that `transactions` omit, and without the columns' defaults.
 fn omit_unchanged(mut rows: Vec<RowChange>, transactions: &[LoggedTransaction]) -> Vec<RowChange> {
     for (row, change) in rows.iter_mut().zip(transactions.iter().flat_map(|it| &it.changes)) {
+        let columns = &mut std::sync::Arc::make_mut(&mut row.table).columns;
+        columns.iter_mut().for_each(|column| column.default_value = None);
         for index in change.unchanged_columns.iter().map(|&index| usize::from(index)) {
             (row.old_values[index], row.new_values[index]) = (None, None);
         }
@@ -108,11 +110,11 @@ async fn check_spelling(programs: &Programs) {
     .await;
     let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     shadow.query("SELECT setval('orders_id_seq', 3), setval('customers_id_seq', 2)").await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let mut unchanged_count = 0;
     for change in CHANGES.iter().chain(&["TRUNCATE events, seats"]) {
         let transactions = followed.commit(change).await;
-        let admin = shadow.database.connect_as_admin().await.unwrap();
+        let admin = shadow.database.get_first_database().connect_as_admin().await.unwrap();
         admin.batch_execute(&format!("SET search_path = public; {change}")).await.unwrap();
         let changes = transactions.iter().flat_map(|transaction| &transaction.changes);
         unchanged_count +=
@@ -161,8 +163,8 @@ async fn an_overlay_that_applies_the_log_equals_a_masked_copy() {
         .extend(followed.commit("UPDATE customers SET profile = '{\"z\": \"Zebediah\", \"aa\": 1.50}'; TRUNCATE bookings; INSERT INTO bookings VALUES (2)").await);
     let Followed { fixture, generator, snapshot, .. } = followed;
     let (lane, copy) = tokio::join!(fixture.start_shadow_on(&snapshot), fixture.start_shadow());
-    let mut stream = lane.database.open_change_stream().await.unwrap();
-    let mut writer = lane.database.open_row_writer().await.unwrap();
+    let mut stream = lane.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = lane.database.get_first_database().open_row_writer().await.unwrap();
     let (last, others) = transactions.split_last().unwrap();
     writer.apply_logged(others).await.unwrap();
     writer.apply_logged(std::slice::from_ref(last)).await.unwrap();
@@ -252,8 +254,8 @@ async fn only_the_triggers_of_a_migration_fire_and_only_for_applied_rows() {
         DROP TRIGGER original ON items;
         CREATE TRIGGER original AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION record()"#;
     lane.query(migration).await;
-    let mut stream = lane.database.open_change_stream().await.unwrap();
-    let mut writer = lane.database.open_row_writer().await.unwrap();
+    let mut stream = lane.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = lane.database.get_first_database().open_row_writer().await.unwrap();
     let script = "INSERT INTO items VALUES (1, 2), (2, 0); UPDATE items SET price = 3 WHERE id = 1";
     writer.apply_logged(&followed.commit(script).await).await.unwrap();
     let query = "TABLE items ORDER BY id; SELECT source FROM history ORDER BY id";
@@ -309,7 +311,7 @@ async fn check_cut_under_load(programs: &Programs) {
         [(&followed.snapshot, first_transactions), (&second, second_transactions)]
     {
         let lane = followed.fixture.start_shadow_on(snapshot).await;
-        lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+        lane.apply_logged(&transactions).await;
         assert_eq!(lane.query(query).await, query_text(&followed.production, query).await);
     }
 }

@@ -52,7 +52,7 @@ async fn read_transactions(stream: &mut ChangeStream) -> Vec<String> {
 async fn check_decoding(programs: &Programs) {
     let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let (client, open_client) = (shadow.connect().await, shadow.connect().await);
     open_client.batch_execute("BEGIN; INSERT INTO cache VALUES ('late')").await.unwrap();
     for (statement, expected) in [
@@ -140,7 +140,7 @@ async fn decodes_changes_of_a_database_that_is_not_utf8() {
         fixture.production.execute("SET ROLE app; CREATE TABLE cafés (name text)").await;
         let shadow = fixture.start_shadow().await;
         assert_eq!(shadow.query("SHOW server_encoding").await, encoding);
-        let mut stream = shadow.database.open_change_stream().await.unwrap();
+        let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
         shadow.query(r"INSERT INTO cafés VALUES (E'\xe9'), (E'\xe8')").await;
         let expected = format!("Insert cafés () ({first}); Insert cafés () ({second})");
         assert_eq!(read_transactions(&mut stream).await, [expected]);
@@ -151,7 +151,7 @@ async fn decodes_changes_of_a_database_that_is_not_utf8() {
 async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
     let fixture = Fixture::create(SCHEMA, KEEP_ALL_POLICY).await;
     let mut shadow = fixture.start_shadow().await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let client = shadow.connect().await;
     let mut days = Vec::new();
     for day in 0..300 {
@@ -225,7 +225,7 @@ async fn fails_after_the_host_has_made_a_statement_fail() {
         ("INSERT INTO parts VALUES (1)", "file \"base/"),
     ] {
         let shadow = fixture.start_shadow_on(&snapshot).await;
-        let mut stream = shadow.database.open_change_stream().await.unwrap();
+        let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
         let client = shadow.connect_as("postgres").await.unwrap();
         // The service's own errors say nothing about the host, whatever they quote.
         for own_error in
@@ -249,7 +249,7 @@ async fn an_index_is_built_concurrently_while_nobody_reads_the_stream() {
         INSERT INTO items SELECT id, repeat('x', 500) FROM generate_series(1, 3000) id";
     let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     for _ in 0..2 {
         shadow.query("UPDATE items SET id = -id").await;
         shadow.query("SELECT pg_sleep(0.05)").await;

@@ -16,7 +16,7 @@ async fn start_shadow_on_virtual_clock() -> (Fixture, Shadow) {
     let image = fixture.open_image(&fixture.builder.create_snapshot().await.unwrap()).await;
     let spec = SandboxSpec {
         helper_program: BINARY.into(),
-        database_addresses: vec![DATABASE_ADDRESS.into()],
+        store_addresses: fixture.builder.config.list_addresses(),
         clock_start: Some(UNIX_EPOCH + Duration::from_secs(1_000_000_000)),
         ..SandboxSpec::default()
     };
@@ -29,7 +29,7 @@ async fn start_shadow_on_virtual_clock() -> (Fixture, Shadow) {
 #[tokio::test]
 async fn postgres_follows_the_clock_and_its_background_processes_become_idle() {
     let (_fixture, shadow) = start_shadow_on_virtual_clock().await;
-    let _change_stream = shadow.database.open_change_stream().await.unwrap();
+    let _change_stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let client = shadow.connect().await;
     for seconds in [1_000_000_060, 4_000_000_000, 900_000_000] {
         let time = UNIX_EPOCH + Duration::from_secs(seconds);

@@ -6,7 +6,8 @@ use std::time::SystemTime;
 
 use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::{
-    DatabaseImage, Programs, ShadowDatabase, Snapshot, SnapshotStore, find_programs,
+    DatabaseImage, LoggedTransaction, Programs, ShadowDatabase, Snapshot, SnapshotStore,
+    find_programs,
 };
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
@@ -23,6 +24,12 @@ pub const DATABASE_ADDRESS: &str = "db.shop.test:6432";
 /// Keeps every column.
 pub const KEEP_ALL_POLICY: &str = "table.'*'.keep = ['*']";
 
+/// Returns the directory `name` of what `make test-dependencies` installs.
+pub fn get_tools_path(name: &str) -> PathBuf {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools").join(name);
+    path.canonicalize().expect("run `make test-dependencies`")
+}
+
 /// Returns the system's release of PostgreSQL.
 pub fn find_system_programs() -> Programs {
     find_programs(None, Some(15..=u32::MAX)).unwrap()
@@ -30,8 +37,7 @@ pub fn find_system_programs() -> Programs {
 
 /// Returns the release that `make test-dependencies` installs from conda-forge.
 pub fn find_newest_programs() -> Programs {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/postgresql/bin");
-    find_programs(Some(&directory), None).expect("run `make test-dependencies`")
+    find_programs(Some(&get_tools_path("postgresql").join("bin")), None).unwrap()
 }
 
 /// Returns the rows of `query` as lines of values that are separated by `|`.
@@ -61,6 +67,22 @@ pub fn find_files_containing(directory: &Path, needle: &str) -> Vec<PathBuf> {
         .collect()
 }
 
+/// Returns a builder, and the directory that has its snapshots.
+pub fn create_builder(config: DatabaseConfig, policy: &str) -> (SnapshotBuilder, TempDir) {
+    let directory = TempDir::with_prefix("shadowtee-database-").unwrap();
+    let mut cluster_config = Config::default();
+    cluster_config.cluster.data_directory = directory.path().into();
+    let builder = SnapshotBuilder {
+        config,
+        masker: Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap()),
+        store: SnapshotStore::new(&cluster_config),
+        clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
+        helper_program: BINARY.into(),
+        progress: Default::default(),
+    };
+    (builder, directory)
+}
+
 /// A production database and what takes snapshots of it.
 pub struct Fixture {
     pub production: Production,
@@ -79,22 +101,13 @@ impl Fixture {
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let production = Production::start(programs).await;
         production.execute(script).await;
-        let directory = TempDir::with_prefix("shadowtee-database-").unwrap();
-        let mut config = Config::default();
-        config.cluster.data_directory = directory.path().into();
-        let builder = SnapshotBuilder {
-            config: DatabaseConfig {
-                source_url: Some(production.format_url("reader")),
-                addresses: vec![DATABASE_ADDRESS.into()],
-                bin_directory: Some(programs.bin_directory.clone()),
-                ..DatabaseConfig::default()
-            },
-            masker: Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap()),
-            store: SnapshotStore::new(&config),
-            clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
-            helper_program: BINARY.into(),
-            progress: Default::default(),
+        let config = DatabaseConfig {
+            source_url: Some(production.format_url("reader")),
+            addresses: vec![DATABASE_ADDRESS.into()],
+            bin_directory: Some(programs.bin_directory.clone()),
+            ..DatabaseConfig::default()
         };
+        let (builder, directory) = create_builder(config, policy);
         Self { production, builder, directory }
     }
 
@@ -120,10 +133,24 @@ pub struct Shadow {
 }
 
 pub async fn create_sandbox() -> Sandbox {
-    let database_addresses = vec![DATABASE_ADDRESS.into()];
+    let store_addresses = [("database.addresses".into(), vec![DATABASE_ADDRESS.into()])].into();
     let spec =
-        SandboxSpec { helper_program: BINARY.into(), database_addresses, ..SandboxSpec::default() };
+        SandboxSpec { helper_program: BINARY.into(), store_addresses, ..SandboxSpec::default() };
     Sandbox::create(spec).await.unwrap().0
+}
+
+/// Connects over TCP as a service would.
+pub async fn connect_in_sandbox(
+    sandbox: &Sandbox,
+    role: &str,
+) -> Result<Client, tokio_postgres::Error> {
+    let stream =
+        sandbox.connect(sandbox.get_store_address("database.addresses").unwrap()).await.unwrap();
+    let mut config = tokio_postgres::Config::new();
+    config.user(role).password("any password").dbname("shop");
+    let (client, connection) = config.connect_raw(stream, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
 }
 
 impl Shadow {
@@ -134,18 +161,17 @@ impl Shadow {
         Self { database, sandbox, directory }
     }
 
-    /// Connects over TCP as a service would.
     pub async fn connect_as(&self, role: &str) -> Result<Client, tokio_postgres::Error> {
-        let stream = self.sandbox.connect(self.sandbox.database_address().unwrap()).await.unwrap();
-        let mut config = tokio_postgres::Config::new();
-        config.user(role).password("any password").dbname("shop");
-        let (client, connection) = config.connect_raw(stream, NoTls).await?;
-        tokio::spawn(connection);
-        Ok(client)
+        connect_in_sandbox(&self.sandbox, role).await
     }
 
     pub async fn connect(&self) -> Client {
         self.connect_as("app").await.unwrap()
+    }
+
+    pub async fn apply_logged(&self, transactions: &[LoggedTransaction]) {
+        let mut writer = self.database.get_first_database().open_row_writer().await.unwrap();
+        writer.apply_logged(transactions).await.unwrap();
     }
 
     /// Runs `query` as `app` on a new connection.

@@ -290,7 +290,7 @@ async fn follows_partitions_whose_keys_repeat_in_each_other() {
     let changes = "UPDATE west SET count = 7 WHERE id = 1; DELETE FROM west WHERE id = 2";
     let transactions = followed.commit(changes).await;
     let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
-    lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+    lane.apply_logged(&transactions).await;
     let query = "TABLE events ORDER BY region, id";
     assert_eq!(lane.query(query).await, "1|east|0\n2|east|0\n1|west|7");
 

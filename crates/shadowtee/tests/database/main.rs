@@ -1,4 +1,4 @@
-//! Snapshots, overlays and shadow databases, with real PostgreSQL servers.
+//! Snapshots, overlays and shadow databases, with real PostgreSQL, Redis and Valkey servers.
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test")]
 
@@ -9,6 +9,7 @@ mod clock_and_idle;
 #[path = "../replay/cluster.rs"]
 mod cluster;
 mod commands;
+mod conformance;
 mod fetch;
 mod fixture;
 mod follower;
@@ -18,9 +19,14 @@ mod overlays;
 mod policy;
 mod poolers;
 mod production;
+mod redis_effects;
+mod redis_fixture;
+mod redis_snapshots;
 mod reexecution;
 mod replicas;
 mod row_writer;
 mod run_fixture;
+mod samples;
 mod schemas;
 mod snapshots;
+mod store_runs;

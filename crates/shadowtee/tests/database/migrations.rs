@@ -116,8 +116,8 @@ async fn check_effects(programs: &Programs) {
     }
 
     let shadow = fixture.start_shadow_on(&snapshot).await;
-    drop(shadow.database.open_change_stream().await.unwrap());
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    drop(shadow.database.get_first_database().open_change_stream().await.unwrap());
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let client = shadow.connect().await;
     for (statement, expected) in [
         ("CREATE TABLE tips (id serial PRIMARY KEY)", &["CREATE TABLE public.tips"][..]),

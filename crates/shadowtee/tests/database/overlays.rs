@@ -57,7 +57,10 @@ async fn run_transfers(shadow: &Shadow, limit: usize, on_commit: impl Fn()) -> u
 
 /// Checks the heaps, the indexes, every page's checksum and the books. Returns the transfer count.
 async fn check_integrity(shadow: &Shadow, programs: &Programs) -> usize {
-    let mut command = shadow.database.create_client_command(&programs.get_path("pg_amcheck"));
+    let mut command = shadow
+        .database
+        .get_first_database()
+        .create_client_command(&programs.get_path("pg_amcheck"));
     let output = command.args(["--heapallindexed", "--parent-check"]).output().await.unwrap();
     assert!(
         output.status.success() && output.stdout.is_empty() && output.stderr.is_empty(),

@@ -3,6 +3,7 @@
 use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, suggest_policy};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy};
+use shadowtee_testing::assert_contains;
 
 use crate::fixture::find_system_programs;
 use crate::production::Production;
@@ -29,6 +30,29 @@ const SCHEMA: &str = r#"
 "#;
 
 #[tokio::test]
+async fn a_draft_and_its_check_cover_the_tables_of_a_named_database() {
+    let production = Production::start(&find_system_programs()).await;
+    production.execute(SCHEMA).await;
+    let source_url = Some(production.format_url("reader"));
+    let named_databases = [("sales".into(), DatabaseConfig { source_url, ..Default::default() })];
+    let config = DatabaseConfig { named_databases: named_databases.into(), ..Default::default() };
+    let database = DatabaseSample::read(&config, 100).await.unwrap();
+    let list_errors = async |text: &str| {
+        let findings = check_policy(&Policy::parse(text).unwrap(), &[], Some(&database)).await;
+        let errors = findings.unwrap().into_iter().filter(|finding| finding.kind.is_error());
+        Vec::from_iter(errors.map(|error| error.message)).join("\n")
+    };
+    let policy = suggest_policy(&[], Some(&database), &[]).await.unwrap();
+    assert_contains(&policy, "[table.\"sales:public.orders\"]");
+    assert_eq!(list_errors(&policy).await, "", "{policy}");
+    assert_contains(&list_errors(&policy.replace("\"stage\",", "")).await, "orders_stage_check");
+    assert_contains(
+        &list_errors(&policy.replace("\"buyer\",", "")).await,
+        "sales:public.orders.buyer",
+    );
+}
+
+#[tokio::test]
 async fn a_suggested_policy_passes_the_check_and_each_mistake_fails_it() {
     let production = Production::start(&find_system_programs()).await;
     production.execute(SCHEMA).await;
@@ -45,7 +69,7 @@ async fn a_suggested_policy_passes_the_check_and_each_mistake_fails_it() {
         findings
     };
 
-    let policy = suggest_policy(&[], Some(&database)).await.unwrap();
+    let policy = suggest_policy(&[], Some(&database), &[]).await.unwrap();
     assert!(
         !policy.to_lowercase().contains("margaret") && policy.contains("\"details.sku\""),
         "{policy}"
@@ -114,7 +138,7 @@ async fn a_draft_satisfies_the_constraints_and_keeps_history_but_nothing_persona
         Vec::from_iter(findings.into_iter().filter(|it| it.kind.is_error()).map(|it| it.message))
     };
 
-    let policy = Policy::parse(&suggest_policy(&[], Some(&database)).await.unwrap()).unwrap();
+    let policy = Policy::parse(&suggest_policy(&[], Some(&database), &[]).await.unwrap()).unwrap();
     assert_eq!(list_errors(&policy).await, [""; 0], "{}", policy.text());
     let masker = Masker::new(&Key::from_bytes([7; 32]), &policy);
     for (expected, columns) in [

@@ -114,7 +114,7 @@ impl Production {
         format!("postgresql://{role}:{PASSWORD}@{}/shop", self.address)
     }
 
-    async fn connect_to(&self, database: &str) -> Result<Client, tokio_postgres::Error> {
+    pub async fn connect_to(&self, database: &str) -> Result<Client, tokio_postgres::Error> {
         let mut config: tokio_postgres::Config = self.format_url("postgres").parse()?;
         let (client, connection) = config.dbname(database).connect(NoTls).await?;
         tokio::spawn(connection);

@@ -1,11 +1,13 @@
 //! Requests that the concurrent replay cannot decide: their rows race, or others have changed them.
 
+use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use shadowtee_testing::processes::ProcessHandle;
 
 use crate::cluster::find_processes;
-use crate::run_fixture::{FOLLOW, RunFixture};
+use crate::run_fixture::{FOLLOW, RunFixture, send_request};
 
 #[test]
 fn a_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row() {
@@ -68,6 +70,33 @@ fn a_counter_that_sessions_change_in_another_order_is_no_mismatch_and_a_wrong_on
     assert_eq!(verdicts, ["alone mismatch"]);
 }
 
+#[test]
+fn a_session_replay_continues_with_the_rows_that_another_session_displaced() {
+    let fixture = RunFixture::start("");
+    fixture.cluster.read_output(&["run", "start", "--candidate", "faulty"]);
+    for (count, session) in [(2, "first"), (4, "second")] {
+        fixture.post(session, &["/visit", "/total"]);
+        fixture.wait_for_verdicts("2", count);
+    }
+    fixture.post("first", &["/visit", "/visits"]);
+    assert_eq!(fixture.wait_for_verdicts("2", 6)[4..], ["first match", "first mismatch"]);
+}
+
+#[test]
+fn a_retry_that_answers_first_sees_what_the_candidate_wrote_for_the_original() {
+    let fixture = RunFixture::start(&format!("{FOLLOW}replay.call_window = '5s'"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| fixture.post("customer", &["/claim"]));
+        let script = "DO $$ BEGIN
+            WHILE NOT EXISTS (SELECT FROM blobs) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$";
+        fixture.execute(script);
+        fixture.post("customer", &["/claim"]);
+    });
+    fixture.wait_for_verdicts("1", 2);
+    fixture.replay_again("faulty");
+    assert_eq!(fixture.wait_for_verdicts("2", 2), ["customer mismatch"; 2]);
+}
+
 /// Sends `/total` in a new session after each of four price changes that no request makes.
 fn read_changing_prices(fixture: &RunFixture) {
     for index in 0..4 {
@@ -90,6 +119,19 @@ fn a_lane_has_the_rows_of_another_writer_in_a_live_run_and_in_a_later_replay() {
     assert_eq!(list_kinds(fixture.wait_for_verdicts("2", 4)), ["match"; 4]);
     fixture.replay_again("faulty");
     assert_eq!(list_kinds(fixture.wait_for_verdicts("3", 4)), ["mismatch"; 4]);
+}
+
+#[test]
+fn a_response_from_a_stale_cache_is_compared_on_the_rows_that_it_came_from() {
+    let fixture = RunFixture::start(FOLLOW);
+    fixture.execute("UPDATE items SET price = 200");
+    // This fills production's cache, and no sandbox's.
+    send_request(fixture.service, "GET", "early", "/price");
+    fixture.execute("UPDATE items SET price = 300");
+    // The ordinary search also tries the states just before a request.
+    std::thread::sleep(Duration::from_secs(1));
+    fixture.send_requests("GET", "late", &["/price"]);
+    assert_eq!(fixture.wait_for_verdicts("1", 1), ["late match"]);
 }
 
 #[test]
@@ -136,4 +178,34 @@ fn a_random_value_that_a_service_writes_as_it_starts_is_noise_and_a_constant_is_
         let report = fixture.cluster.read_output(&["report"]);
         assert_eq!(report.contains("unowned_rows"), is_reported, "{report}");
     }
+}
+
+#[test]
+fn a_lane_whose_database_stays_paused_causes_no_mismatch() {
+    let fixture = RunFixture::start(&format!("{FOLLOW}replay.request_timeout = '3s'"));
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    fixture.cluster.read_output(&["run", "start", "--candidate", "lagging"]);
+    fixture.post("visitor", &["/visit"]);
+    fixture.wait_for_verdicts("2", 1);
+
+    let processes = find_processes(fixture.worker_id, "");
+    let get_network = |pid: u32| fs::read_link(format!("/proc/{pid}/ns/net")).ok();
+    let is_candidate_lane = |server: &&ProcessHandle| {
+        let sandbox =
+            || processes.iter().filter(|it| get_network(it.pid) == get_network(server.pid));
+        let read_environment = |pid: u32| fs::read_to_string(format!("/proc/{pid}/environ"));
+        // Only a lane has further sessions, which prepare and undo its executions.
+        sandbox().filter(|it| it.command_line.starts_with("postgres: shadowtee_admin")).count() > 1
+            && sandbox()
+                .flat_map(|it| read_environment(it.pid))
+                .any(|it| it.contains("HOLD_SECONDS"))
+    };
+    let is_server = |process: &&ProcessHandle| {
+        process.command_line.split(' ').next().is_some_and(|path| path.ends_with("/postgres"))
+    };
+    // The worker's own sessions continue, but the service gets no new one.
+    processes.iter().filter(is_server).find(is_candidate_lane).unwrap().send_signal(Signal::STOP);
+    fixture.post("visitor", &["/visit"]);
+    assert_eq!(fixture.wait_for_verdicts("2", 2), ["visitor match"; 2]);
+    fixture.wait_for_stderr("first", "restarting the candidate");
 }

@@ -16,18 +16,24 @@ async fn check_replica(programs: &Programs) {
     for round in 0..2 {
         let spec = SandboxSpec {
             helper_program: BINARY.into(),
-            database_addresses: vec![DATABASE_ADDRESS.into()],
-            replica_addresses: vec!["replica.shop.test:6432".into()],
+            store_addresses: shadowtee_config::DatabaseConfig {
+                replica_addresses: vec!["replica.shop.test:6432".into()],
+                ..fixture.builder.config.clone()
+            }
+            .list_addresses(),
             ..SandboxSpec::default()
         };
         let sandbox = Sandbox::create(spec).await.unwrap().0;
         let directory = fixture.directory.path().join(format!("round-{round}"));
         let database = ShadowDatabase::start(&sandbox, &image, &directory).await.unwrap();
         let shadow = Shadow { database, sandbox, directory };
-        let mut stream = shadow.database.open_change_stream().await.unwrap();
-        let mut writer = shadow.database.open_row_writer().await.unwrap();
-        let socket =
-            shadow.sandbox.connect(shadow.sandbox.replica_address().unwrap()).await.unwrap();
+        let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+        let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
+        let socket = shadow
+            .sandbox
+            .connect(shadow.sandbox.get_store_address("database.replica_addresses").unwrap())
+            .await
+            .unwrap();
         let mut config = tokio_postgres::Config::new();
         let (replica, connection) =
             config.user("app").dbname("shop").connect_raw(socket, NoTls).await.unwrap();
@@ -49,8 +55,11 @@ async fn check_replica(programs: &Programs) {
             continue;
         }
         // Without the standby, the stream fails instead of waiting for ever.
-        let socket =
-            shadow.sandbox.connect(shadow.sandbox.replica_address().unwrap()).await.unwrap();
+        let socket = shadow
+            .sandbox
+            .connect(shadow.sandbox.get_store_address("database.replica_addresses").unwrap())
+            .await
+            .unwrap();
         let (superuser, connection) =
             config.user("postgres").connect_raw(socket, NoTls).await.unwrap();
         tokio::spawn(connection);

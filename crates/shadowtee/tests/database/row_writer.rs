@@ -37,7 +37,7 @@ pub const SCHEMA: &str = concat!(
 
 /// Returns the rows of every table, in order.
 pub async fn dump_tables(shadow: &Shadow) -> String {
-    let client = shadow.database.connect_as_admin().await.unwrap();
+    let client = shadow.database.get_first_database().connect_as_admin().await.unwrap();
     let query = "SELECT format('SELECT %L, t::text FROM ONLY %1$s t ORDER BY 2;', oid::regclass)
                  FROM pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY 1";
     query_text(&client, &query_text(&client, query).await).await
@@ -51,8 +51,8 @@ pub async fn read_rows(stream: &mut ChangeStream) -> Vec<RowChange> {
 async fn check_undo(programs: &Programs) {
     let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
-    let mut writer = shadow.database.open_row_writer().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
     let original = dump_tables(&shadow).await;
     let others = [
         "UPDATE customers SET id = DEFAULT WHERE email = 'quixote@host'",
@@ -89,12 +89,12 @@ async fn a_failed_call_has_no_effect_and_leaves_the_writer_usable() {
                   CREATE TABLE queue (id int); INSERT INTO items VALUES (1, 10, 'a'), (2, 20, 'b')";
     let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     // Each writer has an origin, and the server has room for only ten.
     for _ in 0..12 {
-        shadow.database.open_row_writer().await.unwrap();
+        shadow.database.get_first_database().open_row_writer().await.unwrap();
     }
-    let mut writer = shadow.database.open_row_writer().await.unwrap();
+    let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
     shadow.query("UPDATE items SET price = price + 1").await;
     let updates = read_rows(&mut stream).await;
     shadow.query("DELETE FROM items WHERE id = 1").await;

@@ -1,7 +1,7 @@
 //! `service.py` and its database in production, shadowed by a cluster whose worker has a data
 //! directory of its own, as if it were on another machine.
 
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -25,10 +25,20 @@ const SCHEMA: &str = "SET ROLE app;
     INSERT INTO items (price) VALUES (100)";
 const POLICY: &str = "shared.keep = ['header.x-label', 'path.action', 'body.total']
     table.'*'.keep = ['id', 'price', 'label', 'content']
+    [inbound.'GET /{action}']
     [inbound.'POST /{action}']";
+
+pub fn send_request(address: SocketAddr, method: &str, session: &str, path: &str) {
+    let mut command = Command::new("curl");
+    command.args(["--silent", "--fail", "--noproxy", "*", "--request", method, "--header"]);
+    command.arg(format!("x-label: {session}"));
+    run_expecting(0, command.arg(format!("http://{address}{path}")));
+}
 
 pub struct RunFixture {
     pub cluster: Cluster,
+    /// The address of production's service, which bypasses the gateway.
+    pub service: SocketAddr,
     pub production: Production,
     pub runtime: Runtime,
     pub worker_id: u32,
@@ -100,7 +110,7 @@ impl RunFixture {
         let config = std::fs::read_to_string(&path).unwrap();
         std::fs::write(path, format!("cluster.data_directory = 'worker-data'\n{config}")).unwrap();
 
-        let mut fixture = Self { cluster, production, runtime, worker_id: 0 };
+        let mut fixture = Self { cluster, service, production, runtime, worker_id: 0 };
         fixture.start_snapshot_node();
         fixture.wait_for_generation(1);
         fixture.worker_id = fixture.cluster.start_worker("first");
@@ -123,25 +133,34 @@ impl RunFixture {
         let entries = std::fs::read_dir(self.cluster.path().join(path)).unwrap();
         entries.map(|entry| entry.unwrap().path()).collect()
     }
+}
 
+impl std::ops::Deref for RunFixture {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Cluster {
     /// Sends one request for each of `paths` through the gateway, in `session`.
     pub fn post(&self, session: &str, paths: &[&str]) {
-        for path in paths {
-            let mut command = Command::new("curl");
-            command.args(["--silent", "--fail", "--noproxy", "*", "--request", "POST", "--header"]);
-            command.arg(format!("x-label: {session}"));
-            run_expecting(0, command.arg(format!("http://{}{path}", self.cluster.gateway)));
-        }
+        self.send_requests("POST", session, paths);
+    }
+
+    pub fn send_requests(&self, method: &str, session: &str, paths: &[&str]) {
+        paths.iter().for_each(|path| send_request(self.gateway, method, session, path));
     }
 
     pub fn list_generations(&self) -> Vec<Generation> {
-        serde_json::from_value(self.cluster.read_json(&["snapshot", "list"])).unwrap()
+        serde_json::from_value(self.read_json(&["snapshot", "list"])).unwrap()
     }
 
     pub fn wait_for_generation(&self, id: u64) -> Generation {
         wait_until(|| {
             let generation = self.list_generations().into_iter().find(|found| found.id.0 >= id);
-            generation.ok_or_else(|| self.cluster.read_stderr("snapshot"))
+            generation.ok_or_else(|| self.read_stderr("snapshot"))
         })
     }
 
@@ -154,14 +173,14 @@ impl RunFixture {
             probe_count += 1;
             self.post(&format!("probe-{id}-{probe_count}"), &["/visit"]);
             std::thread::sleep(Duration::from_millis(500));
-            let stderr = self.cluster.read_stderr("first");
+            let stderr = self.read_stderr("first");
             if stderr.contains(&format!("generation {id} is ready")) { Ok(()) } else { Err(stderr) }
         });
     }
 
     pub fn wait_for_stderr(&self, name: &str, expected: &str) {
         wait_until(|| {
-            let stderr = self.cluster.read_stderr(name);
+            let stderr = self.read_stderr(name);
             if stderr.contains(expected) { Ok(()) } else { Err(stderr) }
         });
     }
@@ -169,7 +188,7 @@ impl RunFixture {
     /// Returns the verdicts of `run` in order, as `SESSION VERDICT` with the reason in place of
     /// `inconclusive`. Probes and purged captures are left out.
     pub fn list_verdicts(&self, run: &str) -> Vec<String> {
-        let text = self.cluster.read_output(&["report", "--run", run, "--format", "jsonl"]);
+        let text = self.read_output(&["report", "--run", run, "--format", "jsonl"]);
         let format_verdict = |line: Value| {
             let verdict = line["reason"].as_str().or(line["verdict"].as_str()).unwrap();
             format!("{} {verdict}", line["headers"]["x-label"].as_str().unwrap_or("purged"))
@@ -189,6 +208,6 @@ impl RunFixture {
     /// Replays the captures of run 1 against `candidate`.
     pub fn replay_again(&self, candidate: &str) {
         let arguments = ["run", "start", "--range-of", "1", "--candidate", candidate, "--wait"];
-        self.cluster.read_output(&arguments);
+        self.read_output(&arguments);
     }
 }

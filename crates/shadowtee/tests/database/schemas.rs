@@ -176,6 +176,6 @@ async fn reads_and_follows_tables_whose_functions_rely_on_the_search_path() {
     let insert = r#"SET search_path = public, "Text Tools"; INSERT INTO users VALUES (2, 'ü')"#;
     let transactions = followed.commit(insert).await;
     let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
-    lane.database.open_row_writer().await.unwrap().apply_logged(&transactions).await.unwrap();
+    lane.apply_logged(&transactions).await;
     assert_eq!(lane.query("SELECT plain FROM users ORDER BY id").await, "e\nu");
 }

@@ -43,6 +43,16 @@ QUERIES = {
     "/buy": rf"""SELECT FROM pg_sleep(:delay * (:'label' = 'first')::int) \gset
                  UPDATE items SET price = price - 1
                  RETURNING price + {SURCHARGE} * (:'label' = 'alone')::int""",
+    # The faulty variant is off by one after the session's second visit.
+    "/visits": f"""SELECT count(*) + {SURCHARGE} * (count(*) = 2)::int
+                   FROM visits WHERE label = :'label'""",
+    # Is idempotent, and returns the stored value. The first attempt adds 1000 and answers late.
+    "/claim": rf"""INSERT INTO blobs VALUES (5, {SURCHARGE}) ON CONFLICT DO NOTHING;
+                   \set is_first :ROW_COUNT
+                   SELECT FROM pg_sleep(2 * :is_first) \gset
+                   SELECT content::int + 1000 * :is_first FROM blobs WHERE id = 5""",
+    # Is cached for as long as the process runs.
+    "/price": f"SELECT price + {SURCHARGE} FROM items",
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset
@@ -51,9 +61,15 @@ QUERIES = {
 }
 
 
+CACHE = {}
+
+
 class Handler(BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
+
+    def do_GET(self):
+        self.do_POST()
 
     def do_POST(self):
         variables = [f"--set=label={self.headers['x-label']}"]
@@ -64,7 +80,9 @@ class Handler(BaseHTTPRequestHandler):
         is_late = self.path in ("/audit", "/note")
         if is_late:
             threading.Thread(target=run_query).start()
-        value = AUDIT_ID if is_late else run_query()
+        value = AUDIT_ID if is_late else CACHE.get(self.path) or run_query()
+        if self.path == "/price":
+            CACHE[self.path] = value
         content = f'{{"total": {int(value)}}}'.encode()
         self.send_response(200)
         self.send_header("content-type", "application/json")

@@ -241,7 +241,7 @@ async fn a_snapshot_is_lost_once_a_shadow_database_has_read_a_corrupt_page() {
     std::fs::write(&path, [&content[..8000], &[0x55; 192]].concat()).unwrap();
 
     let shadow = fixture.start_shadow_on(&store.get_snapshot(&generation).await.unwrap()).await;
-    let mut stream = shadow.database.open_change_stream().await.unwrap();
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     shadow.connect().await.batch_execute("TABLE items").await.unwrap_err();
     stream.read_committed().await.unwrap_err();
     shadow.database.discard().await;

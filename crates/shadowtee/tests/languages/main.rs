@@ -10,23 +10,15 @@ mod scenario;
 #[path = "../sandbox/support.rs"]
 mod support;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
+
+use shadowtee_testing::tools::{find_node, get_tools_path};
 
 use crate::scenario::{Scenario, Service, get_program_path};
 use crate::support::get_successful_stdout;
 
 const JAVA_LIBRARIES: [&str; 4] = ["HikariCP", "postgresql", "slf4j-api", "slf4j-nop"];
-
-fn get_tools_path(name: &str) -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools").join(name);
-    path.canonicalize().expect("run `make test-dependencies` first")
-}
-
-fn find_node() -> PathBuf {
-    let output = Command::new("node").args(["--print", "process.execPath"]).output();
-    get_successful_stdout(&output.unwrap()).trim().into()
-}
 
 fn to_text(path: &Path) -> String {
     path.to_str().unwrap().into()

@@ -15,7 +15,7 @@ pub fn has_only_producers_in(state: ProducerState) -> impl Fn(&Ledger) -> bool {
 
 /// Waits until every replica of every shard has nearly caught up.
 async fn wait_for_replicas(cluster: &Cluster) {
-    for shard in cluster.log.shard_map().shards() {
+    for shard in cluster.log.get_slot_table().shards() {
         wait_until_ok(async || {
             let status =
                 cluster.log.get_shard_status(shard).await.map_err(|error| error.to_string())?;

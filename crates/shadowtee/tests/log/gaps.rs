@@ -15,7 +15,7 @@ use crate::traffic::*;
 const SETTINGS: &str = "[storage]\nclosing_lag = '1s'";
 
 async fn read_untraced_ranges(cluster: &Cluster, shard: ShardId) -> RangeSet {
-    let slots = cluster.log.shard_map().get_slots(shard);
+    let slots = cluster.log.get_slot_table().initial_map().get_slots(shard);
     let mut reader = cluster.log.create_reader(slots, TimeRange::ALL);
     reader.read_chunk().await.unwrap().shard_gaps.untraced
 }
@@ -35,7 +35,7 @@ async fn serve_without_agent(cluster: &Cluster) -> (Tee, Timestamp) {
 }
 
 async fn wait_for_untraced_gap(cluster: &Cluster, timestamp: Timestamp) {
-    for shard in cluster.log.shard_map().shards() {
+    for shard in cluster.log.get_slot_table().shards() {
         wait_until_ok(async || {
             let ranges = read_untraced_ranges(cluster, shard).await;
             ranges.contains(timestamp).then_some(()).ok_or(format!("{timestamp:?}: {ranges:?}"))

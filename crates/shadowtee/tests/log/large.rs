@@ -88,7 +88,7 @@ async fn a_response_body_that_outlasts_the_closing_lag_is_saved_in_order() {
     let mut copy = start_copy(&tee, Direction::Inbound, "/orders/0", ("cookie", cookie.as_bytes()));
     copy.end_request();
     copy.set_response_head(200, std::iter::empty());
-    let shard = cluster.log.shard_map().shards().next().unwrap();
+    let shard = cluster.log.get_slot_table().shards().next().unwrap();
     let get_health = async || cluster.log.get_shard_status(shard).await.unwrap().health;
     let closed_margin = get_health().await.now + std::time::Duration::from_secs(1);
     wait_until_ok(async || {

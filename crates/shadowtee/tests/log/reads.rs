@@ -32,7 +32,7 @@ async fn reads_sessions_calls_and_exports_only_masked_data() {
     let calls = cluster.log.get_calls(&[(call_slot, last.id)], range).await.unwrap().records;
     let kinds: Vec<_> = calls.iter().map(|call| call.header.kind).collect();
     assert_eq!(kinds, [CaptureKind::Call { parent: last.id }; 2]);
-    for shard in cluster.log.shard_map().shards() {
+    for shard in cluster.log.get_slot_table().shards() {
         let calls = cluster.log.get_context_free_calls(shard, through, 2).await.unwrap();
         assert!(
             calls.iter().map(|call| call.header).eq(captures[1..3].iter().map(|call| call.header))
@@ -69,7 +69,7 @@ async fn agents_adopt_the_dictionary_and_a_new_client_decodes_with_it() {
 }
 
 /// Commits a match for each inbound capture of the partition in `range`.
-async fn build_commit(cluster: &Cluster, partition: PartitionId, range: TimeRange) -> Commit {
+pub async fn build_commit(cluster: &Cluster, partition: PartitionId, range: TimeRange) -> Commit {
     let mut commit = Commit {
         partition,
         epoch: Epoch(1),
@@ -114,8 +114,8 @@ async fn a_run_balances_and_returns_each_verdict_once() {
     // The controller deletes no run that it does not know of, and never assigns this ID.
     let run = RunId(1000);
     let slot_ranges: Vec<_> = SlotRange::ALL.split(4).collect();
-    assert!(cluster.log.open_run(run, start, None, &slot_ranges[1..]).await.is_err());
-    cluster.log.open_run(run, start, Some(end), &slot_ranges).await.unwrap();
+    assert!(cluster.log.open_run(run, start, None, 0).await.is_err());
+    cluster.log.open_run(run, start, Some(end), 2).await.unwrap();
     let worker = create_client(&cluster.config, Role::Worker);
     for (after, through, expected_pending) in [(start, middle, 100), (middle, end, 0)] {
         for &slots in &slot_ranges {

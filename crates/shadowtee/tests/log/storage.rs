@@ -12,7 +12,7 @@ async fn retention_by_bytes_frees_every_replica_and_expires_pending_captures() {
     let settings = "shard_count = 1\n[storage]\nclosing_lag = '2s'\nretention_bytes = '2 MiB'";
     let mut cluster = start_cluster(settings).await;
     let partition = PartitionId { run: RunId(1000), slots: SlotRange::ALL };
-    cluster.log.open_run(partition.run, Timestamp(0), None, &[partition.slots]).await.unwrap();
+    cluster.log.open_run(partition.run, Timestamp(0), None, 1).await.unwrap();
     let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 50);
     // About 8 MiB.
     cluster.wait_for_ledger(|ledger| ledger.cluster.saved > 25_000).await;
@@ -54,7 +54,7 @@ async fn retention_by_age_empties_an_idle_log_and_keeps_the_totals() {
     assert!(totals.saved > 0);
     drop(tee);
     let saved_at = cluster.log.get_cluster_time().await.unwrap();
-    for shard in cluster.log.shard_map().shards() {
+    for shard in cluster.log.get_slot_table().shards() {
         let health = wait_until_ok(async || {
             let health = cluster.log.get_shard_status(shard).await.unwrap().health;
             assert!(health.purged_through <= health.now - cluster.config.storage.retention_age);

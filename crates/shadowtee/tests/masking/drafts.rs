@@ -161,3 +161,59 @@ fn the_check_only_warns_of_a_column_that_refers_to_a_credentials_row() {
         assert!(output.contains("is kept, but"), "{output}");
     }
 }
+
+#[test]
+fn a_draft_keeps_the_names_of_a_graphql_document_and_masks_its_literals() {
+    let query = r#"query Basket { gizmos(owner: "Fairweather") { ...Sprocket } }"#;
+    let body = json!({"operationName": "Basket", "query": query});
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://shop.test/graphql", &body)]);
+    workspace.draft_policy("--har a.har");
+    // The sample lacks this name.
+    let body = json!({"query": query.replace("Sprocket", "Flange")});
+    let masked = workspace.mask_by_draft("POST /graphql", &body);
+    assert!(masked.contains("...Flange") && !masked.contains("Fairweather"), "{masked}");
+}
+
+#[test]
+fn a_draft_tokenizes_a_search_field_with_one_value_that_parses_as_graphql() {
+    let bodies = ["{pizza}", "flowers for Fairweather"].map(|query| json!({"query": query}));
+    let workspace = Workspace::create();
+    workspace.write_har(bodies.iter().map(|body| build_entry("https://shop.test/search", body)));
+    workspace.draft_policy("--har a.har");
+    let masked = workspace.mask_by_draft("POST /search", &bodies[1]);
+    assert!(!masked.contains("Fairweather"), "{masked}");
+}
+
+#[test]
+fn a_draft_masks_a_link_to_the_service_by_its_route() {
+    let body = json!({"item": "https://shop.test/api/products/17/", "site": "https://ann.test/cv"});
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://shop.test/api/basket/", &body)]);
+    workspace.draft_policy("--har a.har");
+    let masked = workspace.mask_by_draft("POST /api/basket/", &body);
+    assert!(masked.contains("shop.test/api/products/17/") && !masked.contains("ann."), "{masked}");
+}
+
+#[test]
+fn a_draft_declares_signed_cookies_and_webhooks() {
+    // The payload is {"user_id":7}.
+    for (cookie, format) in [
+        ("session=eyJ1c2VyX2lkIjo3fQ.aX9c2g.c2lnbmF0dXJlc2lnbmF0dXJlc2ln", "flask"),
+        ("sessionid=eyJ1c2VyX2lkIjo3fQ:1vQx2a:c2lnbmF0dXJlc2lnbmF0dXJlc2ln", "django"),
+        ("session=eyJ1c2VyX2lkIjo3fQ==; session.sig=c2lnbmF0dXJlc2lnbmF0dXJlc2l", "cookie-session"),
+    ] {
+        let mut entry = build_entry("https://shop.test/a", &json!({}));
+        entry["request"]["headers"] = json!([
+            {"name": "cookie", "value": format!("{cookie}; theme=dark")},
+            {"name": "stripe-signature", "value": "t=1,v1=00"},
+        ]);
+        let workspace = Workspace::create();
+        workspace.write_har([entry]);
+        let policy = workspace.draft_policy("--har a.har");
+        let formats = policy.lines().filter_map(|line| line.strip_prefix("format = "));
+        assert_eq!(Vec::from_iter(formats), [&format!("\"{format}\""), "\"stripe\""], "{policy}");
+        let selector = format!("cookie.{}.user_id", cookie.split('=').next().unwrap());
+        assert_eq!(find_action(&policy, &selector), Some("keep"), "{policy}");
+    }
+}

@@ -13,6 +13,7 @@ mod policy;
 #[path = "../database/production.rs"]
 mod production;
 mod scan;
+mod setup;
 
 use std::fs::{self, File};
 use std::process::Command;

@@ -30,6 +30,14 @@ fn find_waiting_service(worker_id: u32) -> Result<ProcessHandle, String> {
     service.ok_or("no service is waiting".into())
 }
 
+fn resume_services_until_compared(fixture: &Fixture, worker_id: u32) {
+    wait_until(|| {
+        find_waiting_service(worker_id).iter().for_each(|found| found.send_signal(Signal::USR2));
+        let ledger = fixture.cluster.read_json(&["report"])["ledger"].take();
+        if ledger["compared"] == ledger["saved"] { Ok(()) } else { Err(ledger.to_string()) }
+    });
+}
+
 /// Sends one customer's orders and messages, and a context-free call, none with a context.
 fn send_traffic_without_context(fixture: &mut Fixture) {
     let mut order_numbers = (7_310_000..).step_by(1111);
@@ -139,15 +147,28 @@ fn a_call_that_times_out_while_the_interceptor_or_the_worker_is_paused_is_no_mis
         wait_until(|| check_process_name(&service, "timed-out"));
         paused_process.send_signal(Signal::CONT);
         // The request is executed again, and then nothing is paused.
-        wait_until(|| {
-            find_waiting_service(worker_id)
-                .iter()
-                .for_each(|found| found.send_signal(Signal::USR2));
-            let ledger = fixture.cluster.read_json(&["report"])["ledger"].take();
-            if ledger["compared"] == ledger["saved"] { Ok(()) } else { Err(ledger.to_string()) }
-        });
+        resume_services_until_compared(&fixture, worker_id);
     }
     assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn a_stall_of_both_sandboxes_of_a_session_replay_is_no_mismatch() {
+    let mut fixture = Fixture::start("request_timeout = '5s'");
+    let worker_id = fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start", "--candidate", "faulty"]);
+    // After the first mismatch in `count`, the two rounds of one pass decide the next.
+    fixture.post("wrong", "/stall", json!({ "fault": "repeat" }));
+    fixture.wait_for_report();
+    fixture.post("stalled", "/stall", json!({ "fault": "wait" }));
+    fixture.post("stalled", "/count", json!({}));
+    // One timeout in the concurrent replay, and one in each sandbox of the first pass.
+    wait_until(|| {
+        let stderr = fixture.cluster.read_stderr("first");
+        if stderr.matches("restarting the candidate").count() >= 3 { Ok(()) } else { Err(stderr) }
+    });
+    resume_services_until_compared(&fixture, worker_id);
+    assert_eq!(fixture.list_non_matches(), ["wrong mismatch"]);
 }
 
 #[test]

@@ -36,15 +36,19 @@ pub fn find_processes(process_id: u32, text: &str) -> Vec<ProcessHandle> {
 pub struct Cluster {
     pub gateway: SocketAddr,
     pub recorder: SocketAddr,
+    /// Where the service sends its calls. It is `recorder` unless a test has another proxy.
+    pub origin: SocketAddr,
     processes: BTreeMap<String, Child>,
     directory: TempDir,
 }
 
 impl Cluster {
     pub fn create() -> Self {
+        let recorder = allocate_address();
         Self {
             gateway: allocate_address(),
-            recorder: allocate_address(),
+            recorder,
+            origin: recorder,
             processes: BTreeMap::new(),
             directory: TempDir::with_prefix("shadowtee-replay-").unwrap(),
         }
@@ -58,11 +62,11 @@ impl Cluster {
         settings: &str,
         policy: &str,
     ) {
-        let Self { gateway, recorder, .. } = self;
+        let Self { gateway, recorder, origin, .. } = self;
         let config = format!(
             "gateway.edge = {{ listen = '{gateway}', upstream = 'http://{service}', agent = 'host' }}
              recorder.out = {{ listen = '{recorder}', upstream = 'http://{provider}', agent = 'host' }}
-             egress.origins = ['http://{recorder}']
+             egress.origins = ['http://{origin}']
              agent.host.idle_priority = false
              log.only.address = '{}'
              controller.only.address = '{}'
@@ -138,7 +142,7 @@ impl Cluster {
         std::fs::read_to_string(self.path().join(format!("{name}.stderr"))).unwrap()
     }
 
-    fn build_own_command(&self, arguments: &[&str]) -> Command {
+    pub fn build_own_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_command(env!("CARGO_BIN_EXE_shadowtee"));
         command.args(arguments).current_dir(self.path());
         command

@@ -3,8 +3,13 @@
 //! `/count` returns how often its session has called it, so it matches only if the sandbox has
 //! executed each of the session's earlier requests exactly once.
 
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::json;
+use shadowtee_capture::SlotRange;
 use shadowtee_testing::PYTHON;
 
 use crate::cluster::{find_processes, wait_until};
@@ -53,6 +58,31 @@ fn sessions_keep_their_state_across_a_crash_a_join_and_a_pause() {
     fixture.cluster.send_signal("second", Signal::CONT);
     send_round(&mut fixture);
     fixture.post("notes", &note_path, json!({}));
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn sessions_keep_their_state_while_the_shards_double_and_in_a_later_replay() {
+    let mut fixture = Fixture::start("");
+    fixture.cluster.start_worker("first");
+    fixture.cluster.start_worker("second");
+    fixture.cluster.read_output(&["run", "start"]);
+    send_round(&mut fixture);
+    let mut command = fixture.cluster.build_own_command(&["shard", "split", "--shard-count", "4"]);
+    let mut split = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until(|| {
+        send_round(&mut fixture);
+        sleep(Duration::from_millis(500));
+        let stderr = ["first", "second"].map(|name| fixture.cluster.read_stderr(name)).concat();
+        let has_started = |slots: SlotRange| stderr.contains(&format!("slots={slots} "));
+        SlotRange::ALL.split(4).all(has_started).then_some(()).ok_or(stderr)
+    });
+    assert!(split.wait().unwrap().success());
+    send_round(&mut fixture);
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+
+    fixture.cluster.read_output(&["run", "stop"]);
+    fixture.cluster.read_output(&["run", "start", "--range-of", "1", "--wait"]);
     assert_eq!(fixture.list_non_matches(), [""; 0]);
 }
 

@@ -41,3 +41,14 @@ fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
     }
     assert_eq!(fixture.list_verdicts(2), gap_verdicts);
 }
+
+#[test]
+fn a_write_that_failed_only_in_production_excuses_the_rest_of_its_session() {
+    let mut fixture = Fixture::start("");
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start", "--no-control"]);
+    let headers = [("cookie", "sid=outage"), ("x-label", "outage")];
+    fixture.send_request_with_status("/count", &headers, json!({ "fault": "outage" }), 503);
+    fixture.post("outage", "/count", json!({}));
+    assert_eq!(fixture.list_non_matches(), ["outage inconclusive"; 2]);
+}

@@ -7,6 +7,7 @@ mod cluster;
 mod failover;
 mod fixture;
 mod gaps;
+mod kafka;
 mod large;
 #[path = "../sandbox/oci_layout.rs"]
 mod oci_layout;

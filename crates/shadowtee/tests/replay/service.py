@@ -124,6 +124,10 @@ class Handler(BaseHTTPRequestHandler):
     def handle_count(self):
         if VARIANT == "slow":
             time.sleep(0.5)
+        # Only production has no VARIANT.
+        if self.body.get("fault") == "outage" and "VARIANT" not in os.environ:
+            self.status = 503
+            return {}
         counters[self.session] += 1
         return {"count": counters[self.session]}
 
@@ -193,6 +197,16 @@ class Handler(BaseHTTPRequestHandler):
         except OSError:
             set_process_name("timed-out")
             return {}
+        return self.handle_count()
+
+    def handle_stall(self):
+        """Counts. The faulty variant first waits for SIGUSR2, or counts twice."""
+        if VARIANT == "faulty" and self.body["fault"] == "wait":
+            set_process_name("waiting")
+            call_timeouts.get()
+            set_process_name("resumed")
+        elif VARIANT == "faulty":
+            self.handle_count()
         return self.handle_count()
 
     def handle_notify(self):

@@ -13,6 +13,7 @@ const EGRESS: &str = r#"
 origins = ["https://pay.test", "http://pay.test", "https://sms.test:8443", "http://127.0.0.1:9001",
            "https://192.0.2.9", "http://[2001:db8::9]:8080"]
 ca_bundle_paths = ["/opt/sdk/trusted.pem"]
+kafka.bus.addresses = ["kafka.test:9092"]
 [[stub]]
 method = "GET"
 url = "https://flags.test/v1/{project}/flags"
@@ -59,6 +60,10 @@ impl Harness {
             tokio::select! {
                 biased;
                 event = self.events.receive() => match event.unwrap() {
+                    // A worker does this for a method that its policy does not describe.
+                    InterceptorEvent::Call(call) if call.is_open => {
+                        call.responder.refuse(RefusalReason::UnsupportedProtocol)
+                    }
                     InterceptorEvent::Call(call) => handle_call(call),
                     InterceptorEvent::PacketRefused(_) => {}
                     event => self.other_events.push(event),
@@ -374,4 +379,31 @@ async fn calls_are_refused_once_the_worker_stops_listening() {
         get_successful_stdout(&run_process(&sandbox, build_shell_spec(script)).await),
         "enabled 501"
     );
+}
+
+#[tokio::test]
+async fn refuses_an_invalid_or_oversized_kafka_frame_at_once_and_keeps_serving() {
+    let mut harness = Harness::start().await;
+    // Prints how many bytes arrive before the sink closes the connection, up to 8.
+    let format_script = |frame: &str| {
+        format!(
+            r#"{PYTHON} -c "import socket
+connection = socket.create_connection(('kafka.test', 9092))
+connection.sendall(bytes.fromhex('{frame}'))
+print(len(connection.makefile('rb').read(8)))""#
+        )
+    };
+    for (frame, expected_reason) in [
+        ("7fffffff", RefusalReason::KafkaRequestTooLarge),
+        ("00000002 0003", RefusalReason::InvalidKafkaRequest),
+        // A Metadata request that claims 2^31 - 1 topics.
+        ("0000000e 0003 0001 00000001 0000 7fffffff", RefusalReason::InvalidKafkaRequest),
+    ] {
+        assert_eq!(harness.run_script(&format_script(frame), drop).await, "0\n");
+        assert!(matches!(harness.other_events.remove(0), InterceptorEvent::KafkaConnected));
+        let refusal = harness.take_refusal().await;
+        assert_eq!((&*refusal.destination, refusal.reason), ("kafka.test:9092", expected_reason));
+    }
+    let api_versions_request = "0000000a 0012 0000 00000001 0000";
+    assert_eq!(harness.run_script(&format_script(api_versions_request), drop).await, "8\n");
 }

@@ -19,6 +19,7 @@ async fn the_ui_names_what_fails_and_recovers() {
     fixture.open_page("/").await;
     fixture.sign_in().await;
     check_log_outage(&fixture).await;
+    check_paused_gateway(&fixture).await;
     check_broken_candidate(&fixture).await;
     check_leader_change_behind_proxy(&fixture).await;
 }
@@ -37,6 +38,15 @@ async fn check_log_outage(fixture: &Fixture) {
     assert!(!text.contains("controller is unavailable"), "{text}");
     nodes.iter().for_each(|node| node.send_signal(Signal::CONT));
     browser.find("//h1[.='Run 1: faulty']").await;
+}
+
+async fn check_paused_gateway(fixture: &Fixture) {
+    let (browser, gateway) = (&fixture.browser, fixture.find_node("edge"));
+    gateway.send_signal(Signal::STOP);
+    fixture.open_page("/nodes").await;
+    browser.find("//section[h2='Problems'][contains(., 'tee edge is paused')]").await;
+    gateway.send_signal(Signal::CONT);
+    browser.find("//h2[.='Healthy']").await;
 }
 
 async fn check_broken_candidate(fixture: &Fixture) {

@@ -36,7 +36,7 @@ const COPIED_PARAMETERS: [&str; 19] = [
 pub(super) struct Globals {
     pub(super) server_settings: BTreeMap<String, String>,
     pub(super) foreign_server_statements: String,
-    role_statements: String,
+    role_statements: Vec<String>,
     /// The row of `database.sql`.
     database: Row,
     /// The rows of `role_settings.sql`.
@@ -69,7 +69,7 @@ impl Globals {
         Ok(Self {
             server_settings: settings.iter().map(|row| (row.get(0), row.get(1))).collect(),
             foreign_server_statements: database.get("foreign_server_statements"),
-            role_statements: roles.iter().map(|row| row.get::<_, &str>(0)).collect(),
+            role_statements: roles.iter().map(|row| row.get(0)).collect(),
             database,
             role_settings,
         })
@@ -81,7 +81,10 @@ impl Globals {
             .map(|column| self.database.get::<_, &str>(column));
         let role_settings: Vec<(bool, Option<&str>, Vec<&str>)> =
             self.role_settings.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect();
-        format!("{:?}", (&self.server_settings, &self.role_statements, statements, role_settings))
+        format!(
+            "{:?}",
+            (&self.server_settings, self.role_statements.concat(), statements, role_settings)
+        )
     }
 
     pub(super) async fn create_database(&self, target: &Target) -> Result<()> {
@@ -89,7 +92,13 @@ impl Globals {
             tracing::warn!("production has large objects, which snapshots do not copy");
         }
         let client = target.connector().connect("template1").await?;
-        client.batch_execute(&self.role_statements).await.describe_sql("create the roles")?;
+        for statement in &self.role_statements {
+            match client.batch_execute(statement).await {
+                // An earlier database of the same server has the role too.
+                Err(error) if error.code() == Some(&SqlState::DUPLICATE_OBJECT) => {}
+                result => result.describe_sql("create the roles")?,
+            }
+        }
         if target.database_name == "postgres" {
             client.batch_execute("DROP DATABASE postgres").await.describe_sql("drop a database")?;
         }
@@ -115,9 +124,11 @@ impl Globals {
 
     pub(super) async fn apply_role_settings(&self, target: &Target) -> Result<()> {
         // ALTER ROLE would need each list, such as search_path, parsed and quoted again.
-        let statement = "INSERT INTO pg_db_role_setting (setdatabase, setrole, setconfig) VALUES ( \
+        let statement = "INSERT INTO pg_db_role_setting (setdatabase, setrole, setconfig) \
+            SELECT *, $3::text[] FROM (SELECT \
             coalesce((SELECT oid FROM pg_database WHERE $1 AND datname = current_database()), 0), \
-            coalesce((SELECT oid FROM pg_roles WHERE rolname = $2::text), 0), $3)";
+            coalesce((SELECT oid FROM pg_roles WHERE rolname = $2::text), 0) \
+            EXCEPT SELECT setdatabase, setrole FROM pg_db_role_setting) AS new_setting";
         let client = target.connect().await?;
         for row in &self.role_settings {
             let (is_for_database, role): (bool, Option<&str>) = (row.get(0), row.get(1));

@@ -3,6 +3,7 @@
 mod archive;
 mod contents;
 mod globals;
+mod named;
 mod rows;
 mod sequences;
 mod target;
@@ -16,8 +17,7 @@ use futures::future::BoxFuture;
 use shadowtee_capture::Timestamp;
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
-    ChangeLogDescription, PartialSnapshot, Programs, Snapshot, SnapshotDescription, SnapshotStore,
-    SqlContext, find_programs, run_blocking,
+    ClusterDescription, Programs, Snapshot, SnapshotStore, SqlContext, find_programs, run_blocking,
 };
 use shadowtee_masking::Masker;
 use tokio_postgres::Client;
@@ -25,9 +25,11 @@ use xxhash_rust::xxh3::Xxh3;
 
 use self::archive::SchemaArchive;
 use self::globals::Globals;
+pub(crate) use self::named::NamedStores;
 use self::sequences::Sequences;
 pub(crate) use self::target::Target;
 use crate::error::{Result, SnapshotError};
+use crate::follower::ClusterCopy;
 use crate::schema::{DatabaseSchema, Table, read_major_version};
 use crate::{Phase, Progress, Source};
 
@@ -100,15 +102,41 @@ impl SnapshotBuilder {
     /// Builds a snapshot and adds it to the store. If it fails, is cancelled or is killed, the store
     /// gains nothing.
     pub async fn create_snapshot(&self) -> Result<Snapshot> {
-        let source = Source::new(&self.config)?;
-        let programs = self.select_programs(&source).await?;
+        self.progress.update(|report| *report = Default::default());
         let store = self.store.clone();
         let partial = run_blocking(move || store.create_partial()).await?;
+        if !self.config.has_unnamed_database() {
+            let stores = self.read_named_stores().await?;
+            return self.publish_snapshot(self.read_clock().await?, None, stores, partial).await;
+        }
+        let source = Source::new(&self.config)?;
+        let programs = self.select_programs(&source).await?;
         let directories = (partial.get_data_directory(), partial.get_scratch_directory());
         let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
+        let mut stores = self.read_named_stores().await?;
         let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
         let LoadedCluster { target, settings, timestamp, .. } = cluster;
-        self.publish_cluster(&source, target, settings, timestamp, None, partial).await
+        self.finish_database(&source, &target).await?;
+        let server = &self.config.list_servers()[0];
+        let cluster = self.finish_server(server, target, settings, &mut stores).await?;
+        self.publish_snapshot(timestamp, Some(cluster), stores, partial).await
+    }
+
+    /// Adds the follower's `copy` and the named `stores` to the store.
+    pub(crate) async fn publish_copy(
+        &self,
+        copy: ClusterCopy,
+        mut stores: NamedStores,
+    ) -> Result<Snapshot> {
+        let ClusterCopy { partial, programs, settings, timestamp, change_log } = copy;
+        let source = Source::new(&self.config)?;
+        let directories = (partial.get_data_directory(), partial.get_scratch_directory());
+        let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
+        self.finish_database(&source, &target).await?;
+        let server = &self.config.list_servers()[0];
+        let cluster = self.finish_server(server, target, settings, &mut stores).await?;
+        let cluster = ClusterDescription { change_log: Some(change_log), ..cluster };
+        self.publish_snapshot(timestamp, Some(cluster), stores, partial).await
     }
 
     pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
@@ -125,7 +153,6 @@ impl SnapshotBuilder {
         data_directory: &Path,
         scratch_directory: &Path,
     ) -> Result<Target> {
-        self.progress.update(|report| *report = Default::default());
         let database_name = source.database_name();
         Target::start(self, programs, database_name, data_directory, scratch_directory).await
     }
@@ -160,35 +187,15 @@ impl SnapshotBuilder {
         Ok(LoadedCluster { target, schema, settings: globals.server_settings, timestamp })
     }
 
-    /// Makes `target`, which runs in `partial`, ready for shadow databases, and adds it to the store.
-    pub(crate) async fn publish_cluster(
-        &self,
-        source: &Source,
-        mut target: Target,
-        settings: BTreeMap<String, String>,
-        timestamp: Timestamp,
-        change_log: Option<ChangeLogDescription>,
-        partial: PartialSnapshot,
-    ) -> Result<Snapshot> {
+    /// Makes the loaded database of `target` ready for shadow databases.
+    async fn finish_database(&self, source: &Source, target: &Target) -> Result<()> {
         let client = source.connect().await?;
         let sequences = Sequences::read(&client, &self.config.snapshot).await?;
-        sequences.apply(&target).await?;
+        sequences.apply(target).await?;
         target.refresh_materialized_views(&client).await?;
         drop(client);
         self.progress.start_phase(Phase::Vacuum);
-        target.vacuum(self.config.snapshot.stream_count).await?;
-        let description = SnapshotDescription {
-            timestamp,
-            fingerprint: self.masker.fingerprint(),
-            database_name: target.database_name.clone(),
-            major_version: target.programs.major_version,
-            settings,
-            change_log,
-        };
-        target.stop().await?;
-        drop(target);
-        self.progress.start_phase(Phase::Checksums);
-        Ok(run_blocking(move || partial.publish(description)).await?)
+        target.vacuum(self.config.snapshot.stream_count).await
     }
 
     pub(crate) async fn read_clock(&self) -> Result<Timestamp> {
@@ -208,7 +215,8 @@ pub(crate) fn select_tables<'a>(
     for pattern in patterns {
         if !schema.tables.iter().any(|table| matches(table, pattern)) {
             return Err(SnapshotError::Refused(format!(
-                "database.snapshot.empty_tables has {pattern:?}, which matches no table"
+                "{} has {pattern:?}, which matches no table",
+                config.format_key("snapshot.empty_tables")
             )));
         }
     }

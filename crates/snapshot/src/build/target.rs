@@ -147,7 +147,16 @@ impl Target {
             }
             Result::<()>::Ok(())
         });
-        try_join_all(streams).await.map(drop)
+        try_join_all(streams).await?;
+        // A statement that is prepared while its table is known to be empty keeps scanning all of it.
+        let statement = "UPDATE pg_class SET reltuples = -1 WHERE relkind = 'r' AND reltuples = 0 \
+                         AND oid >= 16384 AND current_setting('server_version_num')::int >= 140000";
+        let client = self.connect().await?;
+        client.batch_execute(statement).await.describe_sql("reset the row counts")?;
+        Ok(client
+            .batch_execute("VACUUM (FREEZE) pg_class")
+            .await
+            .describe_sql("freeze pg_class")?)
     }
 
     pub(crate) async fn stop(&mut self) -> Result<()> {

@@ -29,6 +29,8 @@ const READ_ONLY_OPTION: &str = "-c default_transaction_read_only=on";
 /// Production's database, as `database.source_url` describes it. Every session is read-only.
 #[derive(Clone)]
 pub struct Source {
+    /// The configuration key of the URL.
+    key: String,
     config: tokio_postgres::Config,
     host: Host,
     port: u16,
@@ -44,14 +46,15 @@ impl Source {
     pub fn new(config: &DatabaseConfig) -> Result<Self> {
         let url = config.source_url.as_deref().ok_or_else(|| "is not set".to_owned());
         // The URL can hold a password, so no message quotes it.
-        url.and_then(Self::parse).map_err(|reason| {
+        let key = config.format_key("source_url");
+        url.and_then(|url| Self::parse(key.clone(), url)).map_err(|reason| {
             SnapshotError::Refused(format!(
-                "database.source_url {reason}. Its form is postgresql://ROLE:PASSWORD@HOST:PORT/DATABASE"
+                "{key} {reason}. Its form is postgresql://ROLE:PASSWORD@HOST:PORT/DATABASE"
             ))
         })
     }
 
-    fn parse(url: &str) -> Result<Self, String> {
+    fn parse(key: String, url: &str) -> Result<Self, String> {
         if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
             return Err("is not a URL".into());
         }
@@ -79,7 +82,7 @@ impl Source {
         }
         // `connect_socket` has already negotiated TLS.
         config.ssl_mode(SslMode::Disable).application_name("shadowtee");
-        Ok(Self { config, host, port, role, database_name, tls, is_pooler: Arc::default() })
+        Ok(Self { key, config, host, port, role, database_name, tls, is_pooler: Arc::default() })
     }
 
     /// The name of production's database.
@@ -160,6 +163,7 @@ impl Source {
         let result = tokio::time::timeout(timeout, connect).await;
         result.unwrap_or_else(|_| Err(format!("no answer within {timeout:?}"))).map_err(|cause| {
             SnapshotError::Connect {
+                key: self.key.clone(),
                 address: format!("{}:{}", self.format_host(), self.port),
                 cause,
             }

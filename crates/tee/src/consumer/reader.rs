@@ -209,6 +209,12 @@ impl TeeReader {
         self.has_exited
     }
 
+    /// Probes the tee, and returns whether its process has not run during the last few calls. A tee
+    /// reads one probe in 50 ms, so call it far less often.
+    pub fn probe_pause(&self) -> bool {
+        handshake::has_unread_probes(&self.connection)
+    }
+
     /// Whether [`poll_exit`](Self::poll_exit) has seen the exit and every capture has been read.
     pub fn is_finished(&self) -> bool {
         let tail = self.segment.header().queue.tail.load(Acquire);

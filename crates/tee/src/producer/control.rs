@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::admission::Rules;
 use super::tee::Shared;
 use crate::log_event::log_event;
-use crate::{SWAP_REMEDY, TeeOptions, handshake};
+use crate::{SWAP_REMEDY, TeeOptions, handshake, read_monotonic_clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -65,7 +65,7 @@ pub(super) fn spawn_thread(
 
 impl Control {
     fn poll(&mut self, shared: &Shared) {
-        shared.open_copies.evict_copies(&shared.ring);
+        shared.open_copies.evict_copies(&shared.ring, read_monotonic_clock());
         let is_disabled = self.kill_switch_path.exists();
         if shared.is_disabled_locally.swap(is_disabled, Relaxed) != is_disabled {
             log_event!(warn, is_disabled, path = ?self.kill_switch_path, "local kill switch changed");

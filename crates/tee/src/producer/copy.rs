@@ -8,9 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use shadowtee_capture::{
     CallContext, DropReason, Failure, IneligibleReason, MonotonicTime, SessionHash,
 };
+use shadowtee_codec::RpcFormat;
 use shadowtee_config::SessionKey;
 
 use super::baggage::{Member, Skip, build_baggage};
+use super::open_copies::{OpenStream, get_eviction_reason};
 use super::ring::{Chain, RingFull};
 use super::session;
 use super::tee::Shared;
@@ -68,6 +70,8 @@ struct Writer {
     admission: Result<(), Skip>,
     /// What the request body and the response body may still add.
     body_budgets: [u64; 2],
+    /// Whether it is a gRPC, gRPC-Web or Connect call, and so may be a stream.
+    is_rpc: bool,
     has_request_ended: bool,
     has_response_ended: bool,
 }
@@ -241,6 +245,7 @@ impl ExchangeCopy {
     /// request that production never received, whose replay would add writes that production lacks.
     pub fn fail(&mut self, failure: Failure) {
         self.update(|writer| {
+            writer.publish_answered_stream()?;
             let is_unreceived =
                 writer.direction == Direction::Inbound && failure == Failure::ConnectFailed;
             if is_unreceived || !writer.has_request_ended {
@@ -264,7 +269,10 @@ impl ExchangeCopy {
     pub fn cancel(&mut self) {
         match self.writer.as_ref().map(|writer| writer.direction) {
             Some(Direction::Outbound) => self.fail(Failure::Timeout),
-            _ => self.update(|_| Err(Stop::Dropped(DropReason::Aborted))),
+            _ => self.update(|writer| {
+                writer.publish_answered_stream()?;
+                Err(Stop::Dropped(DropReason::Aborted))
+            }),
         }
     }
 
@@ -278,13 +286,20 @@ impl ExchangeCopy {
         let Some(writer) = &mut self.writer else { return };
         if !writer.shared.open_copies.unpark_chain(&writer.chain, writer.token) {
             writer.chain = Chain::EMPTY;
-            return self.stop(RingFull.into());
+            let reason = get_eviction_reason(writer.summary.started_at, read_monotonic_clock());
+            let is_counted = writer.get_open_stream().is_some();
+            return self.stop(if is_counted {
+                Stop::Skipped(Skip::Dropped(reason))
+            } else {
+                RingFull.into()
+            });
         }
         let result = catch_unwind(AssertUnwindSafe(|| operation(writer)));
         match result.unwrap_or(Err(Stop::Dropped(DropReason::TeePanic))) {
             Ok(()) => {
-                let Writer { shared, chain, token, summary, .. } = writer;
-                shared.open_copies.park_chain(chain, *token, summary.started_at);
+                let Writer { shared, chain, token, summary, .. } = &*writer;
+                let stream = writer.get_open_stream();
+                shared.open_copies.park_chain(chain, *token, summary.started_at, stream);
             }
             Err(stop) => self.stop(stop),
         }
@@ -393,6 +408,10 @@ impl Writer {
             has_cookie_key,
             admission,
             body_budgets: [rules.max_body_bytes; 2],
+            is_rpc: head.headers.clone().any(|(name, value)| {
+                name.eq_ignore_ascii_case(b"content-type")
+                    && RpcFormat::from_content_type(value).is_some()
+            }),
             has_request_ended: false,
             has_response_ended: false,
         })
@@ -441,11 +460,23 @@ impl Writer {
         decision
     }
 
-    /// Tells the agent that the session lacks this request, unless the request is its own session.
-    fn report_drop(&self) {
-        let Origin::Inbound { session, .. } = self.summary.origin else { return };
+    /// Returns the session of an inbound request, unless the request is its own session.
+    fn get_shared_session(&self) -> Option<SessionHash> {
+        let Origin::Inbound { session, .. } = self.summary.origin else { return None };
         let session = SessionHash(u128::from_le_bytes(session));
-        if session != SessionHash::from_key(&self.summary.id.0) {
+        (session != SessionHash::from_key(&self.summary.id.0)).then_some(session)
+    }
+
+    /// A provisional exchange is not counted yet, so only its owner can count its drop.
+    #[inline]
+    fn get_open_stream(&self) -> Option<OpenStream> {
+        (self.is_rpc && !self.is_provisional)
+            .then(|| OpenStream { direction: self.direction, session: self.get_shared_session() })
+    }
+
+    /// Tells the agent that the session lacks this request.
+    fn report_drop(&self) {
+        if let Some(session) = self.get_shared_session() {
             let started_at = MonotonicTime(self.summary.started_at);
             self.shared.ring.segment.header().drops.push(DroppedRequest { session, started_at });
         }
@@ -489,6 +520,12 @@ impl Writer {
             self.shared.ring.segment.header().drops.count_untraced();
         }
         (self.has_request_ended, self.has_response_ended) = (true, true);
+        self.publish_if_complete()
+    }
+
+    /// A server's status ends a stream, so a client that has it need not end its request.
+    fn publish_answered_stream(&mut self) -> Result<(), Stop> {
+        self.has_request_ended |= self.is_rpc && self.has_response_ended;
         self.publish_if_complete()
     }
 

@@ -218,3 +218,52 @@ impl Shared {
         decision
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::MonotonicTime;
+    use shadowtee_config::{CaptureConfig, SessionKey};
+
+    use super::*;
+    use crate::{CopyOutcome, TeeListener};
+
+    #[test]
+    fn a_stream_that_stays_open_is_counted_once_without_its_owner() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket = directory.path().join("tee.sock");
+        let mut listener = TeeListener::bind(&socket).unwrap();
+        let tee = Tee::start(TeeOptions { ring_bytes: 1 << 20, ..TeeOptions::new("test", socket) });
+        let reader = shadowtee_testing::wait_until("a tee", || listener.accept().unwrap());
+        let session_key = Some(SessionKey::Header("x-customer".into()));
+        reader.set_lease_limit(u64::MAX);
+        reader.set_config(&CaptureConfig { session_key, ..CaptureConfig::default() });
+        let tee = tee.unwrap();
+        shadowtee_testing::wait_until("the configuration", || tee.is_ready().then_some(()));
+        let [mut stream, long_poll] = ["application/grpc", "text/plain"].map(|content_type| {
+            let fields = [("content-type", content_type), ("x-customer", "7")];
+            let headers =
+                fields.into_iter().map(|(name, value)| (name.as_bytes(), value.as_bytes()));
+            let (method, authority, target) = (b"POST", b"shop.test", b"/a.B/Watch");
+            let head = RequestHead {
+                method,
+                scheme: Scheme::Http,
+                authority,
+                target,
+                headers,
+                is_upgrade: false,
+            };
+            tee.start_copy(Direction::Inbound, head)
+        });
+        let later = MonotonicTime(read_monotonic_clock().0 + 30_000_000_000);
+        tee.0.open_copies.evict_copies(&tee.0.ring, later);
+        let dropped = tee.read_counters().inbound.dropped;
+        assert_eq!(dropped.get(DropReason::StreamTooLong), 1);
+        let gap = tee.0.ring.segment.header().drops.get(0).unwrap();
+        assert!(gap.session == SessionHash::from_key(b"7"));
+
+        stream.push_response_body(b"more");
+        assert!(matches!(stream.outcome(), Some(CopyOutcome::Dropped(_))));
+        assert_eq!(tee.read_counters().inbound.dropped, dropped);
+        assert!(long_poll.is_active());
+    }
+}

@@ -54,6 +54,27 @@ fn list_common_columns<'a>(
     })
 }
 
+/// Iterates over the columns that only the `candidate` has, and that it has written. Each comes with its
+/// index, and with whether production's insert of the row would leave the same value.
+fn list_added_values<'a>(
+    control: &'a Row,
+    candidate: &'a Row,
+) -> impl Iterator<Item = (usize, &'a ColumnSchema, bool)> {
+    let is_insert = candidate.operation == RowOperation::Insert;
+    let columns = candidate.table.columns.iter().enumerate().filter(move |&(index, column)| {
+        let is_same = |other: &ColumnSchema| other.name == column.name;
+        let columns = &control.table.columns;
+        (is_insert || candidate.get_value(index) != candidate.get_old_value(index))
+            && candidate.operation != RowOperation::Delete
+            && !columns.get(index).is_some_and(is_same)
+            && !columns.iter().any(is_same)
+    });
+    columns.map(move |(index, column)| {
+        let default = column.default_value.as_ref().map(Option::as_deref);
+        (index, column, is_insert && default == Some(candidate.get_value(index)))
+    })
+}
+
 impl Pair<'_> {
     /// Compares the rows of two executions, and maps the keys that they generated.
     pub(crate) fn compare_rows<'r>(
@@ -63,6 +84,8 @@ impl Pair<'_> {
     ) {
         for (reference, actual) in self.pair_rows(reference, actual) {
             self.compare_columns(&reference, &actual);
+            self.findings.has_added_value |=
+                list_added_values(&reference, &actual).any(|(.., is_default)| !is_default);
         }
     }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 
 use super::fold::Row;
-use super::list_common_columns;
+use super::{list_added_values, list_common_columns};
 use crate::pair::Pair;
-use crate::profile::Inputs;
+use crate::profile::{Inputs, ReuseCheck};
 
 /// One column of one row, in which the candidate's write differs from the control's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct RowPatch {
     pub control: Option<ColumnValue>,
     /// What the candidate wrote.
     pub candidate: ColumnValue,
+    /// Whether that is the default of a column that only it has, and so only outdates an earlier patch.
+    pub is_default: bool,
 }
 
 impl Pair<'_> {
@@ -38,30 +40,43 @@ impl Pair<'_> {
         }
         let mut patches = Vec::new();
         for (control, candidate) in pairs {
-            let mut columns: Vec<_> = (candidate.table.columns.iter().enumerate())
-                .filter(|&(index, column)| {
-                    candidate.get_value(index) != candidate.get_old_value(index)
-                        && !control.table.columns.iter().any(|other| other.name == column.name)
-                })
-                .map(|(index, column)| (column, None, index))
-                .collect();
+            let added_values = list_added_values(&control, &candidate);
+            let mut columns = Vec::from_iter(
+                added_values.map(|(index, column, is_default)| (column, None, index, is_default)),
+            );
             for (column, left, right) in list_common_columns(control.table, candidate.table) {
                 let values = (control.get_value(left), candidate.get_value(right));
                 if self.has_other_value(column, (&control, left), (&candidate, right)) {
                     self.compare_values(control.table, column, values);
-                    self.scope.remove_side_noise(&mut self.findings, Inputs::Equal, None);
+                    self.scope.remove_side_noise(
+                        &mut self.findings,
+                        Inputs::Equal,
+                        None,
+                        ReuseCheck::Full,
+                    );
                 }
                 if !std::mem::take(&mut self.findings.deviations).is_empty() {
-                    columns.push((column, Some(values.0.map(String::from)), right));
+                    columns.push((column, Some(values.0.map(String::from)), right, false));
                 }
             }
-            for (column, control_value, index) in columns {
+            for (column, control_value, index, is_default) in columns {
                 let value = candidate.get_value(index).map(|value| {
                     let mut keys = self.findings.new_keys.iter();
                     to_production(keys.find(|keys| keys.1 == value).map_or(value, |keys| &keys.0))
                 });
-                let (table, key) = describe_row(&control, column, &to_production)?;
-                patches.push(RowPatch { table, key, control: control_value, candidate: value });
+                let Some((table, key)) = describe_row(&control, column, &to_production) else {
+                    if is_default {
+                        continue;
+                    }
+                    return None;
+                };
+                patches.push(RowPatch {
+                    table,
+                    key,
+                    control: control_value,
+                    candidate: value,
+                    is_default,
+                });
             }
         }
         Some(patches)

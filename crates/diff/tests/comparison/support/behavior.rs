@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shadowtee_capture::*;
-use shadowtee_diff::{CallAnswer, Effect, Observation, ObservedCall};
+use shadowtee_diff::{CallAnswer, Effect, Observation, ObservedCall, StoreWrite};
 
 /// What one side did.
 #[derive(Clone)]
@@ -14,6 +14,7 @@ pub struct Behavior {
     pub(super) calls: Vec<(Request, u16)>,
     refusals: Vec<String>,
     pub rows: Vec<RowChange>,
+    pub writes: Vec<StoreWrite>,
 }
 
 /// A recorded call with this status has the header `Stripe-Should-Retry: true`.
@@ -31,7 +32,13 @@ pub fn respond_with_type(content_type: &str, body: &str) -> Behavior {
 fn build_behavior(status: u16, content_type: &str, body: &str) -> Behavior {
     let response = Response { status, body: body.to_owned().into(), ..Response::default() };
     let outcome = Outcome::Response(response);
-    let behavior = Behavior { outcome, calls: Vec::new(), refusals: Vec::new(), rows: Vec::new() };
+    let behavior = Behavior {
+        outcome,
+        calls: Vec::new(),
+        refusals: Vec::new(),
+        rows: Vec::new(),
+        writes: Vec::new(),
+    };
     behavior.with_header("content-type", content_type)
 }
 
@@ -128,6 +135,7 @@ impl Behavior {
                 _ if name.ends_with("_at") => "timestamp with time zone".into(),
                 _ => "text".into(),
             },
+            default_value: (name == "version").then(|| Some("1".into())),
             is_key: name == "id",
             is_generated: name == "id",
             is_foreign_key: name.ends_with("_id"),
@@ -169,7 +177,8 @@ impl Behavior {
         });
         let refusals = self.refusals.iter().cloned().map(Effect::Refusal);
         let transaction = (!self.rows.is_empty()).then(|| Effect::Transaction(self.rows.clone()));
-        let effects = calls.chain(refusals).chain(transaction).collect();
+        let writes = self.writes.iter().map(|write| Effect::Write(write.clone().into()));
+        let effects = calls.chain(refusals).chain(transaction).chain(writes).collect();
         Observation { outcome: self.outcome.clone(), latency: Duration::ZERO, effects }
     }
 }

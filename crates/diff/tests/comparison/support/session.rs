@@ -12,7 +12,8 @@ use shadowtee_verdict::{Comparison, Disposition, InconclusiveReason, VerdictKind
 
 use super::*;
 
-const RUN_TRAITS: RunTraits = RunTraits { has_database: true, has_virtual_clock: true };
+const RUN_TRAITS: RunTraits =
+    RunTraits { has_database: true, has_message_sink: false, has_virtual_clock: true };
 
 pub type Service<'a> = &'a dyn Fn(Execution) -> Behavior;
 
@@ -82,6 +83,12 @@ impl Session {
         let comparator =
             Comparator::new(&CompareConfig::default(), Arc::new(masker.clone()), RUN_TRAITS);
         Self { comparator, masker: Some(masker), ..Self::new() }
+    }
+
+    pub fn with_only_message_sink() -> Self {
+        let traits = RunTraits { has_database: false, has_message_sink: true, ..RUN_TRAITS };
+        let comparator = Comparator::new(&CompareConfig::default(), Arc::new(NoMasking), traits);
+        Self { comparator, ..Self::new() }
     }
 
     /// Only a session replay can blame a candidate that has no control.
@@ -190,6 +197,7 @@ impl Session {
         production: &Production,
         service: Service,
         identifiers: &SessionIdentifiers,
+        shown_fields: Vec<String>,
     ) -> Reexecution {
         let is_lane = self.strategy == Strategy::Lane;
         let max_round_count = 64;
@@ -202,7 +210,7 @@ impl Session {
         };
         let mut caveats = self.caveats.clone();
         caveats.extend(is_lane.then_some(Caveat::Shared(InconclusiveReason::State)));
-        let limits = RoundLimits { max_round_count, measuring: Measuring::IfDue };
+        let limits = RoundLimits { max_round_count, measuring: Measuring::IfDue, shown_fields };
         let round = execute_round(self, 0, Repetition::default());
         let mut reexecution = Reexecution::new(&self.comparator, round, caveats, limits);
         let mut round_count = 1;
@@ -218,17 +226,19 @@ impl Session {
         reexecution
     }
 
-    /// Whether the sides' transactions in the concurrent replay are equal.
+    /// Whether the sides' transactions and store writes in the concurrent replay are equal.
     fn are_transactions_paired(&self, candidate: &Observation, control: &Observation) -> bool {
-        let [candidate, control] = [candidate, control]
-            .map(|side| side.effects.iter().find(|effect| !effect.as_rows().is_empty()));
-        let (Some(candidate), Some(control)) = (candidate, control) else {
-            return candidate.is_none() && control.is_none();
-        };
+        let is_unowned =
+            |effect: &&Effect| matches!(effect, Effect::Transaction(_) | Effect::Write(_));
+        let [candidate, control] =
+            [candidate, control].map(|side| Vec::from_iter(side.effects.iter().filter(is_unowned)));
         let (keys, timestamp) = (&mut KeyMap::default(), CAPTURE_TIME.parse().unwrap());
-        let pairing = self.comparator.pair_effects(keys, [candidate, control], None, timestamp);
-        // A lane checks a transaction that has other columns.
-        pairing.is_some_and(|pairing| pairing.schema_changes.is_empty())
+        candidate.len() == control.len()
+            && candidate.into_iter().zip(control).all(|effects| {
+                let pairing = self.comparator.pair_effects(keys, effects.into(), None, timestamp);
+                // A lane checks a transaction that has other columns.
+                pairing.is_some_and(|pairing| !pairing.has_added_value)
+            })
     }
 
     pub fn compare_request(&mut self, request: Request, service: Service) -> Comparison {
@@ -255,7 +265,7 @@ impl Session {
         if self.is_screened_match && !self.is_verified {
             return self.comparator.conclude_screening(screening, None);
         }
-        self.repeat_rounds(&production, service, &identifiers)
+        self.repeat_rounds(&production, service, &identifiers, screening.list_candidate_fields())
             .finish(&self.comparator, &mut self.state)
     }
 

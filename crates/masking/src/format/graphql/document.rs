@@ -10,8 +10,8 @@ use crate::error::Result;
 use crate::format::Rewriter;
 use crate::policy::Cursor;
 use crate::sensitivity::{SafeKind, find_safe_kind, is_label};
-use crate::token::TokenBatch;
-use crate::walker::Walker;
+use crate::token::{MIN_CARD_LENGTH, TokenBatch};
+use crate::walker::{Walker, may_be_json};
 
 /// The state of one pass over a document.
 struct Pass<'d, 't> {
@@ -37,6 +37,9 @@ impl<'a> Walker<'a> {
     ) -> Result<()> {
         if cursor.is_classified() {
             self.choose_action(cursor, "");
+        }
+        if let Some(log) = &mut self.log {
+            log.record_document(&self.path);
         }
         let mut pass = Pass {
             items: document.items.iter(),
@@ -110,6 +113,14 @@ impl<'a> Walker<'a> {
             && self.is_safe_argument(&pass.keys, role == Role::String)
             && !crate::has_sensitive_value(&value)
         {
+            output.push_str(literal);
+            return Ok(());
+        }
+        let is_unchanged = || match role {
+            Role::Number => literal.len() < MIN_CARD_LENGTH,
+            _ => !may_be_json(&value) && self.is_known_clean(&value),
+        };
+        if cursor.get_action() == Action::Keep && !self.is_sampling && is_unchanged() {
             output.push_str(literal);
             return Ok(());
         }

@@ -51,9 +51,17 @@ pub async fn check_setup(config: &Config) -> Vec<Check> {
         Check::from_result("services", check_services(config)),
     ];
     if let Some(database) = &config.database {
-        checks.push(Check::from_result("PostgreSQL", check_database(database).await));
-        checks.push(check_follower(config, database).await);
-        checks.push(check_fuse());
+        let databases = database.list_servers().concat();
+        for database in &databases {
+            checks.push(Check::from_result("PostgreSQL", check_database(database).await));
+        }
+        for (name, store) in &database.redis_stores {
+            checks.push(Check::from_result("Redis", check_redis(name, store).await));
+        }
+        if database.has_unnamed_database() {
+            checks.push(check_follower(config, database).await);
+        }
+        checks.extend((!databases.is_empty()).then(check_fuse));
     }
     checks
 }
@@ -108,6 +116,15 @@ async fn check_database(config: &DatabaseConfig) -> anyhow::Result<String> {
         "production runs release {version}, and release {} is installed",
         programs.major_version
     ))
+}
+
+async fn check_redis(name: &str, config: &shadowtee_config::RedisConfig) -> anyhow::Result<String> {
+    let program = shadowtee_redis::find_program(name, config)?;
+    let source = match shadowtee_snapshot::RedisSource::new(name, config)?.connect().await? {
+        Some(_) => "production is reachable",
+        None => "it starts empty, without a source_url",
+    };
+    Ok(format!("`{name}` runs {}, and {source}", program.display()))
 }
 
 async fn check_follower(config: &Config, database: &DatabaseConfig) -> Check {

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
@@ -15,16 +14,43 @@ use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::SandboxSpec;
 use shadowtee_snapshot::{Progress, SnapshotBuilder};
 
+use super::describe_follow_problems;
 use crate::commands::options::Admin;
 use crate::commands::output::print_json;
 use crate::commands::shutdown::listen_for_shutdown;
 
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A snapshot that takes less than this shows no progress.
+const PROGRESS_DELAY: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
     let started_at = Instant::now();
+    let store = SnapshotStore::new(&admin.config);
+    // Only the node's follower gives a generation with a change log.
+    if store.is_served() && describe_follow_problems(&admin.config).await?.is_none() {
+        store.request_cut()?;
+        tokio::select! {
+            result = wait_for_cut(&store) => result?,
+            () = shutdown => bail!("interrupted; the snapshot node still cuts the generation"),
+            () = async { while store.is_served() { tokio::time::sleep(PROGRESS_INTERVAL).await } } => {
+                bail!("the snapshot node has ended; it cuts the generation when it starts again")
+            }
+        }
+        let generations = admin.controller.list_generations().await?;
+        let generation = generations.last().context("the new generation has been removed")?;
+        let seconds = started_at.elapsed().as_secs_f64();
+        if json {
+            return print_json(&json!({ "generation": generation, "seconds": seconds }));
+        }
+        let Generation { id, timestamp, size_bytes, .. } = generation;
+        let size = ByteSize(*size_bytes);
+        print_status!(
+            "Generation {id} at {timestamp}, from the follower: {size} on disk, {seconds:.1} s."
+        );
+        return Ok(());
+    }
     let builder = create_builder(admin).await?;
     let create = async { register_snapshot(admin, &builder.create_snapshot().await?).await };
     let generation = tokio::select! {
@@ -51,6 +77,14 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
         ByteSize(generation.size_bytes),
     );
     Ok(())
+}
+
+/// Waits until the snapshot node has answered the request for a generation.
+pub async fn wait_for_cut(store: &SnapshotStore) -> anyhow::Result<()> {
+    while store.is_cut_requested() {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+    }
+    store.read_cut_error()?.map_or(Ok(()), |error| bail!("cannot create a snapshot: {error}"))
 }
 
 pub fn get_database_config(admin: &Admin) -> anyhow::Result<&DatabaseConfig> {
@@ -103,16 +137,17 @@ pub async fn register_snapshot(admin: &Admin, snapshot: &Snapshot) -> anyhow::Re
     }
 }
 
-/// Draws a bar on a terminal until the future is dropped.
+/// Shows `progress` until the future is dropped.
 async fn show_progress(progress: &Progress) {
-    let template = "{elapsed_precise} {bar:30} {bytes}/{total_bytes} {msg}";
-    let style = ProgressStyle::with_template(template).expect("the template is valid");
-    let bar = ProgressBar::new(0).with_style(style);
+    tokio::time::sleep(PROGRESS_DELAY).await;
+    let mut display = crate::commands::progress::Progress::new();
     loop {
         let report = progress.get_report();
-        bar.set_length(report.total_table_bytes);
-        bar.set_position(report.finished_table_bytes);
-        bar.set_message(format!("{} ({} rows)", report.phase, report.row_count));
+        let (done_bytes, total_bytes) = (report.finished_table_bytes, report.total_table_bytes);
+        let (phase, row_count) = (report.phase, report.row_count);
+        let sizes = format!("{} of {}", ByteSize(done_bytes), ByteSize(total_bytes));
+        let message = format!("Snapshot: {phase}, {sizes}, {row_count} rows");
+        display.update(done_bytes, total_bytes, &message, &[]);
         tokio::time::sleep(PROGRESS_INTERVAL).await;
     }
 }

@@ -16,6 +16,7 @@ use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Key, Masker, Policy};
 
+pub use self::create::wait_for_cut;
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 use super::teardown::lock_data_directory;
@@ -44,6 +45,8 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Copies production's database through the masker, and registers it as a new generation.
+    ///
+    /// If this machine's snapshot node follows production, that node cuts the generation.
     Create,
     /// Lists the generations.
     List,
@@ -110,7 +113,8 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns what is lost because production cannot be followed and how to get it, or `None` if it
 /// can be. With `database.snapshot.method = "follow"`, that text is an error.
 pub async fn describe_follow_problems(config: &Config) -> anyhow::Result<Option<String>> {
-    let Some(database) = &config.database else { return Ok(None) };
+    let database = config.database.as_ref().filter(|database| database.has_unnamed_database());
+    let Some(database) = database else { return Ok(None) };
     let policy = Policy::load(&config.masking.policy_file)?;
     let masker = Masker::new(&Key::load(&config.masking.key_file)?, &policy);
     let mut problems = shadowtee_snapshot::list_follow_problems(database, &masker).await?;

@@ -27,7 +27,13 @@ pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> a
     let _lock = store.lock_for_serving()?;
     let _server = start_server(admin, &store).await?;
     // A mistake in this host's files ends the command. An unreachable node does not.
-    shadowtee_snapshot::Source::new(get_database_config(admin)?)?;
+    let config = get_database_config(admin)?;
+    for database in config.list_servers().iter().flatten() {
+        shadowtee_snapshot::Source::new(database)?;
+    }
+    for (name, store) in &config.redis_stores {
+        shadowtee_snapshot::RedisSource::new(name, store)?;
+    }
     shadowtee_masking::Key::load(&admin.config.masking.key_file)?;
     let mut generator = None;
     let run = async {
@@ -38,7 +44,7 @@ pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> a
             lacks_change_log: generator.has_diverged(),
             generator,
             failed_at: None,
-            loss_detector: LossDetector::new(store.clone()),
+            loss_detector: LossDetector::new(store.clone(), config.clone()),
         };
         problem_sender.send_replace(None);
         loop {

@@ -38,12 +38,11 @@ pub async fn wait_for_replay(controller: &ControllerClient, id: RunId) -> Vec<St
 fn is_replaying(run: &Run, status: &ClusterStatus) -> bool {
     let held = || status.workers.iter().flat_map(|worker| &worker.heartbeat.partitions);
     !run.is_running()
-        || run.partitions.iter().all(|partition| {
-            partition.is_finished
-                || held().any(|held| {
-                    (held.assignment.run, held.assignment.slots) == (run.id, partition.slots)
-                        && held.phase == PartitionPhase::Replaying
-                })
+        || run.iter_due_partitions().all(|partition| {
+            held().any(|held| {
+                (held.assignment.run, held.assignment.slots) == (run.id, partition.slots)
+                    && held.phase == PartitionPhase::Replaying
+            })
         })
 }
 

@@ -17,7 +17,8 @@ use shadowtee_logging::{print_diagnostic, print_status};
 use tokio::time::{Instant, sleep};
 
 use self::health::{print_problem_changes, wait_for_replay};
-use self::nodes::{Nodes, build_own_command};
+pub use self::nodes::Nodes;
+use self::nodes::build_own_command;
 use super::apply::load_settings;
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
@@ -59,7 +60,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let settings = load_settings(&admin.config)?;
     let shutdown = listen_for_shutdown()?;
-    let mut nodes = Nodes::spawn(&admin.config, &config_path)?;
+    let mut nodes = Nodes::spawn(&admin.config, &config_path, admin.config.list_nodes())?;
     let supervise = async {
         let mut run = nodes.watch_during(prepare_cluster(&admin, settings)).await?;
         let starts_run =
@@ -142,15 +143,7 @@ async fn start_snapshots(
         let store = SnapshotStore::new(&admin.config);
         store.request_cut()?;
         nodes.spawn_snapshot_node(&admin.config)?;
-        let wait_for_generation = async {
-            while store.is_cut_requested() {
-                sleep(POLL_INTERVAL).await;
-            }
-            store
-                .read_cut_error()?
-                .map_or(Ok(()), |error| bail!("cannot create a snapshot: {error}"))
-        };
-        return nodes.watch_during(wait_for_generation).await;
+        return nodes.watch_during(super::snapshot::wait_for_cut(&store)).await;
     }
     let mut command = build_own_command(&["snapshot", "create"], config_path)?;
     let create = async { Ok(command.stdout(std::io::stderr()).status().await?) };

@@ -34,12 +34,17 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn spawn(config: &Config, config_path: &Path) -> anyhow::Result<Self> {
+    /// Starts the nodes of `config` that `selection` names by role and name.
+    pub fn spawn<'a>(
+        config: &Config,
+        config_path: &Path,
+        selection: impl Iterator<Item = (&'static str, &'a str)>,
+    ) -> anyhow::Result<Self> {
         let log_directory = config.cluster.data_directory.join("output");
         // `spawn_node` reports a log file that cannot be opened.
         let _ = std::fs::create_dir_all(&log_directory);
         let mut nodes = Vec::new();
-        for (role, name) in config.list_nodes() {
+        for (role, name) in selection {
             let log_path = log_directory.join(format!("{role}.{name}.log"));
             let child = spawn_node(role, name, config_path, &log_path)?;
             nodes.push(Node { role, name: name.into(), log_path, child });

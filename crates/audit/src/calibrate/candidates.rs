@@ -1,0 +1,201 @@
+//! Lists the tokenized inputs whose names and values show nothing personal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heck::ToSnakeCase;
+use serde::Serialize;
+use shadowtee_capture::{Capture, CaptureKind};
+use shadowtee_masking::{
+    Action, Direction, FieldSample, Masker, Sensitivity, classify_path, find_safe_kind,
+    format_selector, has_sensitive_value, is_common_name, is_label, names_people,
+};
+use shadowtee_snapshot::ConstraintKind;
+
+use crate::DatabaseSample;
+use crate::database::list_fields;
+use crate::suggest::build_field;
+
+/// Text with more distinct values than this is data, on which a service does not branch.
+const MAX_LABEL_COUNT: usize = 256;
+/// A number with more decimals can be a coordinate that identifies a building.
+const MAX_DECIMAL_COUNT: usize = 3;
+
+/// A field or column of the policy.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct InputField {
+    /// The TOML key of its section.
+    pub section: String,
+    /// Its selector.
+    pub selector: String,
+}
+
+/// Tokenized inputs that hold the same data, and so must be kept together.
+#[derive(Clone, Debug, Serialize)]
+pub struct Candidate {
+    /// The fields and columns.
+    pub fields: BTreeSet<InputField>,
+    /// How many distinct values were sampled.
+    pub value_count: usize,
+    /// Whether every word of the names is known to say nothing about a person. Otherwise only the
+    /// user can tell.
+    pub is_known_safe: bool,
+}
+
+/// A tokenized input, with what its samples show.
+struct Input {
+    keys: Vec<String>,
+    tokens: BTreeSet<String>,
+    may_be_kept: bool,
+    is_known_safe: bool,
+}
+
+#[derive(Default)]
+struct Inputs(BTreeMap<InputField, Input>);
+
+pub(super) fn get_direction(capture: &Capture) -> Direction {
+    match capture.header.kind {
+        CaptureKind::Inbound { .. } => Direction::Inbound,
+        _ => Direction::Outbound,
+    }
+}
+
+/// Whether the service receives `leaf`. What it sends is compared in masked form as well.
+pub(super) fn is_input(direction: Direction, leaf: &FieldSample) -> bool {
+    (leaf.keys[0] == "response") == (direction == Direction::Outbound)
+}
+
+fn is_number(text: &str) -> bool {
+    text.parse::<f64>().is_ok()
+}
+
+/// Whether `text`, which may be a list as in `51.5074,-0.1278`, has a number with more than
+/// `MAX_DECIMAL_COUNT` decimals. Trailing zeros do not count.
+fn has_precise_number(text: &str) -> bool {
+    let parts = text.split([',', ';', '|', '/', '_', '(', ')', '[', ']']);
+    parts.filter_map(|part| part.parse::<f64>().ok()).any(|number| {
+        number.to_string().split_once('.').is_some_and(|(_, it)| it.len() > MAX_DECIMAL_COUNT)
+    })
+}
+
+impl Inputs {
+    /// Records a value of the field at `keys`, whose names `path` has. `value` is `None` if its
+    /// token is that of an email address, a card or the like.
+    fn add_value(
+        &mut self,
+        (section, keys): (&str, &[String]),
+        judge_names: impl FnOnce() -> (bool, bool),
+        token: String,
+        value: Option<&str>,
+    ) {
+        let selector = format_selector(keys.iter().map(String::as_str));
+        let input = self.0.entry(InputField { section: section.into(), selector });
+        let input = input.or_insert_with(|| {
+            let (may_be_kept, is_known_safe) = judge_names();
+            let may_be_kept = may_be_kept && !keys.iter().any(|key| key == "*");
+            Input { keys: keys.into(), tokens: BTreeSet::new(), may_be_kept, is_known_safe }
+        });
+        input.may_be_kept &= value
+            .is_some_and(|it| is_label(it) && !has_sensitive_value(it) && !has_precise_number(it));
+        // A boolean and an empty text are their own tokens.
+        input.tokens.extend((value != Some(&token)).then_some(token));
+    }
+
+    fn add_captures(&mut self, masker: &Masker, captures: &[Capture]) {
+        let mut lister = masker.clone();
+        for capture in captures {
+            let (direction, request) = (get_direction(capture), &capture.exchange.request);
+            let Some(section) = masker.policy().find_section(direction, request) else { continue };
+            let fields = lister.list_fields(direction, &capture.exchange).unwrap_or_default();
+            let leaves = fields.leaves.into_iter().filter(|leaf| leaf.action == Action::Tokenize);
+            for leaf in leaves.filter(|leaf| is_input(direction, leaf)) {
+                let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
+                let value = masker.reveal_token(&leaf.value);
+                let judge_names = || {
+                    let (may_be_kept, is_known_safe) = judge_names(&leaf.keys[1..]);
+                    // A cookie that holds an ID or a state is often a credential.
+                    (may_be_kept, is_known_safe && leaf.keys[0] != "cookie")
+                };
+                let field = (if is_shared { "shared" } else { section }, &leaf.keys[..]);
+                self.add_value(field, judge_names, leaf.value.clone(), value.as_deref());
+            }
+        }
+    }
+
+    fn add_tables(&mut self, masker: &Masker, database: &DatabaseSample) {
+        for sample in &database.tables {
+            let table = &sample.table;
+            let section = build_field(&table.name, "").section;
+            let is_personal_table = classify_path(&[&table.name.name]) > Sensitivity::Doubtful;
+            for (column, values) in sample.list_columns().filter(|(it, _)| !it.is_generated) {
+                // A tokenized key belongs to a table of personal data.
+                let is_key = table.constraints.iter().any(|constraint| {
+                    matches!(constraint.kind, ConstraintKind::ForeignKey { .. })
+                        && constraint.columns.contains(&column.name)
+                });
+                let rows = list_fields(&mut sample.create_masker(masker, column), column, values);
+                let leaves = rows.into_iter().flat_map(|row| row.leaves);
+                for leaf in leaves.filter(|leaf| leaf.action == Action::Tokenize) {
+                    let judge_names = || {
+                        let (may_be_kept, is_known_safe) = judge_names(&leaf.keys);
+                        let is_personal = is_personal_table || (is_key && is_number(&leaf.value));
+                        (may_be_kept && !is_personal, is_known_safe)
+                    };
+                    let token = masker.tokenize_text(&leaf.value);
+                    self.add_value((&section, &leaf.keys), judge_names, token, Some(&leaf.value));
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether the field at `keys` may be kept, and whether it is known to be safe.
+fn judge_names(keys: &[String]) -> (bool, bool) {
+    let Some(name) = keys.last() else { return (false, false) };
+    // The value of `owner` is a person.
+    let may_be_kept = classify_path(keys) == Sensitivity::Unknown && !names_people(name);
+    (may_be_kept, is_common_name(name) && find_safe_kind(keys, |_| false).is_some())
+}
+
+/// Lists the candidates among the inputs that `masker` tokenizes in the masked `captures` and in
+/// `database`. A field that shares a value with a personal one is none.
+pub fn list_candidates(
+    masker: &Masker,
+    captures: &[Capture],
+    database: Option<&DatabaseSample>,
+) -> Vec<Candidate> {
+    let mut inputs = Inputs::default();
+    inputs.add_captures(masker, captures);
+    database.inspect(|database| inputs.add_tables(masker, database));
+    // Each group has its fields, and what joins another field with them: a text's token, or the
+    // name of a number, since unrelated numbers are often equal.
+    let mut groups = Vec::<(Vec<(InputField, Input)>, BTreeSet<String>)>::new();
+    let mut personal_tokens = BTreeSet::new();
+    for (field, input) in inputs.0.into_iter().filter(|(_, input)| !input.tokens.is_empty()) {
+        let texts = input.tokens.iter().filter(|token| !is_number(token)).cloned();
+        let mut links = BTreeSet::from_iter(texts);
+        let is_dated =
+            links.iter().all(|text| text.starts_with(char::is_numeric) && text.contains(':'));
+        if !input.may_be_kept || (links.len() > MAX_LABEL_COUNT && !is_dated) {
+            personal_tokens.append(&mut links);
+            continue;
+        }
+        if links.is_empty() {
+            links.extend(input.keys.last().map(|name| format!("\0{}", name.to_snake_case())));
+        }
+        let mut members = vec![(field, input)];
+        for (others, other_links) in
+            Vec::from_iter(groups.extract_if(.., |(_, other)| !other.is_disjoint(&links)))
+        {
+            members.extend(others);
+            links.extend(other_links);
+        }
+        groups.push((members, links));
+    }
+    groups.retain(|(_, links)| links.is_disjoint(&personal_tokens));
+    let to_candidate = |(members, _): (Vec<(InputField, Input)>, _)| Candidate {
+        value_count: BTreeSet::from_iter(members.iter().flat_map(|(_, it)| &it.tokens)).len(),
+        is_known_safe: members.iter().all(|(_, input)| input.is_known_safe),
+        fields: members.into_iter().map(|(field, _)| field).collect(),
+    };
+    groups.into_iter().map(to_candidate).collect()
+}

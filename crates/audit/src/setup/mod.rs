@@ -1,0 +1,92 @@
+//! Proposes the keys of `shadowtee.toml` that a sample of traffic shows.
+
+mod session;
+
+use std::collections::BTreeSet;
+
+use shadowtee_capture::Scheme;
+use shadowtee_config::{Config, Origin};
+use shadowtee_masking::Direction;
+use toml_edit::{Array, DocumentMut, InlineTable, Value};
+
+use crate::Sample;
+use crate::editing::{append_to_list, get_table};
+use crate::suggest::{find_jwt_algorithm, find_variable};
+
+/// Adds what `config` lacks to its `document`, and returns one sentence for each addition or gap.
+pub fn complete_config(
+    config: &Config,
+    samples: &[Sample],
+    document: &mut DocumentMut,
+) -> Vec<String> {
+    let mut notes = Vec::new();
+    if config.capture.session_key.is_none() {
+        notes.push(match session::choose_session_key(samples) {
+            Some(choice) => {
+                let key = InlineTable::from_iter([(choice.kind, Value::from(&choice.name))]);
+                let note = format!(
+                    "capture.session_key = {key}: {} sessions, in {:.0}% of the requests",
+                    choice.session_count,
+                    choice.coverage * 100.0
+                );
+                get_table(document, &["capture"])["session_key"] = toml_edit::value(key);
+                note
+            }
+            None => {
+                "No cookie, header or claim identifies a session, so each request is one".into()
+            }
+        });
+    }
+    let declared =
+        Vec::from_iter(config.egress.origins.iter().filter_map(|url| Origin::parse(url)));
+    let is_new = |url: &String| Origin::parse(url).is_some_and(|it| !declared.contains(&it));
+    for url in list_origins(samples).into_iter().filter(is_new) {
+        append_to_list(get_table(document, &["egress"]), "origins", &url, "");
+        notes.push(format!("egress.origins has {url}"));
+    }
+    let jwt = &config.replay.jwt;
+    let has_jwt_key = jwt.secret_variable.is_some()
+        || jwt.public_key_variable.is_some()
+        || !jwt.jwks_urls.is_empty();
+    if let Some(algorithm) = find_jwt_algorithm(samples).filter(|_| !has_jwt_key) {
+        notes.push(add_jwt_key(config, &algorithm, document));
+    }
+    notes
+}
+
+fn list_origins(samples: &[Sample]) -> BTreeSet<String> {
+    let calls = samples.iter().filter(|sample| sample.direction == Direction::Outbound);
+    let format_origin = |sample: &Sample| {
+        let request = &sample.exchange.request;
+        let scheme = if request.scheme == Scheme::Https { "https" } else { "http" };
+        format!("{scheme}://{}", request.authority.to_ascii_lowercase())
+    };
+    calls.map(format_origin).collect()
+}
+
+/// Sets the key of `[replay.jwt]` that the services' environment suggests for `algorithm`.
+fn add_jwt_key(config: &Config, algorithm: &str, document: &mut DocumentMut) -> String {
+    let mut environment = config.services.values().flat_map(|service| &service.environment);
+    let variables = list_variables(config);
+    let setting = if algorithm.starts_with("HS") {
+        find_variable(&variables, &["jwt", "token", "auth"], "secret")
+            .map(|name| ("secret_variable", Value::from(name)))
+    } else if let Some((_, url)) = environment.find(|(_, value)| value.contains("jwks")) {
+        Some(("jwks_urls", Array::from_iter([url]).into()))
+    } else {
+        find_variable(&variables, &["jwt"], "public")
+            .map(|name| ("public_key_variable", Value::from(name)))
+    };
+    let Some((key, value)) = setting else {
+        return "Requests carry JSON Web Tokens. Set a key of [replay.jwt] by hand, or the service will refuse them".into();
+    };
+    let note = format!("replay.jwt.{key} = {value}");
+    get_table(document, &["replay", "jwt"])[key] = toml_edit::value(value);
+    note
+}
+
+/// Lists the names of the services' environment variables.
+pub fn list_variables(config: &Config) -> Vec<String> {
+    let names = config.services.values().flat_map(|service| service.environment.keys().cloned());
+    Vec::from_iter(BTreeSet::from_iter(names))
+}

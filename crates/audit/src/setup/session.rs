@@ -1,0 +1,93 @@
+//! Chooses the cookie, header or claim that groups a user's requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shadowtee_masking::{Direction, Key, Masker, Policy, split_name_words};
+
+use crate::Sample;
+
+/// Words of keys that stay the same across a user's logins and devices.
+const USER_WORDS: &[&str] = &["account", "customer", "sub", "uid", "user"];
+/// Words of keys that last for one login or one browser.
+const LOGIN_WORDS: &[&str] = &["auth", "authorization", "sid", "token", "visitor"];
+/// Words of values that accompany a session, or that many users share.
+const EXCLUDED_WORDS: &[&str] =
+    &["agent", "csrf", "csrftoken", "role", "sig", "signature", "type", "xsrf"];
+/// A key that fewer requests have leaves most sessions unordered.
+const MIN_COVERAGE: f64 = 0.1;
+/// A key whose coverage is at least this share of the best competes by its name.
+const COMPETITIVE_RATIO: f64 = 0.6;
+
+pub struct Choice {
+    /// `cookie`, `header` or `jwt_claim`.
+    pub kind: &'static str,
+    pub name: String,
+    pub session_count: usize,
+    /// The share of the requests that have the key.
+    pub coverage: f64,
+}
+
+/// Returns 2 for the name of a user's key, 1 for that of a login's, and `None` for any other.
+fn rank_name(name: &str) -> Option<u8> {
+    let words = Vec::from_iter(split_name_words(name).map(str::to_lowercase));
+    let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
+    let is_session = words.iter().any(|word| word.contains("sess"));
+    match () {
+        () if has_word(EXCLUDED_WORDS) => None,
+        () if has_word(USER_WORDS) && !is_session => Some(2),
+        () => (is_session || has_word(LOGIN_WORDS)).then_some(1),
+    }
+}
+
+pub fn choose_session_key(samples: &[Sample]) -> Option<Choice> {
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let inbound = samples.iter().filter(|sample| sample.direction == Direction::Inbound);
+    // For each kind and name: the number of requests with it, and its distinct values.
+    let mut keys = BTreeMap::<(&str, String), (usize, BTreeSet<String>)>::new();
+    for Sample { exchange, .. } in inbound.clone() {
+        let mut values = BTreeMap::new();
+        let leaves = masker.list_fields(Direction::Inbound, exchange).unwrap_or_default().leaves;
+        let headers = &exchange.request.headers;
+        let has_bearer = headers.get("authorization").is_some_and(|it| it.contains(&b'.'));
+        for leaf in leaves.into_iter().filter(|leaf| has_bearer && leaf.keys[0] == "claim") {
+            if let [_, name] = &leaf.raw_keys[..] {
+                values.insert(("jwt_claim", name.clone()), leaf.value);
+            }
+        }
+        for (name, value) in headers.iter() {
+            values.insert(("header", name.into()), String::from_utf8_lossy(value).into());
+        }
+        values.extend(
+            crate::sample::list_cookies(exchange)
+                .map(|(name, value)| (("cookie", name.to_owned()), value.to_owned())),
+        );
+        for (key, value) in values {
+            let (request_count, distinct_values) = keys.entry(key).or_default();
+            *request_count += 1;
+            distinct_values.insert(value);
+        }
+    }
+    let total_count = inbound.count() as f64;
+    let ranked = keys.into_iter().filter_map(|((kind, name), (request_count, values))| {
+        let (coverage, session_count) = (request_count as f64 / total_count, values.len());
+        // Any cookie that differs between users will do, if none has a telling name.
+        let is_other_cookie = kind == "cookie"
+            && values.iter().all(|value| value.len() >= 16)
+            && !name.to_lowercase().contains("srf");
+        let rank = rank_name(&name).or(is_other_cookie.then_some(0))?;
+        // A value that no two requests share groups nothing, and a constant one groups everything.
+        let is_grouping = session_count < request_count && (session_count > 1 || kind == "cookie");
+        (coverage >= MIN_COVERAGE && is_grouping)
+            .then_some((rank, Choice { kind, name, session_count, coverage }))
+    });
+    let ranked = Vec::from_iter(ranked);
+    let named = ranked.iter().filter(|(rank, _)| *rank > 0);
+    let best_coverage = named.map(|(_, choice)| choice.coverage).fold(0.0, f64::max);
+    let competitive = ranked
+        .into_iter()
+        .filter(|(_, choice)| choice.coverage >= COMPETITIVE_RATIO * best_coverage);
+    let best = competitive.max_by(|(left_rank, left), (right_rank, right)| {
+        left_rank.cmp(right_rank).then(left.coverage.total_cmp(&right.coverage))
+    });
+    best.map(|(_, choice)| choice)
+}

@@ -1,0 +1,102 @@
+//! Hashes the redacted password as a service's column has its hashes, so that logins succeed.
+
+use std::num::NonZeroU32;
+
+use argon2::password_hash::{PasswordHash, PasswordHasher, SaltString};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ring::pbkdf2;
+use shadowtee_masking::REDACTED_TEXT;
+
+/// Django hashes a password again if its salt is shorter than this one.
+const SALT: &str = "shadowteeshadowteesalt";
+/// Bounds on the parameters of a sampled hash, so that hashing takes seconds at most.
+const MAX_BCRYPT_COST: u32 = 16;
+const MAX_ITERATION_COUNT: u32 = 10_000_000;
+const MAX_MEMORY_KIB: u32 = 1 << 20;
+const MAX_PASS_COUNT: u32 = 64;
+
+/// Returns the hash of [`REDACTED_TEXT`] with the algorithm and parameters of `sampled_hash`. A
+/// service rewrites a hash with other parameters at each login. Nothing else of the sample is used.
+pub fn hash_redacted_password(sampled_hash: &str) -> Option<String> {
+    let password = REDACTED_TEXT.as_bytes();
+    match Vec::from_iter(sampled_hash.split('$'))[..] {
+        [prefix @ ("" | "{bcrypt}"), version @ ("2a" | "2b" | "2y"), cost, _] => {
+            let cost = cost.parse().ok().filter(|cost| *cost <= MAX_BCRYPT_COST)?;
+            let hash = bcrypt::hash_with_salt(password, cost, *SALT.as_bytes().first_chunk()?);
+            Some(format!("{prefix}${version}{}", &hash.ok()?.to_string()["$2y".len()..]))
+        }
+        [prefix @ ("" | "argon2"), "argon2i" | "argon2id", ..] => {
+            let sampled = PasswordHash::new(&sampled_hash[prefix.len()..]).ok()?;
+            let parameters = argon2::Params::try_from(&sampled).ok().filter(|parameters| {
+                parameters.m_cost() <= MAX_MEMORY_KIB && parameters.t_cost() <= MAX_PASS_COUNT
+            })?;
+            let (algorithm, version) = (Some(sampled.algorithm), sampled.version);
+            let salt = SaltString::encode_b64(SALT.as_bytes()).ok()?;
+            let hash = argon2::Argon2::default()
+                .hash_password_customized(password, algorithm, version, parameters, &salt);
+            Some(format!("{prefix}{}", hash.ok()?))
+        }
+        // Django
+        ["pbkdf2_sha256", count, _, _] => {
+            let digest = STANDARD.encode(derive_pbkdf2(count)?);
+            Some(format!("pbkdf2_sha256${count}${SALT}${digest}"))
+        }
+        // Werkzeug
+        [method, _, _] => {
+            let digest = match Vec::from_iter(method.split(':'))[..] {
+                ["pbkdf2", "sha256", count] => derive_pbkdf2(count)?.to_vec(),
+                ["scrypt", cost, "8", "1"] => {
+                    let cost: u32 = cost.parse().ok().filter(|cost| *cost <= MAX_MEMORY_KIB)?;
+                    let parameters = scrypt::Params::new(cost.checked_ilog2()? as u8, 8, 1, 64);
+                    let mut digest = vec![0; 64];
+                    scrypt::scrypt(password, SALT.as_bytes(), &parameters.ok()?, &mut digest)
+                        .ok()?;
+                    digest
+                }
+                _ => return None,
+            };
+            Some(format!("{method}${SALT}${}", hex::encode(digest)))
+        }
+        _ => None,
+    }
+}
+
+fn derive_pbkdf2(iteration_count: &str) -> Option<[u8; 32]> {
+    let count: NonZeroU32 = iteration_count.parse().ok()?;
+    let mut digest = [0; 32];
+    (count.get() <= MAX_ITERATION_COUNT).then(|| {
+        let (salt, password) = (SALT.as_bytes(), REDACTED_TEXT.as_bytes());
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, count, salt, password, &mut digest);
+        digest
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use argon2::PasswordVerifier;
+
+    use super::*;
+
+    #[test]
+    fn the_hash_has_the_samples_parameters_and_verifies() {
+        let hash = hash_redacted_password("$2a$04$digest").unwrap();
+        assert!(hash.starts_with("$2a$04$") && bcrypt::verify(REDACTED_TEXT, &hash).unwrap());
+        let prefix = "$argon2id$v=19$m=64,t=1,p=1$";
+        let sampled = format!("argon2{prefix}c2FsdHNhbHQ${}", "A".repeat(43));
+        let hash = hash_redacted_password(&sampled).unwrap().split_off("argon2".len());
+        assert!(hash.starts_with(prefix), "{hash}");
+        let parsed = PasswordHash::new(&hash).unwrap();
+        argon2::Argon2::default().verify_password(REDACTED_TEXT.as_bytes(), &parsed).unwrap();
+        // The digests start as those of Python's hashlib do.
+        for (method, digest) in
+            [("scrypt:16:8:1", "6f7c69549b3cf1bb"), ("pbkdf2:sha256:10", "a03778b9b2c9d80a")]
+        {
+            let hash = hash_redacted_password(&format!("{method}$salt$00")).unwrap();
+            assert!(hash.starts_with(&format!("{method}${SALT}${digest}")), "{hash}");
+        }
+        for text in ["$5 or $10", "$2b$31$digest", "pbkdf2_sha256$0$salt$digest"] {
+            assert_eq!(hash_redacted_password(text), None);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The channel of writes to stores other than the database. A field is `SOURCE OPERATION TARGET`,
+//! then `target`, `key` or a part's name.
+//!
+//! The order is compared only among the writes to one entry.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use shadowtee_verdict::{Channel, DifferenceKind};
+
+use super::message::is_tracing_header;
+use crate::body::{Format, decode};
+use crate::input::Effect;
+use crate::pair::Pair;
+use crate::pairing::pair_elements;
+use crate::value::{Member, Value};
+use crate::walk::{Operand, Walker};
+use crate::write::{StoreWrite, WriteValue};
+
+fn is_text(bytes: &[u8]) -> bool {
+    let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
+    !bytes.iter().any(is_control) && std::str::from_utf8(bytes).is_ok()
+}
+
+/// Returns `bytes` as a string, so that an identifier inside an unknown encoding is a term of its own.
+fn build_text(bytes: &[u8]) -> Value<'_> {
+    if let Ok(text) = std::str::from_utf8(bytes) {
+        return Value::String(text.into());
+    }
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        text.push_str(chunk.valid());
+        // The private use area has one character for each byte.
+        text.extend(
+            chunk.invalid().iter().flat_map(|&byte| char::from_u32(0xf700 + u32::from(byte))),
+        );
+    }
+    Value::String(text.into())
+}
+
+fn decode_content<'a>(content_type: Option<&str>, bytes: &'a [u8]) -> Value<'a> {
+    let declared = content_type.map(Format::from_content_type);
+    let formats: &[Format] = match (&declared, bytes.trim_ascii_start().first()) {
+        (Some(format), _) if !matches!(format, Format::Text | Format::Binary) => &[*format],
+        (_, Some(b'{' | b'[')) => &[Format::Json],
+        (_, Some(b'<')) => &[Format::Xml],
+        _ if is_text(bytes) => &[],
+        _ => &[Format::MessagePack, Format::Protobuf],
+    };
+    let is_structured = |value: &Value| matches!(value, Value::Object(_) | Value::Array(_));
+    let mut values = formats.iter().filter_map(|&format| decode(format, bytes).ok());
+    values.find(is_structured).unwrap_or_else(|| build_text(bytes))
+}
+
+fn build_members<'a>(members: impl Iterator<Item = &'a (String, WriteValue)>) -> Value<'a> {
+    let mut members: Vec<Member> =
+        members.map(|(name, value)| (name.into(), build_value(value))).collect();
+    members.sort_by(|left, right| left.0.cmp(&right.0));
+    Value::Object(members)
+}
+
+fn build_value(value: &WriteValue) -> Value<'_> {
+    match value {
+        WriteValue::Null => Value::Null,
+        WriteValue::Number(text) => Value::Number(text.into()),
+        WriteValue::Content { content_type, bytes } => {
+            decode_content(content_type.as_deref(), bytes)
+        }
+        WriteValue::List(elements) => Value::Array(elements.iter().map(build_value).collect()),
+        WriteValue::Map(members) => build_members(members.iter()),
+        WriteValue::Headers(members) => build_members(
+            members.iter().filter(|(name, _)| !is_tracing_header(&name.to_ascii_lowercase())),
+        ),
+    }
+}
+
+/// Returns the key and the parts of `write`.
+pub(crate) fn build_write_members(write: &StoreWrite) -> Vec<Member<'_>> {
+    let key = write.key.as_ref().map(|key| ("key".into(), decode_content(None, key)));
+    let parts = write.parts.iter().map(|(name, value)| (Cow::from(&**name), build_value(value)));
+    key.into_iter().chain(parts).collect()
+}
+
+fn build_tree(write: &StoreWrite) -> Value<'_> {
+    let mut members = build_write_members(write);
+    members.push(("target".into(), Value::String(write.target.as_str().into())));
+    Value::Object(members)
+}
+
+impl Pair<'_> {
+    /// Compares the store writes among the effects of two executions.
+    pub(crate) fn compare_writes(&mut self, reference: &[Effect], actual: &[Effect]) {
+        let writes = [reference, actual]
+            .map(|effects| effects.iter().filter_map(Effect::as_write))
+            .map(|writes| Vec::from_iter(writes.filter(|write| !write.parts.is_empty())));
+        if writes[0] == writes[1] {
+            return;
+        }
+        let trees = writes
+            .each_ref()
+            .map(|side| Vec::from_iter(side.iter().map(|write| build_tree(write))));
+        let mut indexes_by_label = BTreeMap::<String, [Vec<usize>; 2]>::new();
+        for (side, writes) in writes.iter().enumerate() {
+            for (index, write) in writes.iter().enumerate() {
+                indexes_by_label.entry(write.format_label()).or_default()[side].push(index);
+            }
+        }
+        let scope = self.scope;
+        self.walk(Channel::Writes, |walker| {
+            let mut pairs = Vec::new();
+            for (label, indexes) in &indexes_by_label {
+                let [left, right] = [0, 1].map(|side| {
+                    Vec::from_iter(indexes[side].iter().map(|&index| &trees[side][index]))
+                });
+                walker.descend(&[label], |walker| {
+                    for (left, right) in walk_writes(walker, &left, &right) {
+                        pairs.push((indexes[0][left], indexes[1][right], label));
+                    }
+                });
+            }
+            pairs.sort_unstable();
+            // By entry, the actual index of the latest write so far, and its reference index.
+            let mut latest_indexes = HashMap::default();
+            for (left, right, label) in pairs {
+                let (write, other) = (writes[0][left], writes[1][right]);
+                let entry = (&write.source, &write.target, &write.key, &other.target, &other.key);
+                let latest = latest_indexes.entry(entry).or_insert((right, left));
+                if right >= latest.0 {
+                    *latest = (right, left);
+                } else if !scope.is_unordered(label) {
+                    let [first, other_first] =
+                        [&trees[0][latest.1], &trees[1][right]].map(Operand::Borrowed);
+                    walker.descend(&[label], |walker| {
+                        walker.add(DifferenceKind::Reordered, Some(first), Some(other_first));
+                    });
+                }
+            }
+        });
+    }
+}
+
+/// Compares the writes that have one label. Returns the indexes of those that correspond.
+fn walk_writes<'v>(
+    walker: &mut Walker<'_, 'v>,
+    reference: &[&'v Value<'v>],
+    actual: &[&'v Value<'v>],
+) -> Vec<(usize, usize)> {
+    let pairing = pair_elements(
+        reference,
+        actual,
+        |tree| tree.list_features(),
+        |left, right| left.estimate_distance(right),
+    );
+    if let Some(&index) = pairing.missing.first() {
+        walker.add(DifferenceKind::Missing, Some(Operand::Borrowed(reference[index])), None);
+    }
+    if let Some(&index) = pairing.extra.first() {
+        walker.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(actual[index])));
+    }
+    for &(left, right) in &pairing.pairs {
+        walker.descend(&[" "], |walker| walker.compare(reference[left], actual[right]));
+    }
+    pairing.pairs
+}

@@ -1,0 +1,104 @@
+//! A write to a store that production's capture does not have, such as a published message.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+use crate::identifier::is_identifier_key;
+
+/// A longer target is cut in a label.
+const MAX_TARGET_BYTES: usize = 256;
+
+/// One operation that changed a store other than the database. Only the control's is a reference.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoreWrite {
+    /// The store's name in the configuration.
+    pub source: String,
+    /// One word, such as `produce` or `hset`.
+    pub operation: Cow<'static, str>,
+    /// What was written, such as a topic or a key. It may contain identifiers.
+    pub target: String,
+    /// The entry inside `target`. The order of writes counts if source, target and key are equal.
+    pub key: Option<Bytes>,
+    /// The other parts by name, such as `headers` and `value`. A write without any changed nothing,
+    /// and is not compared.
+    pub parts: Vec<(Cow<'static, str>, WriteValue)>,
+}
+
+/// A part of a [`StoreWrite`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteValue {
+    /// No value, as in a tombstone.
+    Null,
+    /// A decimal number.
+    Number(String),
+    /// Bytes that the body codecs decode. Without a `content_type`, the content selects the format.
+    Content {
+        /// The media type.
+        content_type: Option<String>,
+        /// The encoded value.
+        bytes: Bytes,
+    },
+    /// Values whose order counts.
+    List(Vec<WriteValue>),
+    /// Values by name, in any order.
+    Map(Vec<(String, WriteValue)>),
+    /// A map in which the names that propagate a trace are not compared.
+    Headers(Vec<(String, WriteValue)>),
+}
+
+impl From<Bytes> for WriteValue {
+    fn from(bytes: Bytes) -> Self {
+        Self::Content { content_type: None, bytes }
+    }
+}
+
+impl WriteValue {
+    fn visit_contents<'a>(&'a self, visit: &mut impl FnMut(&'a [u8])) {
+        match self {
+            Self::Null => {}
+            Self::Number(text) => visit(text.as_bytes()),
+            Self::Content { bytes, .. } => visit(bytes),
+            Self::List(elements) => elements.iter().for_each(|value| value.visit_contents(visit)),
+            Self::Map(members) | Self::Headers(members) => {
+                for (name, value) in members {
+                    visit(name.as_bytes());
+                    value.visit_contents(visit);
+                }
+            }
+        }
+    }
+}
+
+impl StoreWrite {
+    /// Returns `SOURCE OPERATION TARGET`, with `{}` for each identifier in the target.
+    pub fn format_label(&self) -> String {
+        let is_separator =
+            |character: char| !character.is_alphanumeric() && !matches!(character, '-' | '@');
+        let mut label = [&self.source.replace(' ', "_"), " ", &self.operation, " "].concat();
+        let target = &self.target[..self.target.floor_char_boundary(MAX_TARGET_BYTES)];
+        for segment in target.split_inclusive(is_separator) {
+            let (word, separator) = segment.split_at(segment.trim_end_matches(is_separator).len());
+            let is_identifier = is_identifier_key(word) || word.split('-').any(is_identifier_key);
+            label.push_str(if is_identifier { "{}" } else { word });
+            label.push_str(if separator == " " { "_" } else { separator });
+        }
+        label
+    }
+
+    /// Returns the bytes of the target, the key, and every name and value inside the parts.
+    pub fn list_contents(&self) -> Vec<&[u8]> {
+        let mut contents = vec![self.target.as_bytes(), self.key.as_deref().unwrap_or_default()];
+        for (_, value) in &self.parts {
+            value.visit_contents(&mut |bytes| contents.push(bytes));
+        }
+        contents
+    }
+
+    /// Returns about how many bytes of memory it holds.
+    pub fn estimate_size(&self) -> usize {
+        let contents = self.list_contents().into_iter();
+        size_of::<Self>()
+            + contents.map(|bytes| size_of::<WriteValue>() + bytes.len()).sum::<usize>()
+    }
+}

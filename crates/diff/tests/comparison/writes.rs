@@ -1,0 +1,127 @@
+//! Writes to stores other than the database.
+
+use bytes::Bytes;
+use shadowtee_diff::{StoreWrite, WriteValue};
+
+use crate::support::*;
+
+fn to_value(bytes: impl AsRef<[u8]>) -> WriteValue {
+    Bytes::copy_from_slice(bytes.as_ref()).into()
+}
+
+fn build_message(topic: &str, key: &str, value: impl AsRef<[u8]>) -> StoreWrite {
+    StoreWrite {
+        source: "bus".into(),
+        operation: "produce".into(),
+        target: topic.into(),
+        key: Some(key.to_owned().into()),
+        parts: vec![("value".into(), to_value(value))],
+    }
+}
+
+fn publish(writes: &[StoreWrite]) -> Behavior {
+    let mut behavior = respond_ok("{}");
+    behavior.writes = writes.into();
+    behavior
+}
+
+fn describe_writes(rules: &str, control: &[StoreWrite], candidate: &[StoreWrite]) -> String {
+    Session::with_rules(rules).describe("POST /a", [control, control, candidate].map(publish))
+}
+
+#[test]
+fn a_wrong_missing_or_extra_write_is_a_mismatch_that_names_its_field() {
+    let paid = || build_message("orders", "7", r#"{"total":5,"state":"paid"}"#);
+    for (candidate, expected) in [
+        (vec![build_message("orders", "7", r#"{"state": "paid", "total": 5.0}"#)], "match"),
+        (
+            vec![build_message("orders", "7", r#"{"total":6,"state":"paid"}"#)],
+            "mismatch; bus produce orders value.total changed",
+        ),
+        (vec![StoreWrite { key: None, ..paid() }], "mismatch; bus produce orders key missing"),
+        (vec![], "mismatch; bus produce orders missing"),
+        (vec![paid(), paid()], "mismatch; bus produce orders extra"),
+        (
+            vec![StoreWrite { target: "orders.v2".into(), ..paid() }],
+            "mismatch; bus produce orders missing; bus produce orders.v2 extra",
+        ),
+    ] {
+        assert_eq!(describe_writes("", &[paid()], &candidate), expected);
+    }
+}
+
+#[test]
+fn a_binary_value_is_compared_by_field_if_a_codec_reads_it() {
+    for (control, candidate, field) in [
+        (&b"\x0a\x02ab\x10\x05"[..], &b"\x0a\x02ab\x10\x06"[..], "value.f2"),
+        (b"\x81\xa1n\x05", b"\x81\xa1n\x06", "value.n"),
+        (b"\x00\xff\x05", b"\x00\xfe\x05", "value"),
+        (b"a b", b"a  b", "value"),
+    ] {
+        let [control, candidate] =
+            [control, candidate].map(|value| [build_message("t", "7", value)]);
+        let expected = format!("mismatch; bus produce t {field} changed");
+        assert_eq!(describe_writes("", &control, &candidate), expected);
+    }
+}
+
+#[test]
+fn order_counts_only_among_the_writes_to_one_entry() {
+    let [created, paid, other] = [("7", "created"), ("7", "paid"), ("8", "paid")]
+        .map(|(key, value)| move || build_message("orders", key, value));
+    let control = [created(), paid(), other()];
+    assert_eq!(describe_writes("", &control, &[other(), created(), paid()]), "match");
+    let reordered = [paid(), created(), other()];
+    assert_eq!(describe_writes("", &control, &reordered), "mismatch; bus produce orders reordered");
+    let rule = "[[rule]]\naction = 'unordered'\nfield = 'bus produce orders'";
+    assert_eq!(describe_writes(rule, &control, &reordered), "match");
+}
+
+#[test]
+fn generated_values_and_trace_headers_are_noise_and_hide_no_wrong_value() {
+    for (total, expected) in
+        [(5, "match"), (6, "mismatch; bus produce cart:{} value.total changed")]
+    {
+        let service = |execution: Execution| {
+            let [cart, event, trace] =
+                [0, 1, 2].map(|index| execution.random.fork(index).draw_uuid());
+            let (time, total) = (execution.format_time(), execution.select(5, total));
+            let value = format!(r#"{{"event":"{event}","at":"{time}","total":{total}}}"#);
+            let mut message =
+                build_message(&format!("cart:{cart}"), &execution.serial.to_string(), value);
+            let headers = execution.select(vec![], vec![("traceparent".into(), to_value(trace))]);
+            message.parts.push(("headers".into(), WriteValue::Headers(headers)));
+            let opaque_value = [b"\x00\xff", event.as_bytes(), b"\x02"].concat();
+            publish(&[message, build_message("audit", "1", opaque_value)])
+        };
+        let mut session = Session::new();
+        for _ in 0..20 {
+            assert_eq!(session.describe_service("POST /a", service), expected);
+        }
+    }
+}
+
+#[test]
+fn a_rule_covers_a_field_inside_a_write() {
+    let [control, candidate] = [1, 2].map(|n| [build_message("t", "7", format!(r#"{{"n":{n}}}"#))]);
+    let rule = "[[rule]]\naction = 'ignore'\nfield = 'bus produce * value.n'";
+    assert_eq!(describe_writes(rule, &control, &candidate), "match");
+}
+
+#[test]
+fn a_control_that_failed_does_not_show_that_no_message_is_missing() {
+    let sides = [respond_ok("{}"), respond(500, "{}"), respond_ok("{}")];
+    let description = Session::with_only_message_sink().describe("POST /a", sides);
+    assert!(description.starts_with("unverified_rows"), "{description}");
+}
+
+#[test]
+fn a_personal_value_that_the_candidate_publishes_is_not_stored() {
+    let [control, candidate] = ["nobody", "morag.quill@example.test"]
+        .map(|name| publish(&[build_message("t", name, format!(r#"{{"to":"{name}"}}"#))]));
+    let comparison =
+        Session::with_policy("").compare("POST /a", [control.clone(), control, candidate]);
+    let text = format!("{comparison:?}");
+    assert!(text.contains("value.to") && text.contains("write: bus produce t"), "{text}");
+    assert!(!text.contains("morag"), "{text}");
+}

@@ -1,0 +1,63 @@
+//! Collects the body of a call, within the limits on its size.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+
+use super::worker_link::{BytePermit, WorkerLink};
+
+const MAX_BODY_BYTES: usize = 64 << 20;
+
+pub(super) struct BodyReader {
+    body: Incoming,
+    worker: Arc<WorkerLink>,
+    /// `None` once the body is too large. The rest is still read, so that the client gets to read
+    /// the refusal.
+    received: Option<(BytesMut, Option<BytePermit>)>,
+}
+
+impl BodyReader {
+    pub fn new(body: Incoming, worker: Arc<WorkerLink>) -> Self {
+        Self { body, worker, received: Some(Default::default()) }
+    }
+
+    /// Reads until the body ends, and returns true, or until nothing has arrived for `idle_timeout`.
+    pub async fn read_until_idle(&mut self, idle_timeout: Option<Duration>) -> io::Result<bool> {
+        loop {
+            let frame = match idle_timeout {
+                Some(timeout) => tokio::time::timeout(timeout, self.body.frame()).await,
+                None => Ok(self.body.frame().await),
+            };
+            let Ok(Some(frame)) = frame else { return Ok(frame.is_ok()) };
+            let Ok(data) = frame.map_err(io::Error::other)?.into_data() else { continue };
+            self.received = self.received.take().and_then(|(mut bytes, previous_permit)| {
+                let mut permit = self.worker.try_reserve_body_bytes(data.len())?;
+                previous_permit
+                    .into_iter()
+                    .for_each(|previous_permit| permit.merge(previous_permit));
+                bytes.extend_from_slice(&data);
+                (bytes.len() <= MAX_BODY_BYTES).then_some((bytes, Some(permit)))
+            });
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.received.as_ref().is_some_and(|(bytes, _)| bytes.is_empty())
+    }
+
+    /// Returns a copy of what has arrived, unless it is too large.
+    pub fn copy_bytes(&self) -> Option<(Bytes, Option<BytePermit>)> {
+        let (bytes, _) = self.received.as_ref()?;
+        let permit = self.worker.try_reserve_body_bytes(bytes.len())?;
+        Some((Bytes::copy_from_slice(bytes), Some(permit)))
+    }
+
+    /// Returns what has arrived, unless it is too large.
+    pub fn into_bytes(self) -> Option<(Bytes, Option<BytePermit>)> {
+        self.received.map(|(bytes, permit)| (bytes.freeze(), permit))
+    }
+}

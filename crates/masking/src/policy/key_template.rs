@@ -1,0 +1,57 @@
+//! The template of a `[redis."TEMPLATE"]` section, such as `cart:{customer_id}`.
+
+use std::ops::Range;
+
+use regex::Regex;
+
+#[derive(Debug)]
+pub struct KeyTemplate {
+    pub text: String,
+    parameters: Vec<String>,
+    regex: Regex,
+    /// A template with more literal bytes wins.
+    pub literal_length: usize,
+}
+
+impl KeyTemplate {
+    /// `{name}` matches text without a colon, and `{*name}` any text. `{{` and `}}` are literal braces.
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
+        const SYNTAX: &str =
+            "a parameter must be {name} or {*name}; write {{ or }} for a literal brace";
+        let (mut pattern, mut parameters) = (String::from("(?s)^"), Vec::new());
+        let (mut rest, mut literal_length) = (text, 0);
+        while let Some(character) = rest.chars().next() {
+            let is_escaped = rest.starts_with("{{") || rest.starts_with("}}");
+            if is_escaped || !matches!(character, '{' | '}') {
+                pattern += &regex::escape(&character.to_string());
+                literal_length += character.len_utf8();
+                rest = &rest[character.len_utf8() + usize::from(is_escaped)..];
+                continue;
+            }
+            let (name, suffix) =
+                rest.strip_prefix('{').and_then(|it| it.split_once('}')).ok_or(SYNTAX)?;
+            pattern += if name.starts_with('*') { "(.+)" } else { "([^:]+)" };
+            let name = name.strip_prefix('*').unwrap_or(name);
+            if name.is_empty()
+                || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+            {
+                return Err(SYNTAX);
+            }
+            parameters.push(name.into());
+            rest = suffix;
+        }
+        let regex = Regex::new(&(pattern + "$")).map_err(|_| "it is too long")?;
+        Ok(Self { text: text.into(), parameters, regex, literal_length })
+    }
+
+    pub fn has_parameter(&self, name: &str) -> bool {
+        self.parameters.iter().any(|parameter| parameter == name)
+    }
+
+    /// Returns the name and the range of each parameter in `key`, or `None` if it does not match.
+    pub fn match_key(&self, key: &str) -> Option<Vec<(&str, Range<usize>)>> {
+        let captures = self.regex.captures(key)?;
+        let ranges = captures.iter().skip(1).flatten().map(|found| found.range());
+        Some(self.parameters.iter().map(String::as_str).zip(ranges).collect())
+    }
+}

@@ -1,0 +1,111 @@
+//! The content of one key, and the commands that create it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use redis::Pipeline;
+use serde::{Deserialize, Serialize};
+
+/// A key in one of a server's numbered databases.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// The argument of `SELECT`.
+    pub database_index: u8,
+    /// The key's name.
+    pub name: Bytes,
+}
+
+/// What a key holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The value.
+    pub value: Value,
+    /// Milliseconds since the Unix epoch.
+    pub expires_at_ms: Option<u64>,
+}
+
+/// A value of one of the built-in types.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Value {
+    /// A string, which includes bitmaps and HyperLogLogs.
+    String(Bytes),
+    /// The value of each field.
+    Hash(BTreeMap<Bytes, Bytes>),
+    /// The elements, from the left.
+    List(Vec<Bytes>),
+    /// The members.
+    Set(BTreeSet<Bytes>),
+    /// The score of each member.
+    SortedSet(BTreeMap<Bytes, f64>),
+    /// A stream.
+    Stream(Stream),
+}
+
+/// A stream, without the pending entries of its consumer groups.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    /// The ID and the fields of each entry, oldest first.
+    pub entries: Vec<(String, Vec<(Bytes, Bytes)>)>,
+    /// The last delivered ID of each consumer group.
+    pub groups: BTreeMap<Bytes, String>,
+}
+
+impl Value {
+    /// Returns the number of fields, elements or members. A string and an empty stream count as one.
+    pub fn count_elements(&self) -> usize {
+        match self {
+            Self::String(_) => 1,
+            Self::Hash(fields) => fields.len(),
+            Self::List(elements) => elements.len(),
+            Self::Set(members) => members.len(),
+            Self::SortedSet(scores) => scores.len(),
+            Self::Stream(stream) => stream.entries.len().max(1),
+        }
+    }
+}
+
+impl Entry {
+    /// Whether a server still has the key at `now_ms`.
+    pub fn is_live(&self, now_ms: u64) -> bool {
+        self.expires_at_ms.is_none_or(|expires_at_ms| expires_at_ms >= now_ms)
+    }
+
+    /// Adds the commands that create the entry as the key `name`, which must not exist.
+    pub(crate) fn add_commands(&self, name: &[u8], pipeline: &mut Pipeline) {
+        let mut add_command = |command: &str, arguments: &mut dyn Iterator<Item = &Bytes>| {
+            pipeline.cmd(command).arg(name);
+            arguments.for_each(|argument| _ = pipeline.arg(&argument[..]));
+        };
+        match &self.value {
+            Value::String(content) => add_command("SET", &mut [content].into_iter()),
+            Value::Hash(fields) => {
+                add_command("HSET", &mut fields.iter().flat_map(|(field, value)| [field, value]));
+            }
+            Value::List(elements) => add_command("RPUSH", &mut elements.iter()),
+            Value::Set(members) => add_command("SADD", &mut members.iter()),
+            Value::SortedSet(scores) => {
+                pipeline.cmd("ZADD").arg(name);
+                scores.iter().for_each(|(member, score)| _ = pipeline.arg(score).arg(&member[..]));
+            }
+            Value::Stream(stream) => stream.add_commands(name, pipeline),
+        }
+        if let Some(expires_at_ms) = self.expires_at_ms {
+            pipeline.cmd("PEXPIREAT").arg(name).arg(expires_at_ms);
+        }
+    }
+}
+
+impl Stream {
+    fn add_commands(&self, name: &[u8], pipeline: &mut Pipeline) {
+        if self.entries.is_empty() {
+            pipeline.cmd("XADD").arg(name).arg(&["MAXLEN", "0", "0-1", "", ""]);
+        }
+        for (id, fields) in &self.entries {
+            pipeline.cmd("XADD").arg(name).arg(id);
+            fields.iter().for_each(|(field, value)| _ = pipeline.arg(&field[..]).arg(&value[..]));
+        }
+        for (group, last_id) in &self.groups {
+            pipeline.cmd("XGROUP").arg("CREATE").arg(name).arg(&group[..]).arg(last_id);
+        }
+    }
+}

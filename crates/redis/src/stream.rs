@@ -1,0 +1,183 @@
+//! The writes of a server, read as a replica reads them.
+//!
+//! The replication stream has real effects: the commands inside scripts and transactions, `SPOP` as
+//! `SREM`, and nothing for a write that failed or changed nothing.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use redis::aio::MultiplexedConnection;
+use redis::{FromRedisValue, Pipeline};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+
+use crate::monitor::Monitor;
+use crate::{Key, RedisError, Result, read_info_field};
+
+pub(crate) const ADMIN_USER: &str = "shadowtee_admin";
+/// The database of the markers, above any that a store can have.
+pub(crate) const MARKER_DATABASE_INDEX: u32 = 256;
+/// Is written first in each of the worker's own transactions.
+const OWN_WRITE_MARKER: &str = "shadowtee_own_write";
+/// Is written, with a new number, to find the end of what has been acknowledged.
+pub(crate) const BARRIER_MARKER: &str = "shadowtee_barrier";
+
+/// One write, as the server replicates it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    /// The database that was selected.
+    pub database_index: u8,
+    /// In lower case.
+    pub name: String,
+    /// The arguments after the name.
+    pub arguments: Vec<Bytes>,
+    /// The time to live that the client gave, if the command sets an expiry and that was relative.
+    pub ttl_ms: Option<u64>,
+}
+
+impl Command {
+    /// Returns the key called `name` in the command's database.
+    pub fn build_key(&self, name: &Bytes) -> Key {
+        Key { database_index: self.database_index, name: name.clone() }
+    }
+
+    /// Returns the time at which the command makes its first argument expire, in milliseconds.
+    pub fn get_expiry_time(&self) -> Option<u64> {
+        let time = match (self.name.as_str(), &self.arguments[..]) {
+            ("pexpireat", [_, time, ..]) => time,
+            ("set", [_, _, options @ ..]) => {
+                options.iter().skip_while(|option| !option.eq_ignore_ascii_case(b"pxat")).nth(1)?
+            }
+            _ => return None,
+        };
+        str::from_utf8(time).ok()?.parse().ok()
+    }
+}
+
+/// The result of [`CommandStream::read_commands`].
+#[derive(Debug, Default)]
+pub struct CommandBatch {
+    /// In the server's order. An expiry is an `unlink` of its key.
+    pub commands: Vec<Command>,
+    /// Whether a client has sent any command with an argument, a read included.
+    pub has_access: bool,
+}
+
+/// Follows one server. The server buffers what has not been read, so read regularly.
+pub struct CommandStream {
+    connection: MultiplexedConnection,
+    replies: BoxStream<'static, redis::RedisResult<redis::Value>>,
+    monitor: Monitor,
+    barrier_count: u64,
+    database_index: u32,
+    /// Inside a transaction, whether it is the worker's own.
+    is_own_transaction: Option<bool>,
+    /// Read but not returned, because a call was cancelled.
+    commands: Vec<Command>,
+}
+
+pub(crate) fn add_own_write_marker(pipeline: &mut Pipeline) {
+    pipeline.cmd("SELECT").arg(MARKER_DATABASE_INDEX).cmd("SET").arg(OWN_WRITE_MARKER).arg("");
+}
+
+pub(crate) fn to_stream_error(cause: impl std::fmt::Display) -> RedisError {
+    RedisError::Server(format!("cannot follow the server's writes: {cause}"))
+}
+
+/// Logs in on `socket` and sends `command`. Returns the first line of its reply.
+pub(crate) async fn send_command(
+    socket: &mut BufReader<UnixStream>,
+    command: &str,
+) -> std::io::Result<String> {
+    let mut line = String::new();
+    // A server refuses `SYNC` while a reply is pending.
+    for command in [redis::cmd("AUTH").arg(ADMIN_USER).arg(ADMIN_USER), &redis::cmd(command)] {
+        socket.write_all(&command.get_packed_command()).await?;
+        line.clear();
+        // Empty lines precede the reply to `SYNC`.
+        while line.trim().is_empty() {
+            if socket.read_line(&mut line).await? == 0 {
+                return Err(std::io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+    Ok(line.trim().into())
+}
+
+impl CommandStream {
+    pub(crate) async fn open(
+        connection: MultiplexedConnection,
+        replica_socket: UnixStream,
+        monitor_socket: UnixStream,
+    ) -> Result<Self> {
+        let mut socket = BufReader::new(replica_socket);
+        let line = send_command(&mut socket, "SYNC").await.map_err(to_stream_error)?;
+        let dump_bytes = line.strip_prefix('$').and_then(|length| length.parse().ok());
+        let mut dump = (&mut socket).take(dump_bytes.ok_or_else(|| to_stream_error(&line))?);
+        tokio::io::copy_buf(&mut dump, &mut tokio::io::sink()).await.map_err(to_stream_error)?;
+        let state = (combine::stream::Decoder::new(), socket);
+        let replies = futures::stream::unfold(state, async |(mut decoder, mut socket)| {
+            let reply = redis::parse_redis_value_async(&mut decoder, &mut socket).await;
+            Some((reply, (decoder, socket)))
+        });
+        Ok(Self {
+            connection,
+            replies: replies.boxed(),
+            monitor: Monitor::open(monitor_socket).await?,
+            barrier_count: 0,
+            database_index: 0,
+            is_own_transaction: None,
+            commands: Vec::new(),
+        })
+    }
+
+    /// Returns the writes that the server had acknowledged before this call, and has not returned yet.
+    /// It fails once the server has refused a write for lack of memory. Cancel safe.
+    pub async fn read_commands(&mut self) -> Result<CommandBatch> {
+        self.barrier_count += 1;
+        let (barrier, mut pipeline) = (self.barrier_count.to_string(), redis::pipe());
+        pipeline.ignore_errors().cmd("SELECT").arg(MARKER_DATABASE_INDEX);
+        pipeline.cmd("SET").arg(BARRIER_MARKER).arg(&barrier).cmd("INFO").arg("errorstats");
+        let (_, result, errors): (redis::Value, redis::RedisResult<()>, String) =
+            pipeline.query_async(&mut self.connection).await?;
+        if read_info_field(&errors, "errorstat_OOM").is_some() {
+            return Err(RedisError::Server("the server has reached max_memory".into()));
+        }
+        result?;
+        while !self.read_command(&barrier).await? {}
+        let mut activity = self.monitor.read_until(&barrier).await?;
+        let mut commands = std::mem::take(&mut self.commands);
+        commands.iter_mut().for_each(|command| command.ttl_ms = activity.take_ttl(command));
+        Ok(CommandBatch { commands, has_access: activity.has_access })
+    }
+
+    /// Returns whether the next command is the marker with the number `barrier`.
+    async fn read_command(&mut self, barrier: &str) -> Result<bool> {
+        let reply = self.replies.next().await.expect("the stream has no end")?;
+        let mut arguments = Vec::<Bytes>::from_redis_value(reply)?.into_iter();
+        let name = String::from_utf8_lossy(&arguments.next().unwrap_or_default()).to_lowercase();
+        let arguments = Vec::from_iter(arguments);
+        match (name.as_str(), &arguments[..], u8::try_from(self.database_index)) {
+            ("select", [index], _) => {
+                let index = String::from_utf8_lossy(index).parse();
+                self.database_index = index.map_err(to_stream_error)?;
+            }
+            ("multi", ..) => self.is_own_transaction = Some(false),
+            ("exec", ..) => self.is_own_transaction = None,
+            ("ping" | "replconf", ..) => {}
+            ("set", [marker, _], Err(_)) if marker == OWN_WRITE_MARKER => {
+                self.is_own_transaction = self.is_own_transaction.map(|_| true);
+            }
+            ("set", [marker, number], Err(_)) if marker == BARRIER_MARKER => {
+                return Ok(number == barrier);
+            }
+            _ if self.is_own_transaction == Some(true) => {}
+            // A command without a database, such as `PUBLISH`, follows any `SELECT`.
+            (_, _, index) => {
+                let database_index = index.unwrap_or(0);
+                self.commands.push(Command { database_index, name, arguments, ttl_ms: None });
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,67 @@
+//! Presents a Kafka message as a store write, and estimates when a request's last one has arrived.
+
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use shadowtee_diff::{StoreWrite, WriteValue};
+use shadowtee_kafka::Message;
+
+/// The header names by which CloudEvents and Spring declare a value's media type.
+const CONTENT_TYPE_HEADERS: [&str; 2] = ["content-type", "contentType"];
+
+/// A producer holds a message behind a timer, for 5 ms by default in librdkafka and in Java.
+const LINGER_TIME: Duration = Duration::from_millis(20);
+/// A new idempotent producer of librdkafka asks for its ID on a timer of 500 ms, and sends nothing before.
+const PRODUCER_STARTUP_TIME: Duration = Duration::from_millis(1200);
+
+/// When a side's Kafka clients last did something.
+#[derive(Clone, Copy, Default)]
+pub(super) struct KafkaActivity {
+    pub connected_at: Option<Instant>,
+    /// The newest message of the request that is executed alone.
+    pub published_at: Option<Instant>,
+}
+
+impl KafkaActivity {
+    /// Returns by when the producers have sent what a request gave them before `idle_at`.
+    pub fn get_flush_deadline(self, idle_at: Instant) -> Option<Instant> {
+        let connected_at = self.connected_at?;
+        Some(match self.published_at {
+            Some(published_at) => published_at.max(idle_at) + LINGER_TIME,
+            None => (connected_at + PRODUCER_STARTUP_TIME).max(idle_at + LINGER_TIME),
+        })
+    }
+}
+
+/// Removes the prefix of Confluent's serializers from `value`, and returns it as `ID` or `ID/0`. It is
+/// a zero byte and a schema's ID, and for a Protocol Buffers schema's first message another zero byte.
+fn take_schema_prefix(value: &mut Bytes) -> Option<String> {
+    let [0, id @ .., next_byte] = *value.first_chunk::<6>()? else { return None };
+    // A 64-bit integer has the same start.
+    let id = Some(u32::from_be_bytes(id)).filter(|&id| id > 0 && value.len() > size_of::<u64>())?;
+    let (length, suffix) = if next_byte == 0 { (6, "/0") } else { (5, "") };
+    value.advance(length);
+    Some(format!("{id}{suffix}"))
+}
+
+pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
+    let Message { topic, key, headers, value } = message;
+    let content_type = headers.iter().find_map(|(name, value)| {
+        let is_content_type =
+            CONTENT_TYPE_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known));
+        Some(String::from_utf8_lossy(value.as_ref().filter(|_| is_content_type)?).into_owned())
+    });
+    let mut parts = Vec::new();
+    let value = value.map_or(WriteValue::Null, |mut bytes| {
+        let schema = take_schema_prefix(&mut bytes);
+        parts.extend(schema.map(|schema| ("schema".into(), Bytes::from(schema).into())));
+        WriteValue::Content { content_type, bytes }
+    });
+    let headers =
+        headers.into_iter().map(|(name, value)| (name, value.map_or(WriteValue::Null, Into::into)));
+    parts.extend([
+        ("headers".into(), WriteValue::Headers(headers.collect())),
+        ("value".into(), value),
+    ]);
+    StoreWrite { source: cluster.into(), operation: "produce".into(), target: topic, key, parts }
+}

@@ -1,0 +1,368 @@
+//! Redis or Valkey as a store: a server that is loaded from the snapshot, and followed as by a replica.
+//!
+//! See `journal/redis.md`.
+
+mod command_effects;
+mod contents;
+mod parts;
+mod state_effects;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use foldhash::HashSet;
+use shadowtee_capture::Timestamp;
+use shadowtee_config::RedisConfig;
+use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blocking};
+use shadowtee_diff::{Effect, StoreWrite};
+use shadowtee_masking::Policy;
+use shadowtee_redis::{
+    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
+};
+use shadowtee_sandbox::Sandbox;
+use tokio::sync::Mutex;
+
+use self::command_effects::ExpiryTimes;
+use self::contents::{Contents, KeyState};
+use self::parts::{Parts, describe_command, escape_name, split_command};
+use self::state_effects::{WriteTracker, get_own_operation};
+use super::{Commits, SavedWrites, Store, StoreError, StoreImage, StoreMigration};
+
+/// The operation of every change of a key, so that a command and a net change have one label.
+const WRITE_OPERATION: &str = "write";
+
+impl From<RedisError> for StoreError {
+    fn from(error: RedisError) -> Self {
+        Self::from_cause(error)
+    }
+}
+
+/// Returns the undeclared key `name` with `{}` for each segment that has a digit. Noise and reports are
+/// by field, so a field must not name one customer's key.
+fn derive_template(name: &str) -> String {
+    let generalize = |segment: &str| match segment.find(|symbol: char| symbol.is_ascii_digit()) {
+        // A prefix stays, as in `cart_42`.
+        Some(index) => {
+            segment[..index].trim_end_matches(|symbol| symbol != '_' && symbol != '/').to_owned()
+                + "{}"
+        }
+        None => segment.to_owned(),
+    };
+    Vec::from_iter(name.split(':').map(generalize)).join(":")
+}
+
+/// A masked snapshot of a Redis store, and what a migration has changed in it.
+#[derive(Clone)]
+pub struct RedisImage {
+    name: String,
+    config: RedisConfig,
+    program: PathBuf,
+    policy: Policy,
+    contents: Contents,
+    migration_effects: Vec<MigrationEffect>,
+}
+
+impl RedisImage {
+    /// Opens the store called `name` of `snapshot`. Its writes are named by the templates of `policy`.
+    pub async fn open(
+        snapshot: &Snapshot,
+        name: &str,
+        config: &RedisConfig,
+        policy: &Policy,
+    ) -> Result<Self, StoreError> {
+        let (path, name, config) = (snapshot.get_store_path(name), name.to_owned(), config.clone());
+        let policy = policy.clone();
+        run_blocking(move || {
+            let (program, file) = (find_program(&name, &config)?, SnapshotFile::open(&path)?);
+            Ok(Self {
+                name,
+                config,
+                program,
+                policy,
+                contents: Contents::new(file),
+                migration_effects: Vec::new(),
+            })
+        })
+        .await
+    }
+
+    async fn start_store(
+        &self,
+        sandbox: &Sandbox,
+        directory: &Path,
+    ) -> Result<RedisStore, StoreError> {
+        let start = async {
+            let server =
+                ShadowRedis::start(sandbox, &self.name, &self.config, &self.program, directory)
+                    .await?;
+            server.write_entries(self.contents.list_entries()).await?;
+            Ok((server.open_stream().await?, server.get_used_memory().await?, server))
+        };
+        let (stream, used_bytes, server) =
+            start.await.map_err(|error: RedisError| self.to_error(error))?;
+        Ok(RedisStore {
+            image: RefCell::new(self.clone()),
+            stream: Mutex::new(stream),
+            expiry_times: RefCell::default(),
+            tracker: RefCell::default(),
+            has_untracked_write: Cell::new(false),
+            has_access: Cell::new(false),
+            quota_bytes: used_bytes.midpoint(self.config.max_memory.as_u64()),
+            is_over_quota: Cell::new(false),
+            server,
+            sandbox: sandbox.clone(),
+        })
+    }
+
+    fn to_error(&self, cause: impl std::fmt::Display) -> StoreError {
+        StoreError::Failed(format!("database.redis.{}: {cause}", self.name))
+    }
+
+    fn build_effect(&self, operation: &str, key: &Key, parts: Parts) -> Effect {
+        // A channel belongs to no database.
+        let source = match key.database_index {
+            index if index == 0 || operation.ends_with("publish") => self.name.clone(),
+            index => format!("{}/{index}", self.name),
+        };
+        let name = escape_name(&key.name);
+        let target = self
+            .policy
+            .find_redis_template(&name)
+            .map_or_else(|| derive_template(&name), String::from);
+        let (operation, key) = (operation.to_owned().into(), Some(key.name.clone()));
+        Effect::Write(Arc::new(StoreWrite { source, operation, target, key, parts }))
+    }
+}
+
+#[async_trait(?Send)]
+impl StoreImage for RedisImage {
+    async fn start_copy(
+        &self,
+        sandbox: &Sandbox,
+        directory: &Path,
+    ) -> Result<Box<dyn Store>, StoreError> {
+        Ok(Box::new(self.start_store(sandbox, directory).await?))
+    }
+
+    async fn start_migration(
+        &self,
+        sandbox: &Sandbox,
+        directory: &Path,
+    ) -> Result<Box<dyn StoreMigration>, StoreError> {
+        let store = self.start_store(sandbox, directory).await?;
+        store.set_baseline().await?;
+        Ok(Box::new(store))
+    }
+
+    fn migration_effects(&self) -> &[MigrationEffect] {
+        &self.migration_effects
+    }
+}
+
+struct RedisStore {
+    /// Its contents follow the server's once there is a baseline.
+    image: RefCell<RedisImage>,
+    stream: Mutex<CommandStream>,
+    expiry_times: RefCell<ExpiryTimes>,
+    /// Present once there is a baseline.
+    tracker: RefCell<Option<WriteTracker>>,
+    has_untracked_write: Cell<bool>,
+    /// Whether a client has used the server since the execution started.
+    has_access: Cell<bool>,
+    /// Halfway from the snapshot's size to `max_memory`.
+    quota_bytes: u64,
+    is_over_quota: Cell<bool>,
+    server: ShadowRedis,
+    sandbox: Sandbox,
+}
+
+impl RedisStore {
+    fn read_clock_ms(&self) -> u64 {
+        Timestamp::from(self.sandbox.read_clock()).0 / 1_000_000
+    }
+
+    fn use_tracker<T>(&self, action: impl FnOnce(&mut WriteTracker, &mut RedisImage) -> T) -> T {
+        let mut tracker = self.tracker.borrow_mut();
+        action(tracker.as_mut().expect("the store has a baseline"), &mut self.image.borrow_mut())
+    }
+
+    fn list_command_effects(&self, commands: &[Command]) -> Result<Vec<Effect>, RedisError> {
+        let (image, now_ms, mut effects) = (self.image.borrow(), self.read_clock_ms(), Vec::new());
+        for command in commands {
+            let writes =
+                self.expiry_times.borrow_mut().describe_writes(&image.contents, command, now_ms)?;
+            let operation = get_own_operation(command).unwrap_or(WRITE_OPERATION);
+            effects.extend(
+                writes.into_iter().map(|(key, parts)| image.build_effect(operation, &key, parts)),
+            );
+        }
+        self.has_untracked_write.update(|had_one| had_one || !effects.is_empty());
+        Ok(effects)
+    }
+
+    async fn list_state_effects(&self, commands: &[Command]) -> Result<Vec<Effect>, RedisError> {
+        let key_names = self.server.list_key_names(commands).await?;
+        let (now_ms, mut effects, mut keys) = (self.read_clock_ms(), Vec::new(), BTreeSet::new());
+        self.use_tracker(|tracker, image| {
+            for (command, names) in commands.iter().zip(key_names) {
+                if names.is_empty() || get_own_operation(command).is_some() {
+                    effects.extend(split_command(command).iter().map(|(name, arguments)| {
+                        let parts = describe_command(command, arguments);
+                        image.build_effect(&command.name, &command.build_key(name), parts)
+                    }));
+                }
+                let index = command.database_index;
+                match command.name.as_str() {
+                    "publish" | "spublish" => continue,
+                    "swapdb" => return Err(RedisError::Server("SWAPDB is not supported".into())),
+                    "flushall" => image.contents.flush_databases(0..=u8::MAX),
+                    "flushdb" => image.contents.flush_databases(index..=index),
+                    _ => {}
+                }
+                if names.is_empty() {
+                    tracker.irreversible_command.get_or_insert_with(|| command.name.clone());
+                }
+                for key in names.iter().map(|name| command.build_key(name)) {
+                    if tracker.add_command(&image.contents, command, &key, now_ms)? {
+                        keys.insert(key);
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let keys = Vec::from_iter(keys);
+        for (key, entry) in keys.iter().zip(self.server.read_entries(&keys).await?) {
+            let entry =
+                entry.map_err(|reason| RedisError::Server(format!("a written key {reason}")))?;
+            effects.push(self.use_tracker(|tracker, image| {
+                let parts = tracker.add_entry(&mut image.contents, key, entry, now_ms);
+                image.build_effect(WRITE_OPERATION, key, parts)
+            }));
+        }
+        Ok(effects)
+    }
+
+    fn add_name<T>(&self, result: Result<T, RedisError>) -> Result<T, StoreError> {
+        result.map_err(|error| self.image.borrow().to_error(error))
+    }
+}
+
+#[async_trait(?Send)]
+impl Store for RedisStore {
+    async fn read_commits(&self) -> Result<Commits, StoreError> {
+        let mut stream = self.stream.lock().await;
+        let batch = self.add_name(stream.read_commands().await)?;
+        self.has_access.update(|had_one| had_one || batch.has_access);
+        let has_baseline = self.tracker.borrow().is_some();
+        let effects = match has_baseline {
+            true => self.list_state_effects(&batch.commands).await,
+            false => self.list_command_effects(&batch.commands),
+        };
+        Ok(Commits { effects: self.add_name(effects)?, schema_changes: Vec::new() })
+    }
+
+    async fn set_baseline(&self) -> Result<Commits, StoreError> {
+        if self.has_untracked_write.get() {
+            return Err(self.image.borrow().to_error("a write was read before the first baseline"));
+        }
+        self.tracker.borrow_mut().get_or_insert_default();
+        let commits = self.read_commits().await?;
+        self.tracker.replace(Some(WriteTracker::default()));
+        Ok(commits)
+    }
+
+    async fn start_execution(&self, latest_time: Timestamp) -> Result<(), StoreError> {
+        self.has_access.set(false);
+        self.add_name(self.server.wait_for_clock(&self.sandbox).await)?;
+        let range = self.read_clock_ms()..=latest_time.0 / 1_000_000;
+        let entries = self.use_tracker(|tracker, image| {
+            tracker.start_execution();
+            match range.is_empty() {
+                true => Vec::new(),
+                false => Vec::from_iter(image.contents.list_expiring_entries(range)),
+            }
+        });
+        self.add_name(self.server.write_entries(entries.into_iter()).await)
+    }
+
+    fn fold_effects(&self, effects: &mut Vec<Effect>) {
+        let (name, mut later_keys) = (&self.image.borrow().name, HashSet::default());
+        effects.reverse();
+        effects.retain(|effect| {
+            effect.as_write().is_none_or(|write| {
+                write.operation != WRITE_OPERATION
+                    || write.source.split('/').next() != Some(name)
+                    || later_keys.insert((write.source.clone(), write.key.clone()))
+            })
+        });
+        effects.reverse();
+    }
+
+    fn has_unlogged_access(&self) -> bool {
+        self.has_access.get()
+    }
+
+    fn has_writes(&self) -> bool {
+        self.tracker.borrow().as_ref().is_some_and(WriteTracker::has_writes)
+    }
+
+    async fn undo_writes(&self) -> Result<(), StoreError> {
+        let entries = self.use_tracker(|tracker, image| {
+            if let Some(command) = &tracker.irreversible_command {
+                return Err(image.to_error(format_args!("the command {command} cannot be undone")));
+            }
+            let keys = tracker.restore_baseline(&mut image.contents).into_iter();
+            Ok(Vec::from_iter(keys.map(|key| Ok((key.clone(), image.contents.get_state(&key)?)))))
+        })?;
+        self.add_name(self.server.write_entries(entries.into_iter()).await)
+    }
+
+    fn save_writes(&self) -> SavedWrites {
+        let keys = self.use_tracker(|tracker, image| tracker.list_written_keys(&image.contents));
+        let counts =
+            keys.iter().map(|(_, state)| state.as_ref().map_or(1, |it| it.value.count_elements()));
+        SavedWrites { row_count: counts.sum(), content: Box::new(keys) }
+    }
+
+    async fn redo_writes(&self, writes: SavedWrites) -> Result<(), StoreError> {
+        let keys: Vec<(Key, KeyState)> = writes.into_content();
+        self.use_tracker(|tracker, image| {
+            keys.iter()
+                .cloned()
+                .for_each(|(key, state)| tracker.set_state(&mut image.contents, key, state));
+        });
+        self.add_name(self.server.write_entries(keys.into_iter().map(Ok)).await)
+    }
+
+    async fn is_idle(&self) -> Result<bool, StoreError> {
+        Ok(!self.add_name(self.server.has_open_transaction().await)?)
+    }
+
+    async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, StoreError> {
+        self.is_over_quota
+            .set(self.add_name(self.server.get_used_memory().await)? > self.quota_bytes);
+        Ok(Vec::new())
+    }
+
+    fn is_over_quota(&self) -> bool {
+        self.is_over_quota.get()
+    }
+}
+
+#[async_trait(?Send)]
+impl StoreMigration for RedisStore {
+    async fn freeze(self: Box<Self>) -> Result<Arc<dyn StoreImage>, StoreError> {
+        let effects = self.read_commits().await?.effects;
+        let writes = effects.iter().filter_map(Effect::as_write);
+        let row_count = writes.filter(|write| !write.parts.is_empty()).count() as u64;
+        let mut image = self.image.into_inner();
+        let table = format!("database.redis.{}", image.name);
+        image
+            .migration_effects
+            .extend((row_count > 0).then_some(MigrationEffect::DataChange { table, row_count }));
+        Ok(Arc::new(image))
+    }
+}

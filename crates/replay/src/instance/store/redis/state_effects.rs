@@ -1,0 +1,166 @@
+//! Reports the net change of each written key, and remembers how to undo it. Commands that leave the
+//! same state are then equal, such as `SETEX` and `SET` followed by `EXPIRE`.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use shadowtee_diff::WriteValue;
+use shadowtee_redis::{Command, Entry, Key, RedisError};
+
+use super::contents::{Contents, KeyState};
+use super::parts::{
+    Parts, build_number, build_text, describe_command, describe_values, split_command,
+};
+
+/// The commands with an effect that no key's [`Entry`] shows.
+const UNSEEN_COMMANDS: [&str; 11] = [
+    "flushall",
+    "flushdb",
+    "function",
+    "hpersist",
+    "hpexpireat",
+    "hsetex",
+    "publish",
+    "spublish",
+    "xack",
+    "xclaim",
+    "xsetid",
+];
+
+/// Returns the name of `command` if it is compared as it is, and not by the state of its keys.
+pub(super) fn get_own_operation(command: &Command) -> Option<&str> {
+    Some(command.name.as_str()).filter(|name| UNSEEN_COMMANDS.contains(name))
+}
+
+/// What the commands of one execution have done to a key.
+#[derive(Default)]
+struct KeyHistory {
+    /// Its live entry before them.
+    old_state: KeyState,
+    /// What they have written, merged by part, if the key did not exist before them.
+    written_parts: Option<BTreeMap<Cow<'static, str>, WriteValue>>,
+    /// The last expiry time that they gave as a time to live, and that.
+    relative_expiry: Option<(u64, u64)>,
+}
+
+impl KeyHistory {
+    fn merge_parts(&mut self, parts: impl Iterator<Item = (Cow<'static, str>, WriteValue)>) {
+        let written_parts = self.written_parts.get_or_insert_default();
+        for (name, value) in parts.filter(|part| part.0 != "command") {
+            match (written_parts.get_mut(&name), value) {
+                (Some(WriteValue::List(known)), WriteValue::List(elements)) => {
+                    known.extend(elements)
+                }
+                (Some(WriteValue::Map(known)), WriteValue::Map(members)) => known.extend(members),
+                (_, value) => drop(written_parts.insert(name, value)),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WriteTracker {
+    /// The baseline's slot in [`Contents::changes`] of each written key.
+    baseline: BTreeMap<Key, Option<KeyState>>,
+    histories: HashMap<Key, KeyHistory>,
+    /// The first command since the baseline that cannot be undone.
+    pub irreversible_command: Option<String>,
+}
+
+impl WriteTracker {
+    /// Records that `command` names `key`. Returns false if it is the expiry of `key`.
+    pub fn add_command(
+        &mut self,
+        contents: &Contents,
+        command: &Command,
+        key: &Key,
+        now_ms: u64,
+    ) -> Result<bool, RedisError> {
+        let is_deletion = matches!(command.name.as_str(), "del" | "unlink");
+        if is_deletion || !self.histories.contains_key(key) {
+            let state = contents.get_state(key)?;
+            if is_deletion && state.as_ref().is_some_and(|entry| !entry.is_live(now_ms)) {
+                return Ok(false);
+            }
+            let old_state = state.filter(|entry| entry.is_live(now_ms));
+            self.histories
+                .entry(key.clone())
+                .or_insert(KeyHistory { old_state, ..KeyHistory::default() });
+        }
+        let history = self.histories.get_mut(key).expect("it has just been inserted");
+        if !is_deletion && history.old_state.is_none() {
+            let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
+            history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
+        }
+        if let Some(time) = command.get_expiry_time() {
+            history.relative_expiry = command.ttl_ms.map(|ttl_ms| (time, ttl_ms));
+        }
+        Ok(true)
+    }
+
+    /// Stores the `entry` that the commands have left in `key`, and describes all that the execution has
+    /// done to it.
+    pub fn add_entry(
+        &mut self,
+        contents: &mut Contents,
+        key: &Key,
+        entry: Option<Entry>,
+        now_ms: u64,
+    ) -> Parts {
+        let KeyHistory { old_state, written_parts, relative_expiry } = &self.histories[key];
+        let [old, new] = [old_state.as_deref(), entry.as_ref()];
+        let mut parts = describe_values(old.map(|it| &it.value), new.map(|it| &it.value));
+        match (old.and_then(|old| old.expires_at_ms), new.map(|new| new.expires_at_ms)) {
+            (Some(_), Some(None)) => parts.push(("ttl_ms".into(), WriteValue::Null)),
+            (old_time, Some(Some(time))) if old_time != Some(time) => {
+                let given = relative_expiry.filter(|expiry| expiry.0 == time);
+                let ttl_ms = given.map_or(time.saturating_sub(now_ms), |expiry| expiry.1);
+                parts.push(("ttl_ms".into(), build_number(ttl_ms)));
+            }
+            _ => {}
+        }
+        // Other clients could see a key that came and went, such as a lock or a queue with a consumer.
+        if let (None, Some(written_parts)) = (new, written_parts) {
+            parts.extend(written_parts.clone());
+            parts.push(("type".into(), build_text("none")));
+        }
+        self.set_state(contents, key.clone(), entry.map(Arc::new));
+        parts
+    }
+
+    /// Changes `key` in `contents` until the baseline is restored.
+    pub fn set_state(&mut self, contents: &mut Contents, key: Key, state: KeyState) {
+        let old_slot = contents.changes.insert(key.clone(), state);
+        self.baseline.entry(key).or_insert(old_slot);
+    }
+
+    /// Returns the state of each written key.
+    pub fn list_written_keys(&self, contents: &Contents) -> Vec<(Key, KeyState)> {
+        let get_state = |key| contents.changes.get(key).cloned().flatten();
+        self.baseline.keys().map(|key| (key.clone(), get_state(key))).collect()
+    }
+
+    /// Makes later changes relative to the current state.
+    pub fn start_execution(&mut self) {
+        self.histories.clear();
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.baseline.is_empty()
+    }
+
+    /// Restores the baseline in `contents`, and returns the keys that the server must get from there.
+    pub fn restore_baseline(&mut self, contents: &mut Contents) -> Vec<Key> {
+        self.histories.clear();
+        let restore_key = |(key, slot): (Key, Option<KeyState>)| {
+            match slot {
+                Some(state) => contents.changes.insert(key.clone(), state),
+                None => contents.changes.remove(&key),
+            };
+            key
+        };
+        std::mem::take(&mut self.baseline).into_iter().map(restore_key).collect()
+    }
+}

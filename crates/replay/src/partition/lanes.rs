@@ -1,0 +1,223 @@
+//! Runs the lanes, which execute suspects on production's state.
+//!
+//! The concurrent replay continues meanwhile, and only the cursor waits.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use shadowtee_capture::{GenerationId, Timestamp};
+use shadowtee_cluster::Generation;
+use shadowtee_verdict::VerdictKind;
+
+use super::Partition;
+use super::runners::{RunnerId, RunnerPool};
+use super::session_queue::SessionQueue;
+use super::triage::{Need, Suspect};
+use crate::ReplayError;
+use crate::error::format_error_chain;
+use crate::exclusive::{Lane, LaneResult, Subject, lacks_response};
+use crate::generations::select_generation;
+
+/// This many lanes start whatever the host's load, because one may be waiting for a restart.
+const MIN_LANE_COUNT: usize = 2;
+/// After this many failures in a row, a generation gets no further lane.
+const MAX_FAILURE_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    /// A session's patches need its requests in order, so one lane has it at a time.
+    queue: RefCell<SessionQueue<Box<Suspect>>>,
+    runners: RunnerPool,
+    failure_counts: RefCell<HashMap<GenerationId, u32>>,
+    /// The generation on which a lane has exceeded the overlay quota.
+    pub over_quota_generation: Cell<Option<GenerationId>>,
+}
+
+impl Lanes {
+    pub fn push(&self, suspect: Box<Suspect>) {
+        let (session, order) = (suspect.screened.request.session, suspect.get_order());
+        self.queue.borrow_mut().push(session, None, (order, suspect), Instant::now());
+        self.runners.notify_runners();
+    }
+
+    /// Whether a queued request of the session of `suspect` comes first if that is ordered by its end.
+    fn has_overlapping_suspect(&self, suspect: &Suspect) -> bool {
+        let request = &suspect.screened.request;
+        let next = self.queue.borrow().get_first_order(request.session);
+        next.is_some_and(|(time, _)| time < request.timestamp())
+    }
+}
+
+impl Partition {
+    /// Call it several times a second.
+    pub(super) fn add_lane_if_needed(self: &Rc<Self>) {
+        let waiting_since = self.lanes.queue.borrow().get_waiting_since();
+        if let Some(id) = self.try_add_runner(&self.lanes.runners, waiting_since, MIN_LANE_COUNT) {
+            self.context.spawn(self.clone().run_lane(id));
+        }
+    }
+
+    async fn run_lane(self: Rc<Self>, id: RunnerId) -> Result<(), ReplayError> {
+        let (Lanes { queue, runners, .. }, mut lane) = (&self.lanes, None::<Lane>);
+        loop {
+            let session = queue.borrow_mut().reserve_session(id, Instant::now());
+            let Some(session) = session else {
+                if !runners.wait_for_work(id).await
+                    && let Some(idle_lane) = &mut lane
+                    && idle_lane.collect_statistics().await.is_err()
+                {
+                    lane = None;
+                }
+                continue;
+            };
+            let suspect = queue.borrow_mut().pop_if(session, |_| true);
+            if let Some((suspect, need)) = suspect.and_then(|suspect| self.triage(suspect, true)) {
+                Box::pin(self.execute_in_lane(&mut lane, suspect, need, id)).await?;
+            }
+            queue.borrow_mut().release_session(session, None, Instant::now());
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn execute_in_lane(
+        &self,
+        lane: &mut Option<Lane>,
+        mut suspect: Box<Suspect>,
+        need: Need,
+        id: RunnerId,
+    ) -> Result<(), ReplayError> {
+        let (context, screened) = (&self.context, &suspect.screened);
+        let subject = Subject::load(context, &self.log, &screened.request).await?;
+        let generation =
+            subject.as_ref().and_then(|subject| self.select_lane_generation(subject.get_start()));
+        let is_allowed =
+            context.routes.borrow_mut().get_mut(screened.route).lane_executions.try_acquire();
+        let mut result = None;
+        if let Some((mut subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
+            subject.next_wait.set(self.plan_first_wait(&suspect));
+            subject.shown_fields = screened.screening.list_candidate_fields();
+            let patches = screened.session.patches.borrow().clone();
+            let execution = async {
+                // A lane cannot go back to an older generation, but its window may still reach that far.
+                lane.take_if(|lane| lane.generation.1 < generation.timestamp);
+                let lane = match lane {
+                    Some(lane) => lane,
+                    None => {
+                        lane.insert(Lane::start(context, &generation, subject.get_start()).await?)
+                    }
+                };
+                self.lanes.runners.mark_started(id);
+                lane.execute(&subject, &patches).await
+            };
+            let started_at = Instant::now();
+            let execution = execution.await;
+            if let Ok(Some(found)) = &execution {
+                let verdict = found.reexecution.get_verdict(&context.comparator);
+                tracing::debug!(
+                    "{verdict:?} in a lane after {:?}: {}",
+                    started_at.elapsed(),
+                    context.scrub_text(&found.reexecution.to_string())
+                );
+            }
+            // A lane cannot reproduce a request whose masked token is looked up by its hash, for example.
+            let is_useful = execution.as_ref().is_ok_and(|result| {
+                result.as_ref().is_none_or(|found| {
+                    found.reexecution.is_reproduced() || context.run.spec.control.is_none()
+                })
+            });
+            context
+                .routes
+                .borrow_mut()
+                .get_mut(screened.route)
+                .lane_executions
+                .record_attempt(is_useful);
+            let mut failure_counts = self.lanes.failure_counts.borrow_mut();
+            match execution {
+                Ok(Some(found))
+                    if !suspect.has_failed_lane
+                        && lacks_response(found.reexecution.get_deciding_round()) =>
+                {
+                    (*lane, suspect.has_failed_lane) = (None, true);
+                    self.lanes.push(suspect);
+                    return Ok(());
+                }
+                Ok(found) => {
+                    result = found;
+                    failure_counts.remove(&generation.id);
+                }
+                Err(error) if error.is_sandbox_failure() => {
+                    tracing::warn!("a lane failed: {}", format_error_chain(&error));
+                    *failure_counts.entry(generation.id).or_default() += 1;
+                    *lane = None;
+                    if !std::mem::replace(&mut suspect.has_failed_lane, true) {
+                        self.lanes.push(suspect);
+                        return Ok(());
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(lane) = lane.as_ref().filter(|lane| lane.is_over_quota()) {
+            self.lanes.over_quota_generation.set(Some(lane.generation.0));
+        }
+        let suspect = match result {
+            Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
+                suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
+                let session = &screened.session;
+                if let Some(time) = suspect.provisional_commit.take() {
+                    session.patches.borrow_mut().remove_commit(time);
+                }
+                let has_patches = patches.as_ref().is_some_and(|patches| !patches.is_empty());
+                match patches {
+                    Some(patches) if reexecution.is_reproduced() => {
+                        let has_room = session.patches.borrow_mut().extend(patches, committed_at);
+                        session.has_unpatched_rows.update(|had_them| had_them || !has_room);
+                    }
+                    // A candidate with an unaccepted extra or missing row has failed anyway.
+                    None if reexecution.get_verdict(&context.comparator)
+                        == VerdictKind::Mismatch
+                        && !reexecution.is_accepted(&context.comparator) => {}
+                    Some(patches) if patches.iter().all(|patch| patch.is_default) => {}
+                    _ => session.has_unpatched_rows.set(true),
+                }
+                // It may have read what an overlapping request of its session wrote, as a double submit
+                // does. That one may in turn need its patches.
+                if !suspect.is_ordered_by_end
+                    && (!reexecution.get_deciding_round().has_reference_rows()
+                        || reexecution.get_verdict(&context.comparator) == VerdictKind::Mismatch)
+                    && self.lanes.has_overlapping_suspect(&suspect)
+                {
+                    suspect.is_ordered_by_end = true;
+                    suspect.provisional_commit = has_patches.then_some(committed_at);
+                    self.lanes.push(suspect);
+                    return Ok(());
+                }
+                self.weigh_lane_result(suspect, need, reexecution)
+            }
+            None => {
+                tracing::debug!(
+                    "no lane has the state of a request to {}",
+                    screened.screening.route()
+                );
+                screened.record_missing_patches();
+                // A session replay is too dear for the lanes' sample of matches.
+                suspect.verification = None;
+                Some(suspect)
+            }
+        };
+        // A request that was compared before this attempt needs no verdict.
+        let suspect = suspect.filter(|suspect| suspect.screened.sequence.is_some());
+        suspect.into_iter().for_each(|suspect| self.session_replays.push(suspect));
+        Ok(())
+    }
+
+    /// Returns the newest generation that precedes `timestamp`, unless its lanes keep failing.
+    fn select_lane_generation(&self, timestamp: Timestamp) -> Option<Generation> {
+        let (plan, failure_counts) = (self.plan.borrow(), self.lanes.failure_counts.borrow());
+        let available = plan.generations.iter().filter(|generation| self.is_available(generation));
+        let generation = select_generation(available, timestamp)?;
+        (failure_counts.get(&generation.id) < Some(&MAX_FAILURE_COUNT)).then(|| generation.clone())
+    }
+}

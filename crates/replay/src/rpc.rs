@@ -1,0 +1,65 @@
+//! Converts what a sandboxed service sends and receives over gRPC, gRPC-Web and Connect. Inside the
+//! worker, a call has the decoded form that masking gave production's.
+
+use shadowtee_capture::{Capture, Headers, Outcome, Request, Response};
+use shadowtee_codec::CodecError;
+use shadowtee_grpc::Call;
+use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
+use shadowtee_masking::Policy;
+
+use crate::content_coding::decode_body;
+
+/// Answers one outbound call in its own protocol.
+pub(crate) struct CallResponder {
+    responder: Responder,
+    call: Option<Call>,
+}
+
+impl CallResponder {
+    /// Decodes the request of `pending`, which may be any kind of HTTP request. Returns `None` if it is
+    /// open and its client will send the rest without a response.
+    pub fn decode_call(policy: &Policy, pending: PendingCall) -> Option<(Request, Self)> {
+        let PendingCall { mut request, is_open, responder, .. } = pending;
+        let call = policy.detect_call(&request);
+        if is_open && !call.as_ref().is_some_and(Call::is_bidirectional) {
+            responder.refuse(RefusalReason::UnsupportedProtocol);
+            return None;
+        }
+        match call.as_ref().map_or(Ok(None), |call| call.decode_request(&request, is_open)) {
+            Ok(Some(decoded)) => {
+                (request.headers, request.body) = (decoded.headers, decoded.body.json.into())
+            }
+            Ok(None) => decode_body(&mut request.headers, &mut request.body),
+            Err(error) => mark_undecodable(error, &mut request.headers),
+        }
+        Some((request, Self { responder, call }))
+    }
+
+    /// Sends `outcome` of `recording`. A response that was redacted whole stays as it is.
+    pub fn answer(self, recording: &Capture, mut outcome: Outcome) {
+        if let Some((call, response)) = self.call.zip(outcome.received_response_mut())
+            && let Ok(encoded) = call.encode_response(response)
+        {
+            *response = encoded;
+        }
+        self.responder.answer(recording.header.id, &outcome, recording.latency);
+    }
+
+    pub fn refuse(self, reason: RefusalReason) {
+        self.responder.refuse(reason);
+    }
+}
+
+/// Decodes the service's `response`, which may be to any kind of HTTP request.
+pub(crate) fn decode_response(call: Option<&Call>, response: &mut Response) {
+    match call.map_or(Ok(None), |call| call.decode_response(response, false)) {
+        Ok(Some(decoded)) => *response = decoded.into_response(),
+        Ok(None) => decode_body(&mut response.headers, &mut response.body),
+        Err(error) => mark_undecodable(error, &mut response.headers),
+    }
+}
+
+/// Adds a field that production's message cannot have, so that the difference names its cause.
+fn mark_undecodable(error: CodecError, headers: &mut Headers) {
+    headers.push("undecodable-message", error.to_string().as_bytes());
+}

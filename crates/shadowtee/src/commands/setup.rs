@@ -1,0 +1,125 @@
+//! `shadowtee setup`
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use shadowtee_audit::{
+    DatabaseSample, Sample, check_policy, complete_config, list_variables, suggest_policy,
+};
+use shadowtee_config::Config;
+use shadowtee_logging::{print_diagnostic, print_status};
+use shadowtee_masking::{Direction, Policy};
+
+use super::options::ConfigOption;
+use super::sampling::{bind_sampler, record_samples};
+use super::shutdown::listen_for_shutdown;
+use super::up::Nodes;
+
+const SAMPLED_ROW_COUNT: usize = 1000;
+
+/// Learns a service from its live traffic and its database, and drafts the policy.
+///
+/// It samples the tees of this host's agents, which must not be running, and runs the configured
+/// gateways and recorders that are not running yet. It adds the session key, the origins and the key
+/// of JSON Web Tokens to the configuration, unless they are set. A policy that already has rules is
+/// left alone, and the draft is written beside it. No sampled value is stored or printed.
+///
+/// Ctrl-C ends the sample early. The exit status is 1 if the draft needs an edit.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  shadowtee setup\n  shadowtee setup --duration 10m --sample-size 20000"
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// The longest time to sample. A route that gets no request meanwhile is not in the draft.
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The most exchanges to sample.
+    #[arg(long, value_name = "COUNT", default_value_t = 5000)]
+    sample_size: usize,
+}
+
+// One thread, because the proxies' lives are tied to the thread that spawns them.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (config, config_path) = (arguments.config.load()?, &arguments.config.config);
+    shadowtee_agent::harden_process(config.capture.allow_swap)?;
+    let read_database = async |row_count| match &config.database {
+        Some(database) => DatabaseSample::read(database, row_count).await.map(Some),
+        None => Ok(None),
+    };
+    // A wrong `source_url` must not cost a whole sample.
+    read_database(0).await?;
+    let samples = sample_traffic(&config, &arguments).await?;
+    print_diagnostic!("Drafting the policy from {} exchanges", samples.len());
+    // The sampled requests have written their rows by now.
+    let database = read_database(SAMPLED_ROW_COUNT).await?;
+    let draft = suggest_policy(&samples, database.as_ref(), &list_variables(&config)).await?;
+    let policy = Policy::parse(&draft)?;
+
+    let mut document = read_document(config_path)?;
+    let notes = complete_config(&config, &samples, &mut document);
+    write_file(config_path, &document.to_string())?;
+    print_status!("In {}:", config_path.display());
+    notes.iter().for_each(|note| print_status!("  {note}"));
+
+    let mut path = config.masking.policy_file.clone();
+    if path.exists() && !read_document(&path).is_ok_and(|document| document.is_empty()) {
+        path = get_proposal_path(&path);
+    }
+    write_file(&path, &draft)?;
+    let [inbound_count, outbound_count] = [Direction::Inbound, Direction::Outbound]
+        .map(|direction| policy.list_routes(direction).count());
+    print_status!(
+        "In {}:\n  {inbound_count} inbound and {outbound_count} outbound routes, and {} fields that are stored unmasked",
+        path.display(),
+        policy.list_kept_fields().count()
+    );
+    let findings = check_policy(&policy, &samples, database.as_ref()).await?;
+    let errors = Vec::from_iter(findings.iter().filter(|finding| finding.kind.is_error()));
+    errors.iter().for_each(|finding| print_status!("  Needs an edit: {}", finding.message));
+    print_status!("Next: review each `keep` of the draft, then use `shadowtee up`.");
+    Ok(if errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn sample_traffic(config: &Config, arguments: &Arguments) -> anyhow::Result<Vec<Sample>> {
+    ensure!(!config.agents.is_empty(), "the configuration has no [agent.NAME] section");
+    let shutdown = listen_for_shutdown()?;
+    let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
+    let mut samplers =
+        sockets.map(|socket| bind_sampler(&socket, config)).collect::<Result<Vec<_>, _>>()?;
+    let recorders = config.recorders.iter().map(|(name, node)| ("recorder", name, node.listen));
+    let gateways = config.gateways.iter().map(|(name, node)| ("gateway", name, node.listen));
+    let stopped_proxies = (recorders.chain(gateways))
+        .filter(|(.., address)| TcpListener::bind(address).is_ok())
+        .inspect(|(role, name, address)| print_diagnostic!("Starting {role} {name} on {address}"))
+        .map(|(role, name, _)| (role, name.as_str()));
+    let config_path = std::path::absolute(&arguments.config.config)?;
+    let mut nodes = Nodes::spawn(config, &config_path, stopped_proxies)?;
+    print_diagnostic!(
+        "Send traffic now. The sample ends after {}, or with Ctrl-C.",
+        humantime::format_duration(arguments.duration)
+    );
+    let record = record_samples(&mut samplers, arguments.duration, arguments.sample_size, shutdown);
+    let samples = nodes.watch_during(record).await;
+    nodes.stop().await;
+    samples
+}
+
+/// Returns where a proposed version of the file at `path` is written.
+pub fn get_proposal_path(path: &Path) -> PathBuf {
+    path.with_extension("proposed.toml")
+}
+
+pub fn read_document(path: &Path) -> anyhow::Result<toml_edit::DocumentMut> {
+    let parse = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    parse().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}

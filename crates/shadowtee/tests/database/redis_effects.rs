@@ -1,0 +1,236 @@
+//! What a copy of Redis reports, undoes and expires.
+
+use std::time::{Duration, SystemTime};
+
+use redis::aio::MultiplexedConnection;
+use shadowtee_diff::{Effect, WriteValue};
+use shadowtee_sandbox::Sandbox;
+
+use crate::conformance::{StoreClient, check_conformance};
+use crate::fixture::{assert_contains, wait_until_ok};
+use crate::redis_fixture::*;
+
+const KEEP_ALL_POLICY: &str = "redis.'{*name}'.keep = ['key.name', 'value', 'value.*', 'score']";
+const SCRIPT: &str = "SET text a EX 1000
+    HSET hash x 1 y 2
+    RPUSH list a b c
+    SADD set a
+    ZADD zset 1 a
+    XADD stream 1-1 x a";
+
+impl StoreClient for MultiplexedConnection {
+    async fn create_sandbox() -> Sandbox {
+        create_redis_sandbox().await
+    }
+
+    async fn connect(sandbox: &Sandbox) -> Self {
+        connect_to_copy(sandbox).await
+    }
+
+    async fn list_entries(&mut self) -> String {
+        let mut entries = Vec::new();
+        for name in run_command::<std::collections::BTreeSet<String>>(self, "KEYS *").await {
+            let value: String = run_command(self, &format!("GET {name}")).await;
+            entries.push(format!("{name}={value}"));
+        }
+        entries.join(" ")
+    }
+
+    async fn set_value(&mut self, name: &str, value: &str) {
+        run_command(self, &format!("SET {name} {value}")).await
+    }
+
+    async fn delete_entry(&mut self, name: &str) {
+        run_command(self, &format!("DEL {name}")).await
+    }
+
+    async fn begin_transaction(&mut self) {
+        run_command(self, "MULTI").await
+    }
+
+    async fn end_transaction(&mut self, is_committed: bool) {
+        run_command(self, if is_committed { "EXEC" } else { "DISCARD" }).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redis_and_valkey_conform() {
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, "SET old first", KEEP_ALL_POLICY).await;
+        check_conformance::<MultiplexedConnection>(&fixture.create_image().await).await;
+    }
+}
+
+fn format_members<'a>(members: impl Iterator<Item = (&'a str, &'a WriteValue)>) -> String {
+    Vec::from_iter(members.map(|(name, value)| format!("{name}={}", format_value(value)))).join(" ")
+}
+
+fn format_value(value: &WriteValue) -> String {
+    match value {
+        WriteValue::Null => "null".into(),
+        WriteValue::Number(text) => text.clone(),
+        WriteValue::Content { bytes, .. } => String::from_utf8_lossy(bytes).into(),
+        WriteValue::List(elements) => {
+            format!("[{}]", Vec::from_iter(elements.iter().map(format_value)).join(" "))
+        }
+        WriteValue::Map(members) | WriteValue::Headers(members) => {
+            format!("{{{}}}", format_members(members.iter().map(|(name, value)| (&**name, value))))
+        }
+    }
+}
+
+/// Formats the writes that changed something.
+fn format_effects(effects: &[Effect]) -> String {
+    let writes =
+        effects.iter().filter_map(Effect::as_write).filter(|write| !write.parts.is_empty());
+    let lines = writes.map(|write| {
+        let parts = format_members(write.parts.iter().map(|(name, value)| (&**name, value)));
+        let key = String::from_utf8_lossy(write.key.as_ref().unwrap());
+        format!("{} {} {key}: {parts}", write.source, write.operation)
+    });
+    Vec::from_iter(lines).join("; ").replace("cache write ", "")
+}
+
+impl RedisCopy {
+    /// Stops the clock at `time`. It has shown at most `latest_time`.
+    async fn start_execution(&self, time: SystemTime, latest_time: SystemTime) {
+        self.sandbox.set_clock(time, Some(time));
+        self.store.start_execution(latest_time.into()).await.unwrap();
+    }
+
+    /// Runs the commands of `script`, which `;` separates, and reads the effects after each.
+    async fn execute_script(&mut self, script: &str) -> String {
+        let mut effects = Vec::new();
+        for line in script.split(';') {
+            run_script(&mut self.client, line).await;
+            effects.extend(self.store.read_commits().await.unwrap().effects);
+        }
+        self.store.fold_effects(&mut effects);
+        format_effects(&effects)
+    }
+
+    async fn describe_state(&mut self) -> String {
+        let script = "KEYS s*m;GET text;PEXPIRETIME text;HMGET hash x y z;LRANGE list 0 -1;SMEMBERS set;\
+                      ZRANGE zset 0 -1 WITHSCORES;XRANGE stream - +;PEXPIRETIME hash;DBSIZE";
+        let mut replies = Vec::<redis::Value>::new();
+        for line in script.split(';') {
+            replies.push(run_command(&mut self.client, line).await);
+        }
+        format!("{replies:?}")
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
+        let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+        copy.store.set_baseline().await.unwrap();
+        let (initial_state, time) = (copy.describe_state().await, SystemTime::now());
+        let lua = "EVAL redis.call('hincrby','hash','x',4)redis.call('hdel','hash','y') 0";
+        for (scripts, expected) in [
+            (
+                &["SETEX new 60 b", "SET new a;SET new b;PEXPIRE new 60000"][..],
+                "new: type=string value=b ttl_ms=60000",
+            ),
+            (&["SET text b"], "text: value=b ttl_ms=null"),
+            (&["SET text b KEEPTTL", "SETRANGE text 0 b"], "text: value=b"),
+            (&["EXPIRE hash 5"], "hash: ttl_ms=5000"),
+            (&["DEL text", "UNLINK text", "EXPIRE text 0", "GETDEL text"], "text: type=none"),
+            (&[lua, "MULTI;DEL hash;HSET hash x 5;EXEC"], "hash: fields={x=5 y=null}"),
+            (&["LPUSH list z;LTRIM list 0 2"], "list: added=[z] removed=[c] added_at_head=1"),
+            (&["SPOP set;SADD set b"], "set: added=[b] removed=[a]"),
+            (&["ZINCRBY zset 1.5 a"], "zset: added=[{member=a score=2.5}]"),
+            (&["XADD stream 2-0 x b"], "stream: added=[{id=2-0 fields={x=b}}]"),
+            (&["RENAME set other"], "other: type=set added=[a]; set: type=none"),
+            (&["SELECT 2;SET text b;SELECT 0"], "cache/2 write text: type=string value=b"),
+            (&["SET lock a NX PX 900;DEL lock"], "lock: ttl_ms=900 value=a type=none"),
+            (&["RPUSH jobs a;LPOP jobs;RPUSH jobs b;LPOP jobs"], "jobs: added=[a b] type=none"),
+            (&["PUBLISH news b"], "cache publish news: command=publish value=b"),
+            (&["HSET hash x 1", "SET text b NX", "DEL missing", "GET text"], ""),
+        ] {
+            for script in scripts {
+                copy.start_execution(time, time).await;
+                assert!(!copy.store.has_unlogged_access());
+                assert_eq!(copy.execute_script(script).await, expected, "{script} on {program:?}");
+                assert!(copy.store.has_unlogged_access());
+                copy.store.undo_writes().await.unwrap();
+                assert_eq!(copy.describe_state().await, initial_state, "{script} on {program:?}");
+                copy.store.read_commits().await.unwrap();
+            }
+        }
+        assert_contains(
+            &copy.execute_script("FLUSHDB;HSET hash x 1").await,
+            "hash: type=hash fields={x=1}",
+        );
+        assert_contains(
+            &copy.store.undo_writes().await.unwrap_err().to_string(),
+            "flushdb cannot be undone",
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_expire_on_the_virtual_clock_without_an_effect_and_return_when_it_goes_back() {
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
+        let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+        copy.store.set_baseline().await.unwrap();
+        let time = SystemTime::now();
+        let later_time = time + Duration::from_secs(2000);
+        copy.start_execution(time, time).await;
+        copy.execute_script("SETEX short 1 b").await;
+        copy.start_execution(later_time, time).await;
+        assert_eq!(run_command::<u64>(&mut copy.client, "EXISTS text short").await, 0);
+        assert_eq!(copy.store.read_commits().await.unwrap().effects.len(), 0);
+        copy.start_execution(time, later_time).await;
+        assert_eq!(
+            run_command::<Vec<String>>(&mut copy.client, "MGET text short").await,
+            ["a", "b"]
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_writes_are_commands_with_their_time_to_live_and_an_expiry_is_none() {
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
+        let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+        let script =
+            "SETEX new 60 b\nEVAL redis.call('expire','hash',9) 0\nUNLINK list set\nSET new c NX";
+        let expected = "new: command=set value=b ttl_ms=60000; hash: command=pexpireat ttl_ms=9000; \
+                        list: command=unlink; set: command=unlink";
+        assert_eq!(copy.execute_script(script).await, expected);
+        copy.sandbox.set_clock(SystemTime::now() + Duration::from_secs(2000), None);
+        wait_until_ok(async || {
+            let key_count: u64 = run_command(&mut copy.client, "DBSIZE").await;
+            (key_count == 2).then_some(()).ok_or(format!("{key_count} keys"))
+        })
+        .await;
+        assert_eq!(copy.execute_script("PING").await, "");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_setting_and_a_full_copy_are_errors() {
+    let mut fixture = RedisFixture::create(&list_server_programs()[0], "", "").await;
+    fixture.config_mut().max_memory = bytesize::ByteSize::mib(8);
+    let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+    for line in ["SETRANGE large 20000000 a", "SET other a"] {
+        _ = redis::Cmd::new()
+            .arg(Vec::from_iter(line.split(' ')))
+            .exec_async(&mut copy.client)
+            .await;
+    }
+    assert_contains(&copy.store.read_commits().await.unwrap_err().to_string(), "max_memory");
+
+    fixture.config_mut().settings.insert("unknown-directive".into(), "1".into());
+    let (image, sandbox) = (fixture.create_image().await, create_redis_sandbox().await);
+    let result = shadowtee_replay::StoreImage::start_copy(
+        &image,
+        &sandbox,
+        &fixture.directory.path().join("copy"),
+    )
+    .await;
+    assert_contains(&result.err().unwrap().to_string(), "unknown-directive");
+}

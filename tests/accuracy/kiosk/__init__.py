@@ -1,0 +1,1 @@
+"""A shop that takes gRPC, keeps carts in Redis and orders in PostgreSQL, and publishes to Kafka."""

@@ -1,0 +1,1 @@
+"""What every Python test and benchmark needs to run a cluster. It checks nothing."""

@@ -1,0 +1,93 @@
+"""The check of P4, from the probes: reads whose response the candidate's verdict shows."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from promises.evidence import WRITE_TARGET_SUFFIXES, Evidence
+from promises.plan import IDLE_TIMEOUT_SECONDS
+from promises.records import Json
+from promises.shop.service import HISTORY_LENGTH, PRODUCTION_ROWS_PREFIX, format_step
+
+
+@dataclass(frozen=True)
+class Probe:
+    request: Json
+    has_only_production_rows: bool
+    actual_steps: list[str]
+    # The session's earlier saved requests.
+    saved_requests: list[Json]
+
+    def list_saved_writes(self) -> list[Json]:
+        """Without the request that creates the cart, the later writes find no cart."""
+        targets = [request["target"] for request in self.saved_requests]
+        requests = self.saved_requests if "/carts" in targets else []
+        return [item for item in requests if item["target"].endswith(WRITE_TARGET_SUFFIXES)]
+
+    def format_steps(self, writes: list[Json]) -> list[str]:
+        """Returns the expected read of `writes`. The candidate executed only the saved ones."""
+        # A verdict also shows a read without `probe=yes` if it differs. That omits `tax_cents`.
+        executed = self.saved_requests if self.request["regression"] == "probe" else []
+        return [
+            format_step(write["id"], write["regression"] == "wrong_row" and write in executed)
+            for write in writes[-HISTORY_LENGTH:]
+        ]
+
+
+def list_probes(evidence: Evidence) -> Iterator[Probe]:
+    candidate_reads = {
+        verdict["headers"]["x-request-id"]: difference["candidate"].strip('"').split()
+        for verdict in evidence.verdicts["live"]
+        for difference in verdict["differences"]
+        if difference["field"] == "body.writes" and difference["candidate"]
+    }
+    for pairs in evidence.group_captures_by_session().values():
+        previous_timestamp = pairs[0][1]["timestamp"]
+        for index, (request, capture) in enumerate(pairs):
+            if capture["timestamp"] - previous_timestamp >= IDLE_TIMEOUT_SECONDS * 10**9:
+                break  # The rest is another session.
+            previous_timestamp = capture["timestamp"]
+            if request["id"] in candidate_reads:
+                prefix, *steps = candidate_reads[request["id"]]
+                saved_requests = [pair[0] for pair in pairs[:index]]
+                yield Probe(request, prefix == PRODUCTION_ROWS_PREFIX, steps, saved_requests)
+
+
+def count_lane_verdicts(evidence: Evidence) -> int:
+    """Returns how many verdicts of the probes' route the live run's report attributes to lanes."""
+    routes = json.loads(evidence.get_output("live_report"))["routes"]
+    stages = next(route["stages"] for route in routes if route["route"] == "GET /history")
+    return int(stages.get("point_in_time", 0))
+
+
+def check_own_writes(evidence: Evidence) -> Iterator[str]:
+    """The candidate reads each earlier saved write once, in order, with the values that it wrote.
+
+    In a lane, production's rows represent those writes, and include those of dropped copies.
+    """
+    production_writes: dict[int, list[Json]] = {}
+    for request in map(evidence.requests.__getitem__, evidence.history_rows):
+        production_writes.setdefault(request["session"], []).append(request)
+    conclusive_ids = {
+        verdict["headers"]["x-request-id"]
+        for verdict in evidence.verdicts["live"]
+        if verdict["verdict"] != "inconclusive"
+    }
+    probes, lane_probe_count = list(list_probes(evidence)), 0
+    if not probes:
+        yield "no verdict shows what the candidate read"
+    for probe in probes:
+        request, writes = probe.request, probe.list_saved_writes()
+        if probe.has_only_production_rows and evidence.plan.snapshot_method == "follow":
+            lane_probe_count += 1
+            rows = production_writes.get(request["session"], [])
+            for write in writes:
+                if write not in rows and write["id"] in conclusive_ids:
+                    yield f"{request['id']} lacks the row of {write['id']}, which has a verdict"
+            writes = [row for row in rows if row["step"] < request["step"]]
+        elif not writes:
+            continue
+        if probe.actual_steps != (expected_steps := probe.format_steps(writes)):
+            yield f"{request['id']} read {probe.actual_steps}, expected {expected_steps}"
+    if lane_probe_count and lane_probe_count > (verdict_count := count_lane_verdicts(evidence)):
+        yield f"{lane_probe_count} probes read production's rows, but lanes judged {verdict_count}"

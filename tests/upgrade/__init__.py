@@ -1,0 +1,1 @@
+"""Upgrades from the previous release: its stored data, and its running cluster under load."""
