@@ -12,9 +12,10 @@ use crate::tier::ObjectInfo;
 use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRange};
 
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
-/// From version 2, a commit's summary has a version of its own, and an append is followed by
-/// [`AppendHeader::last_split_time`].
-const ENTRY_VERSION: u8 = 2;
+/// From version 2, a commit's summary has a version of its own. Version 3 adds splits and tiering,
+/// and an append is followed by [`AppendHeader::last_split_time`]. A version is the
+/// [release version](shadowtee_rpc::RELEASE_VERSION) that introduced it.
+const ENTRY_VERSION: u8 = 3;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with
 /// different clocks or configurations still agree.
@@ -115,8 +116,9 @@ impl Command {
     /// Returns the earliest entry version that can hold this command.
     pub fn get_version(&self) -> u8 {
         match self {
-            Self::Append(header) if header.last_split_time > Timestamp(0) => ENTRY_VERSION,
-            Self::Commit(_) | Self::ReportExit(_) | Self::Split(_) | Self::Tier(_) => ENTRY_VERSION,
+            Self::Append(header) if header.last_split_time > Timestamp(0) => 3,
+            Self::Split(_) | Self::Tier(_) => 3,
+            Self::Commit(_) | Self::ReportExit(_) => 2,
             Self::Append(_)
             | Self::Tick(_)
             | Self::Manage(_)

@@ -51,7 +51,7 @@ pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
 /// The only payload is the batch. The timestamp is [`AppendHeader::last_split_time`].
 pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader, Timestamp)>, AppendResponse> =
     Method::new("log.append.2", &[Role::Agent]).idempotent();
-/// What release version 1 has instead of [`APPEND`].
+/// What release versions 1 and 2 have instead of [`APPEND`].
 pub(crate) const APPEND_1: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
     Method::new("log.append", &[Role::Agent]).idempotent();
 pub(crate) const REPORT_EXIT: ShardMethod<ExitReport, ()> =
@@ -87,6 +87,11 @@ pub(crate) const ACTIVATE: ShardMethod<Option<Bytes>, ()> =
 pub(crate) const GET_STATUS: ShardMethod<
     (),
     (ShardStatus, BTreeMap<ProducerId, ProducerActivity>, Topology, TierStatus),
+> = Method::new("log.get_status.3", STATUS_READERS).idempotent();
+/// What release version 2 has instead of [`GET_STATUS`].
+pub(crate) const GET_STATUS_2: ShardMethod<
+    (),
+    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>),
 > = Method::new("log.get_status.2", STATUS_READERS).idempotent();
 /// What release version 1 has instead of [`GET_STATUS`].
 pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
@@ -151,7 +156,7 @@ pub struct AppendHeader {
     /// The producer's counters. A committed report grants the lease that it requests.
     pub report: Option<ProducerReport>,
     /// The time of the shard's latest split that the producer has applied to the batch, or 0. The
-    /// wire and the entry have it after the header, from version 2.
+    /// wire and the entry have it after the header, from version 3.
     #[serde(skip)]
     pub last_split_time: Timestamp,
 }
@@ -180,7 +185,7 @@ pub struct AppendReply {
     pub moved_drop_count: u64,
 }
 
-/// An [`AppendReply`] with the fields that release version 1 lacks.
+/// An [`AppendReply`] with the fields that release versions 1 and 2 lack.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AppendResponse {
     pub reply: AppendReply,

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::{CallError, Client, Method, Role, Status};
 
 /// Rises with each release that changes a message or a replicated format.
-pub const RELEASE_VERSION: u16 = 2;
+pub const RELEASE_VERSION: u16 = 3;
 
 /// Every server answers it, except those of version 1.
 pub(crate) const GET_VERSION: Method<(), u16> =
@@ -47,8 +47,8 @@ impl Client {
 enum PeerState {
     /// The first call has not ended.
     Unknown,
-    /// It last answered with an earlier version at this time.
-    Outdated(Instant),
+    /// It last answered with this earlier version at this time.
+    Outdated(u16, Instant),
     CurrentOrDown,
 }
 
@@ -69,8 +69,12 @@ impl PeerVersions {
                 let version = peer.fetch_version(CALL_TIMEOUT).await.ok();
                 let previous = *state.lock();
                 *state.lock() = match (version, previous) {
-                    (Some(..RELEASE_VERSION), _) => PeerState::Outdated(Instant::now()),
-                    (None, PeerState::Outdated(at)) if at.elapsed() < OUTDATED_LIFETIME => previous,
+                    (Some(version @ ..RELEASE_VERSION), _) => {
+                        PeerState::Outdated(version, Instant::now())
+                    }
+                    (None, PeerState::Outdated(_, at)) if at.elapsed() < OUTDATED_LIFETIME => {
+                        previous
+                    }
                     _ => PeerState::CurrentOrDown,
                 };
                 if version >= Some(RELEASE_VERSION) {
@@ -84,11 +88,16 @@ impl PeerVersions {
 
     /// Fails, with a status that callers retry, while a peer may not read this release's formats.
     pub fn check_peers(&self) -> Result<(), Status> {
+        self.check_version(RELEASE_VERSION)
+    }
+
+    /// Like [`PeerVersions::check_peers`], for the formats of the release `min_version`.
+    pub fn check_version(&self, min_version: u16) -> Result<(), Status> {
         self.0.iter().try_for_each(|(peer, state)| {
             let condition = match *state.lock() {
                 PeerState::Unknown => "has stated its release",
-                PeerState::Outdated(_) => "is upgraded",
-                PeerState::CurrentOrDown => return Ok(()),
+                PeerState::Outdated(version, _) if version < min_version => "is upgraded",
+                PeerState::Outdated(..) | PeerState::CurrentOrDown => return Ok(()),
             };
             Err(Status::Unavailable(format!(
                 "waiting until the node at {} {condition}",
@@ -124,6 +133,9 @@ mod tests {
         let is_outdated =
             || versions.check_peers().is_err_and(|it| it.to_string().contains("upgraded"));
         tokio::time::timeout(Duration::from_secs(60), wait_until(is_outdated)).await.unwrap();
+
+        assert_eq!(versions.check_version(1), Ok(()));
+        assert!(versions.check_version(2).is_err());
 
         old_server.shutdown().await;
         let _new_server = transport.bind(&address).await.unwrap().serve(Router::new());

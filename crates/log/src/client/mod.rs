@@ -144,7 +144,12 @@ impl LogClient {
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, LogError> {
         match self.call(shard, protocol::GET_STATUS, ()).await {
             Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
-                self.call(shard, protocol::GET_STATUS_1, ()).await
+                match self.call(shard, protocol::GET_STATUS_2, ()).await {
+                    Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
+                        self.call(shard, protocol::GET_STATUS_1, ()).await
+                    }
+                    result => result.map(|(status, activity)| ShardStatus { activity, ..status }),
+                }
             }
             result => {
                 let (status, activity, topology, tier) = result?;

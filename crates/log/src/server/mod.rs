@@ -255,6 +255,11 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     routes.add(protocol::READ_VERDICTS, Shard::read_verdicts);
     routes.add(protocol::FIND_VERDICTS, Shard::find_verdicts);
     routes.add(protocol::GET_STATUS_1, Shard::get_status);
+    routes.add(protocol::GET_STATUS_2, |shard, ()| async move {
+        let mut status = shard.get_status(()).await?;
+        let activity = std::mem::take(&mut status.activity);
+        Ok((status, activity))
+    });
     routes.add(protocol::GET_STATUS, |shard, ()| async move {
         let mut status = shard.clone().get_status(()).await?;
         let activity = std::mem::take(&mut status.activity);

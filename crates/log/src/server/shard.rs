@@ -118,9 +118,9 @@ impl Shard {
 
     /// Refuses a command that a replica of an earlier release could not apply.
     fn encode_command(&self, command: &Command) -> Result<Bytes, Status> {
-        if command.get_version() > 1 {
+        if let version @ 2.. = command.get_version() {
             self.check_leader()?;
-            self.peer_versions.check_peers()?;
+            self.peer_versions.check_version(version.into())?;
         }
         Ok(command.encode(&[]))
     }

@@ -26,7 +26,7 @@ const OUTDATED_AGENT_LIFETIME: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct SplitObstacles {
     last_error: Mutex<Option<String>>,
-    /// When an agent of release version 1 last appended.
+    /// When an agent of release version 1 or 2 last appended.
     outdated_append_at: Mutex<Option<Instant>>,
     /// The last term that this replica led, and when it replaced a leader that such an agent may
     /// have appended to.
@@ -43,7 +43,7 @@ impl SplitObstacles {
         }
     }
 
-    /// Fails if an agent of release version 1 may still be appending at `now`.
+    /// Fails if an agent of release version 1 or 2 may still be appending at `now`.
     fn check_agents(&self, now: Instant) -> Result<(), &'static str> {
         let is_recent = |time: Instant| now - time < OUTDATED_AGENT_LIFETIME;
         if self.outdated_append_at.lock().is_some_and(is_recent) {
@@ -80,7 +80,7 @@ impl Shard {
         });
         split.map_or(Ok(()), |split| {
             Err(Status::Rejected(format!(
-                "{MOVED_PREFIX} {} to shard {} at {}; a client of release 0.1.0 must be upgraded",
+                "{MOVED_PREFIX} {} to shard {} at {}; a client of an earlier release must be upgraded",
                 split.slots, split.child, split.after
             )))
         })
@@ -92,7 +92,7 @@ impl Shard {
         Ok(topology)
     }
 
-    /// Serves an agent of release version 1, which cannot follow a split.
+    /// Serves an agent of release version 1 or 2, which cannot follow a split.
     pub async fn append_for_outdated_agent(
         &self,
         header: AppendHeader,

@@ -29,8 +29,9 @@ use crate::{
     ProducerStatus, RetiredProducers, ShardGaps, ShardHealth, ShardStatus, TierStatus, TimeRange,
 };
 
-/// From version 2, a run's summary has a version of its own.
-const SNAPSHOT_VERSION: u8 = 2;
+/// From version 2, a run's summary has a version of its own. Version 3 appends the fields from
+/// `splits` on.
+const SNAPSHOT_VERSION: u8 = 3;
 
 /// The result of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -207,7 +208,7 @@ impl ShardState {
     }
 
     pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        // The extra bytes are the empty fields that version 1 lacks, and are not read otherwise.
+        // The extra bytes are the empty fields that an earlier version lacks, and are not read otherwise.
         Ok(decode_versioned(SNAPSHOT_VERSION, &[snapshot, &[0; 32]].concat())?.0)
     }
 }
