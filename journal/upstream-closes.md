@@ -17,7 +17,7 @@ Only the last was built.
 |---|---|
 | Repeat any request whose reused connection closes silently | A server that crashes after executing a POST looks the same. |
 | Repeat when the close is a reset, which Linux sends for unread input | A close with `SO_LINGER` 0 sends one too. |
-| Repeat only when TCP shows that the request was never received | Sound, and kept. But it misses a request that arrives just before `close`, and a reset acknowledges nothing, so only a FIN counts. |
+| Repeat only when TCP shows that the request was never received | Unsound: a server may read after its FIN. See `bugs/connect-28-post-sent-twice.md`. |
 | Stop pooling after the first observed close | The first close is often observed as a failed request, on every thread. |
 | Hold every new connection for 1 s before reusing it | Idle connections pin the threads of a server such as uWSGI's `--http11-socket`. |
 | **One probe connection until the server is known to be persistent** | Chosen. |

@@ -19,8 +19,6 @@ use crate::watchdog::Watchdog;
 use crate::worker::{Client, Worker};
 use crate::{http1, http2};
 
-/// A closed connection is noticed within a few writes.
-const MAX_HTTP1_RETRY_BYTES: usize = 512 << 10;
 /// An unprocessed stream takes at most its initial window, which is up to 1 MiB in common servers.
 const MAX_HTTP2_RETRY_BYTES: usize = 2 << 20;
 const MAX_HTTP2_ATTEMPT_COUNT: u32 = 16;
@@ -119,9 +117,6 @@ impl Exchange<'_> {
         if pooled.is_none() {
             pooled = Box::pin(pool.take_http1_probe(origin, self.client_id, self.is_safe())).await;
         }
-        if pooled.is_some() {
-            self.retry_buffer.replace(RetryBuffer::new(MAX_HTTP1_RETRY_BYTES));
-        }
         loop {
             let is_reused = pooled.is_some();
             let mut upstream = match pooled.take() {
@@ -148,9 +143,10 @@ impl Exchange<'_> {
                         && self.upload.get() != Upload::HalfClosed =>
                 {
                     pool.record_http1_close(origin, reader.count_requests() - 1);
-                    let is_undelivered = reader.is_request_undelivered();
-                    if !(self.can_retry() && (is_undelivered || self.is_safe())) {
-                        return Err(ExchangeError::from_upstream(error, is_undelivered));
+                    // No close proves that a written request was not processed: a server may
+                    // still read after its FIN, and may reset after it has read.
+                    if !self.is_safe() {
+                        return Err(ExchangeError::Upstream(error));
                     }
                 }
                 Err(error) => return Err(error),

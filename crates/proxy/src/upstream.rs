@@ -53,7 +53,10 @@ impl Pool {
         let (mut connection, idle_since) = (self.origins.borrow_mut().get_mut(origin)?.http1)
             .take_probe(|connection| is_safe || connection.last_client_id == client_id)?;
         let deadline = (idle_since + CLOSE_TIMEOUT).into();
-        if !is_safe && timeout_at(deadline, connection.reader.receive()).await.is_ok() {
+        let reader = &mut connection.reader;
+        if !is_safe
+            && (timeout_at(deadline, reader.receive()).await.is_ok() || !reader.confirm_silence())
+        {
             self.record_http1_close(origin, 1);
             return None;
         }

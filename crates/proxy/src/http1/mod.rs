@@ -39,7 +39,7 @@ impl Connection {
 
 impl IdleConnection for Box<Connection> {
     fn is_silent(&mut self) -> bool {
-        self.reader.is_silent()
+        self.reader.confirm_silence()
     }
 
     fn count_requests(&self) -> u64 {

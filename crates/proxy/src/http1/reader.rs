@@ -14,7 +14,7 @@ use crate::error::Refusal;
 use crate::message::{
     BodySize, BodySource, Frame, Request, RequestSource, Response, ResponseSource,
 };
-use crate::socket::Socket;
+use crate::socket::{Socket, Transport};
 
 const INITIAL_BUFFER_BYTES: usize = 4 << 10;
 /// A buffer up to this size is kept between messages.
@@ -140,17 +140,11 @@ impl Reader {
     pub fn expect_response(&mut self, is_head: bool) {
         (self.is_head, self.has_received_data) = (is_head, false);
         self.request_count += 1;
-        self.socket.start_request();
     }
 
     /// The number of calls of [`Reader::expect_response`].
     pub fn count_requests(&self) -> u64 {
         self.request_count
-    }
-
-    /// Whether the server closed the connection before any byte of the request had reached it.
-    pub fn is_request_undelivered(&self) -> bool {
-        self.is_closed && !self.has_received_data && self.socket.is_request_unacknowledged()
     }
 
     /// Whether any byte has arrived since [`Reader::expect_response`].
@@ -175,6 +169,12 @@ impl Reader {
         self.input().is_empty()
             && !self.is_closed
             && pin!(self.receive()).poll(&mut context).is_pending()
+    }
+
+    /// Like [`Reader::is_silent`], but it also asks the kernel. A request that follows a close may
+    /// not be sent again, so the close must be noticed before the first write.
+    pub fn confirm_silence(&mut self) -> bool {
+        self.is_silent() && !self.socket.has_pending_input()
     }
 
     fn start_body<T>(&mut self, parsed: &Parsed<T>, body_size: BodySize) {

@@ -1,11 +1,13 @@
 //! Upstreams that close connections which the proxy would reuse.
 
 use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
 use shadowtee_proxy::{Mode, ProxyOptions};
 use shadowtee_testing::{assert_contains, wait_until};
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::*;
 use crate::support::wait_for_capture;
@@ -151,6 +153,32 @@ fn a_post_avoids_a_connection_at_the_upstreams_unannounced_request_limit() {
         (answered_at.elapsed() < Duration::from_millis(200)).then_some(is_reused)
     });
     assert!(!is_reused);
+}
+
+/// A socket filter delays the request until its retransmission, so the FIN does not acknowledge it.
+#[test]
+fn a_post_that_crosses_the_upstreams_half_close_is_not_sent_again() {
+    let drop_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    let drop_packets = [drop_packet];
+    let (_proxy, upstream, mut client) = wait_until("a request that precedes the FIN", || {
+        let upstream = Upstream::bind();
+        let (proxy, reader) = RunningProxy::start_with_tee(build_gateway(&upstream.url()));
+        let (mut client, mut server) = proxy.open(&upstream, POST);
+        server.read_until("ping");
+        server.send(OK);
+        client.expect(OK).send(POST);
+        server.read_until("ping");
+        server.send(OK);
+        client.expect(OK);
+        SockRef::from(&server.0).attach_filter(&drop_packets).unwrap();
+        client.send(POST);
+        wait_until("the request", || (reader.read_counters().inbound.copied == 3).then_some(()));
+        server.0.shutdown(Shutdown::Write).unwrap();
+        SockRef::from(&server.0).detach_filter().unwrap();
+        server.read_to_close().ends_with("ping").then_some((proxy, upstream, client))
+    });
+    assert!(upstream.listener.accept().is_err());
+    client.expect("HTTP/1.1 502");
 }
 
 #[test]
