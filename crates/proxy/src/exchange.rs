@@ -309,7 +309,10 @@ impl Exchange<'_> {
             upload => upload == Upload::Rejected,
         };
         self.expects_whole_request.set(!is_request_cut);
-        let is_last = is_request_cut || self.worker.is_draining.get();
+        // A caller's library repeats a call that fails on a reused connection, so a recorder keeps
+        // none that the provider would have closed.
+        let is_closed_by_provider = response.is_last && !self.worker.settings.is_gateway();
+        let is_last = is_request_cut || is_closed_by_provider || self.worker.is_draining.get();
         sink.push_response(&response, is_last).map_err(ExchangeError::Client)?;
         match pump_body(source, sink, |frame| self.observe_response(frame)).await {
             Ok(()) => Ok(Download::Ended { is_last: response.is_last }),

@@ -8,10 +8,10 @@ use tokio::time::{sleep, timeout};
 
 use super::head::Parsed;
 use super::writer::ResponseContext;
-use super::{Connection, Reader};
+use super::{Connection, Reader, Writer};
 use crate::error::{ExchangeError, Refusal};
 use crate::exchange::{Completion, forward_request};
-use crate::message::{Request, RequestSink, ResponseSink};
+use crate::message::{BodySink, BodySize, Fields, Request, RequestSink, Response, ResponseSink};
 use crate::socket::Socket;
 use crate::worker::Client;
 use crate::{http2, tunnel};
@@ -45,13 +45,14 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
             }
             Err(refusal) => break Some(refusal.into()),
         };
-        is_first = false;
+        let is_reused = !std::mem::take(&mut is_first);
         let Parsed { message: request, is_http10, is_keep_alive, .. } = parsed;
         let is_head = request.method == Method::HEAD;
         connection.writer.start_exchange(ResponseContext { is_http10, is_head, is_keep_alive });
         if request.method == Method::CONNECT {
             return Box::pin(tunnel::serve_connect(client, connection, request)).await;
         }
+        let is_idempotent = request.method.is_idempotent();
         let Connection { reader, writer, .. } = &mut connection;
         match forward_request(&client, request, reader, writer).await {
             Ok(Completion::Ended) if reader.is_reusable() && writer.is_keep_alive() => {}
@@ -59,11 +60,29 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
             Ok(Completion::Switched(upstream)) => {
                 return Box::pin(tunnel::relay_bytes(&client, connection, *upstream)).await;
             }
-            Err(error) => break Some(error),
+            Err(error) => {
+                if is_reused && !is_idempotent && !client.worker.settings.is_gateway() {
+                    acknowledge_failed_call(writer, &error).await;
+                }
+                break Some(error);
+            }
         }
         connection.shrink_buffers();
     };
     Box::pin(connection.close(&client, error)).await;
+}
+
+/// A client such as libcurl repeats a request if a reused connection closes without a byte. If the
+/// provider may have processed the call, this sends `100 Continue`, which shows that the connection
+/// was not stale.
+async fn acknowledge_failed_call(writer: &mut Writer, error: &ExchangeError) {
+    let interim = Response::new(StatusCode::CONTINUE, Fields::default(), BodySize::Empty);
+    if matches!(error, ExchangeError::Upstream(_) | ExchangeError::Timeout)
+        && !writer.has_responded()
+        && writer.push_response(&interim, false).is_ok()
+    {
+        let _ = timeout(LINGER_TIMEOUT, writer.flush()).await;
+    }
 }
 
 async fn read_request(

@@ -139,6 +139,26 @@ fn a_call_that_the_service_abandons_or_that_cannot_connect_is_recorded_as_a_fail
     );
 }
 
+/// libcurl repeats a POST if a reused connection closes without a byte.
+#[test]
+fn a_failed_post_does_not_look_like_a_stale_connection() {
+    let upstream = Upstream::bind();
+    let recorder = RunningProxy::start(build_recorder(&upstream.url()));
+    let last_response = OK.replace("\r\n\r\n", "\r\nconnection: close\r\n\r\n");
+    let (mut client, mut server) = recorder.open(&upstream, POST);
+    server.read_until("ping");
+    server.send(&last_response);
+    assert_eq!(client.read_to_close(), last_response);
+
+    let (mut client, mut server) = recorder.open(&upstream, POST);
+    server.read_until("ping");
+    server.send(OK);
+    client.expect(OK).send(POST);
+    server.read_until("ping");
+    drop(server);
+    assert_eq!(client.read_to_close(), "HTTP/1.1 100 Continue\r\n\r\n");
+}
+
 #[test]
 fn a_call_that_either_side_closes_after_the_response_head_keeps_what_arrived() {
     let upstream = Upstream::bind();

@@ -34,7 +34,7 @@ fn complete_exchange(address: SocketAddr, upstream: &Upstream) {
     let mut server = upstream.accept();
     server.read_until("ping");
     server.send(&RESPONSE.replace("OK\r\n", "OK\r\nConnection: close\r\n"));
-    client.expect(RESPONSE);
+    assert_contains(&client.read_until("pong"), "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n");
 }
 
 #[test]
