@@ -3,7 +3,7 @@
 //! A successor receives the socket itself, so the accept queue is never closed. With
 //! `SO_REUSEPORT`, the connections queued on the old socket would be reset.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Write};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -16,7 +16,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg, sockopt,
 };
 use socket2::{Domain, Socket, Type};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -27,11 +27,12 @@ pub(crate) struct Listeners {
     pub tcp: TcpListener,
     /// Where a successor asks for both listeners.
     pub handover: Option<UnixListener>,
-    pub predecessor: Option<Predecessor>,
+    /// The connection to the process that handed over both listeners.
+    pub predecessor: Option<UnixStream>,
 }
 
 /// A process that keeps serving until it is dismissed.
-pub(crate) struct Predecessor(UnixStream);
+pub(crate) struct Predecessor(tokio::net::UnixStream);
 
 fn get_handover_address(address: SocketAddr) -> io::Result<unix::SocketAddr> {
     unix::SocketAddr::from_abstract_name(format!("shadowtee-proxy/{address}"))
@@ -90,8 +91,7 @@ impl Listeners {
         let (Ok([tcp, handover]), [HANDOVER_VERSION]) = (<[_; 2]>::try_from(files), version) else {
             return Err(io::Error::other("the running proxy did not hand over its listener"));
         };
-        let predecessor = Some(Predecessor(stream));
-        Ok(Self { tcp: tcp.into(), handover: Some(handover.into()), predecessor })
+        Ok(Self { tcp: tcp.into(), handover: Some(handover.into()), predecessor: Some(stream) })
     }
 }
 
@@ -104,9 +104,19 @@ fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
 }
 
 impl Predecessor {
+    pub fn new(stream: UnixStream) -> io::Result<Self> {
+        stream.set_nonblocking(true)?;
+        tokio::net::UnixStream::from_std(stream).map(Self)
+    }
+
+    /// Completes when the process has stopped accepting on its own.
+    pub async fn wait_for_exit(&mut self) {
+        let _ = self.0.read_u8().await;
+    }
+
     /// Tells the process to stop accepting and to drain.
-    pub fn dismiss(mut self) {
-        let _ = self.0.write_all(&[HANDOVER_VERSION]);
+    pub async fn dismiss(mut self) {
+        let _ = self.0.write_u8(HANDOVER_VERSION).await;
     }
 }
 

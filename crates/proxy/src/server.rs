@@ -4,19 +4,20 @@ use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shadowtee_config::{ForwardProxyConfig, ProxyConfig};
 use shadowtee_tee::Tee;
 use socket2::SockRef;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::error::StartError;
-use crate::listener::{Listeners, wait_for_successor};
+use crate::listener::{Listeners, Predecessor, wait_for_successor};
 use crate::route::BaseUrl;
 use crate::tls::Tls;
 use crate::worker::{Accepted, spawn_worker};
@@ -109,12 +110,27 @@ impl Proxy {
     /// Serves until `shutdown` completes or a successor takes over, then drains.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let Self { listeners, tee, queues, threads } = self;
+        let mut shutdown = pin!(shutdown);
         if let Some(predecessor) = listeners.predecessor {
-            let deadline = Instant::now() + TEE_READY_TIMEOUT;
-            while tee.as_ref().is_some_and(|tee| !tee.is_ready()) && Instant::now() < deadline {
-                sleep(RETRY_INTERVAL).await;
+            let mut predecessor = Predecessor::new(predecessor)?;
+            let wait_for_tee = async {
+                while tee.as_ref().is_some_and(|tee| !tee.is_ready()) {
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            // The event loop reads a signal that arrived during the start only when it next runs.
+            sleep(RETRY_INTERVAL).await;
+            tokio::select! {
+                biased;
+                () = &mut shutdown => {
+                    tracing::info!("stopped before the handover; the running proxy keeps serving");
+                    drop(queues);
+                    return join_threads(threads).await;
+                }
+                () = predecessor.wait_for_exit() => {}
+                _ = timeout(TEE_READY_TIMEOUT, wait_for_tee) => {}
             }
-            predecessor.dismiss();
+            predecessor.dismiss().await;
         }
         let handover = listeners.handover.map(UnixListener::from_std).transpose()?;
         let listener = TcpListener::from_std(listeners.tcp)?;
@@ -135,10 +151,14 @@ impl Proxy {
         }
         drop(acceptor);
         drop((listener, handover));
-        let join_threads = || threads.into_iter().try_for_each(JoinHandle::join);
-        let result = tokio::task::spawn_blocking(join_threads).await?;
-        result.map_err(|_| io::Error::other("a proxy thread panicked"))
+        join_threads(threads).await
     }
+}
+
+async fn join_threads(threads: Vec<JoinHandle<()>>) -> io::Result<()> {
+    let join = || threads.into_iter().try_for_each(JoinHandle::join);
+    let result = tokio::task::spawn_blocking(join).await?;
+    result.map_err(|_| io::Error::other("a proxy thread panicked"))
 }
 
 /// Hands connections to the threads in turn, which balances a few busy ones better than a hash.

@@ -43,6 +43,20 @@ fn a_drain_ends_at_its_timeout() {
     assert_eq!(client.read_to_close(), "");
 }
 
+#[test]
+fn a_successor_that_is_stopped_before_the_handover_leaves_its_predecessor_serving() {
+    let (upstream, listen) = (Upstream::bind(), allocate_address());
+    let build = || ProxyOptions { listen, replace: true, ..build_gateway(&upstream.url()) };
+    let predecessor = RunningProxy::start(build());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(Proxy::bind(build()).unwrap().serve(async {})).unwrap();
+    // The predecessor hands over again only once it has seen the first attempt fail.
+    drop(Proxy::bind(build()).unwrap());
+    let (mut client, mut server) = predecessor.open(&upstream, GET);
+    server.expect(GET).send(OK);
+    client.expect(OK);
+}
+
 fn serve_forever(upstream: Upstream) {
     upstream.listener.set_nonblocking(false).unwrap();
     for stream in upstream.listener.incoming().flatten() {
