@@ -84,14 +84,17 @@ impl Proxy {
     /// Loads certificates, opens the listener and starts the threads.
     pub fn bind(options: ProxyOptions) -> Result<Self, StartError> {
         let ProxyOptions { listen: address, replace, mode, config, tee } = options;
+        let tls = Tls::load(&config, &mode)?;
+        let listeners = Listeners::open(address, replace)
+            .map_err(|source| StartError::Listen { address, source })?;
+        // A socket from systemd need not have the configured address.
+        let address =
+            listeners.tcp.local_addr().map_err(|source| StartError::Listen { address, source })?;
         if matches!(&mode, Mode::ForwardRecorder(forward) if forward.allowed_hosts.is_empty())
             && !address.ip().is_loopback()
         {
             return Err(StartError::OpenRelay(address));
         }
-        let tls = Tls::load(&config, &mode)?;
-        let listeners = Listeners::open(address, replace)
-            .map_err(|source| StartError::Listen { address, source })?;
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let thread_count = (config.thread_count)
             .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), |count| count.get().into());

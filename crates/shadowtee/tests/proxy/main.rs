@@ -3,8 +3,9 @@
 #[path = "../../../tee/tests/support/mod.rs"]
 mod support;
 
-use std::net::{SocketAddr, TcpStream};
-use std::process::Command;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use shadowtee_testing::output::UnwritableOutput;
@@ -98,4 +99,18 @@ fn a_gateway_serves_copies_and_stops_while_its_log_is_unwritable() {
         kill_process(Pid::from_child(&gateway.0), Signal::TERM).unwrap();
         assert!(wait_until("the exit", || gateway.0.try_wait().unwrap()).success());
     }
+}
+
+#[test]
+fn a_forward_recorder_refuses_an_activated_socket_on_all_interfaces() {
+    let listener = TcpListener::bind("0.0.0.0:0").unwrap();
+    let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port());
+    let script = r#"LISTEN_FDS=1 LISTEN_PID=$$ exec "$0" recorder --listen "$1" 3<&0 </dev/null"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_shadowtee"), &address]);
+    command.stdin(OwnedFd::from(listener)).stderr(Stdio::piped());
+    let mut recorder = ChildGuard(command.spawn().unwrap());
+    assert_eq!(wait_until("the exit", || recorder.0.try_wait().unwrap()).code(), Some(2));
+    let output = std::io::read_to_string(recorder.0.stderr.take().unwrap()).unwrap();
+    assert_contains(&output, "open relay");
 }
