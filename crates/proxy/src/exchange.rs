@@ -66,8 +66,7 @@ pub(crate) async fn forward_request(
 ) -> Result<Completion, ExchangeError> {
     let worker = &*client.worker;
     let origin = route::select_origin(client, &request)?;
-    let copy = client.start_copy(&request);
-    route::rewrite_request(client, &copy, &mut request);
+    let copy = client.start_copy_and_rewrite(&mut request);
     let exchange = Exchange {
         worker,
         client_id: client.id,

@@ -22,7 +22,7 @@ const HTTP_PORT: u16 = 80;
 pub(crate) async fn serve_connect(
     client: Rc<Client>,
     mut connection: Connection,
-    request: Request,
+    mut request: Request,
 ) {
     let settings = &client.worker.settings;
     let selection = match (&settings.mode, &client.tunnel_origin) {
@@ -43,7 +43,7 @@ pub(crate) async fn serve_connect(
         }
         return;
     }
-    drop(client.start_copy(&request));
+    drop(client.start_copy_and_rewrite(&mut request));
     match client.worker.pool.connect_http1(&origin).await {
         Ok(upstream) if connection.writer.accept_tunnel().await.is_ok() => {
             relay_bytes(&client, connection, *upstream).await;

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::message::Request;
-use crate::route::Origin;
+use crate::route::{Origin, rewrite_request};
 use crate::server::{Mode, Settings};
 use crate::socket::Socket;
 use crate::tls::accept_tls;
@@ -143,22 +143,37 @@ impl Client {
         }
     }
 
-    /// Starts to copy `request` as the client sent it.
-    pub fn start_copy(&self, request: &Request) -> ExchangeCopy {
+    /// Starts to copy `request`, and turns it into the one that the upstream gets. A user's request
+    /// is saved as the service receives it, and a call as the service sent it.
+    pub fn start_copy_and_rewrite(&self, request: &mut Request) -> ExchangeCopy {
         let settings = &self.worker.settings;
-        let Some(tee) = &settings.tee else { return ExchangeCopy::default() };
-        let is_proxied =
-            matches!(settings.mode, Mode::ForwardRecorder(_)) && self.tunnel_origin.is_none();
-        let head = RequestHead {
+        let mut copy = match &settings.tee {
+            Some(tee) if settings.is_gateway() => {
+                tee.start_copy_without_head(Direction::Inbound, &self.build_head(request))
+            }
+            Some(tee) => tee.start_copy(Direction::Outbound, self.build_head(request)),
+            None => ExchangeCopy::default(),
+        };
+        rewrite_request(self, &copy, request);
+        if settings.is_gateway() {
+            copy.set_request_head(self.build_head(request));
+        }
+        copy
+    }
+
+    fn build_head<'a>(
+        &self,
+        request: &'a Request,
+    ) -> RequestHead<'a, impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
+        let is_proxied = matches!(self.worker.settings.mode, Mode::ForwardRecorder(_))
+            && self.tunnel_origin.is_none();
+        RequestHead {
             method: request.method.as_str().as_bytes(),
             scheme: request.scheme.filter(|_| is_proxied).unwrap_or(self.scheme),
             authority: &request.authority,
             target: &request.target,
             headers: request.fields.iter(),
             is_upgrade: request.upgrade.is_some() || request.method == Method::CONNECT,
-        };
-        let direction =
-            if settings.is_gateway() { Direction::Inbound } else { Direction::Outbound };
-        tee.start_copy(direction, head)
+        }
     }
 }

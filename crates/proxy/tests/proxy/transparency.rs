@@ -80,6 +80,24 @@ fn connection_fields_and_a_clients_context_are_removed() {
 }
 
 #[test]
+fn a_request_is_saved_as_the_service_received_it() {
+    let upstream = Upstream::bind();
+    let base_url = format!("{}/api", upstream.url()).parse().unwrap();
+    let mode = Mode::Gateway { upstream: base_url, add_forwarded_headers: true };
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_options(mode));
+    let (mut client, mut server) = proxy.open(&upstream, GET);
+    server.read_head();
+    server.send(OK);
+    client.expect(OK);
+    let request = reader.read_next().unwrap().exchange.request;
+    assert_eq!(request.target, "/api/");
+    assert_eq!(
+        Vec::from_iter(request.headers.iter()),
+        [("x-forwarded-for", &b"127.0.0.1"[..]), ("x-forwarded-proto", b"http")]
+    );
+}
+
+#[test]
 fn bodies_are_reframed_for_http10_peers() {
     let (proxy, upstream) = RunningProxy::start_gateway();
     let (mut client, mut server) = proxy.open(&upstream, GET);
