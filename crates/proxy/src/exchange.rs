@@ -10,7 +10,7 @@ use shadowtee_tee::ExchangeCopy;
 
 use crate::error::ExchangeError;
 use crate::message::{
-    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, ResponseSink,
+    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, Response, ResponseSink,
     ResponseSource, pump_body,
 };
 use crate::retry::RetryBuffer;
@@ -296,13 +296,16 @@ impl Exchange<'_> {
                     "status 101 without Upgrade",
                 )));
             }
+            if is_switch {
+                self.observe_response_head(&response);
+            }
             sink.push_response(&response, false).map_err(ExchangeError::Client)?;
             sink.flush().await.map_err(ExchangeError::Client)?;
             if is_switch {
                 return Ok(Download::Switched);
             }
         };
-        self.copy.borrow_mut().set_response_head(response.status.as_u16(), response.fields.iter());
+        self.observe_response_head(&response);
         let is_request_cut = match self.upload.get() {
             Upload::InProgress => response.is_last,
             upload => upload == Upload::Rejected,
@@ -318,6 +321,10 @@ impl Exchange<'_> {
             Err(PumpError::Sink(error)) => Err(ExchangeError::Client(error)),
             Err(PumpError::Source(error)) => Err(ExchangeError::Upstream(error)),
         }
+    }
+
+    fn observe_response_head(&self, response: &Response) {
+        self.copy.borrow_mut().set_response_head(response.status.as_u16(), response.fields.iter());
     }
 
     fn observe_response(&self, frame: &Frame<'_>) {

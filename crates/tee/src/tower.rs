@@ -43,7 +43,6 @@ impl TeeLayer {
     fn start_copy(&self, head: &mut request::Parts) -> ExchangeCopy {
         let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());
         let host = head.headers.get(HOST).map(HeaderValue::as_bytes);
-        let upgrade = head.headers.get(UPGRADE).filter(|&protocol| protocol != "h2c");
         let borrowed_head = RequestHead {
             method: head.method.as_str().as_bytes(),
             scheme: if head.uri.scheme_str() == Some("https") {
@@ -54,7 +53,7 @@ impl TeeLayer {
             authority: host.or(authority).unwrap_or_default(),
             target: head.uri.path_and_query().map_or("/", |target| target.as_str()).as_bytes(),
             headers: list_fields(&head.headers).into_iter(),
-            is_upgrade: upgrade.is_some() || head.method == Method::CONNECT,
+            is_upgrade: head.headers.contains_key(UPGRADE) || head.method == Method::CONNECT,
         };
         let copy = self.tee.start_copy(self.direction, borrowed_head);
         let values = head.headers.get_all(BAGGAGE_HEADER).into_iter().map(HeaderValue::as_bytes);

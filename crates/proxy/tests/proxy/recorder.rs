@@ -139,6 +139,21 @@ fn a_call_that_the_service_abandons_or_that_cannot_connect_is_recorded_as_a_fail
     );
 }
 
+/// Apache HttpClient 5.4 makes this offer on every plain `GET`.
+#[test]
+fn a_call_whose_upgrade_is_declined_is_recorded() {
+    let upstream = Upstream::bind();
+    let (recorder, mut reader) = RunningProxy::start_with_tee(build_recorder(&upstream.url()));
+    let request = "GET /send HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: TLS/1.2\r\n\r\n";
+    let (mut client, mut server) = recorder.open(&upstream, request);
+    server.read_head();
+    server.send(OK);
+    client.expect(OK);
+    assert_eq!(reader.read_next().unwrap().exchange.request.target, "/send");
+    let counters = reader.read_counters().calls;
+    assert_eq!((counters.copied, counters.ineligible.len()), (1, 0));
+}
+
 /// libcurl repeats a POST if a reused connection closes without a byte.
 #[test]
 fn a_failed_post_does_not_look_like_a_stale_connection() {

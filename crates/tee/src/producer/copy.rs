@@ -19,6 +19,8 @@ use super::tee::Shared;
 use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, Origin, Summary};
 use crate::{Direction, DroppedRequest, RequestHead, read_monotonic_clock};
 
+const SWITCHING_PROTOCOLS: u16 = 101;
+
 /// Receives the parts of one exchange. The default value ignores them.
 ///
 /// The copy is published when both the request and the response have ended. Dropping it earlier
@@ -64,6 +66,8 @@ struct Writer {
     summary: Summary,
     /// The response may still create the session, so the exchange is neither sampled nor counted.
     is_provisional: bool,
+    /// The response may still switch protocols, so the exchange is not counted.
+    awaits_upgrade: bool,
     /// Whether the session key is a cookie, which a response can set.
     has_cookie_key: bool,
     /// Whether the session is sampled and not shed.
@@ -104,7 +108,7 @@ impl ExchangeCopy {
         let admission = catch_unwind(AssertUnwindSafe(create_writer))
             .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
         let decision = match &admission {
-            Ok(writer) if writer.is_provisional => Ok(()),
+            Ok(writer) if !writer.is_counted() => Ok(()),
             Ok(writer) => writer.admit(),
             Err(skip) => {
                 if direction == Direction::Inbound && matches!(skip, Skip::Dropped(_)) {
@@ -190,7 +194,8 @@ impl ExchangeCopy {
     }
 
     /// Records the final response head and stamps the capture. Call it before the caller can see
-    /// the response, so that the session's next request gets a later timestamp.
+    /// the response, so that the session's next request gets a later timestamp. Status 101 makes
+    /// an exchange that offered an upgrade ineligible.
     #[inline]
     pub fn set_response_head<'a>(
         &mut self,
@@ -205,6 +210,9 @@ impl ExchangeCopy {
         };
         let continued_session = catch_unwind(AssertUnwindSafe(record_rotation)).ok().flatten();
         self.update(|writer| {
+            if writer.awaits_upgrade && status == SWITCHING_PROTOCOLS {
+                return Err(writer.skip_upgrade());
+            }
             writer.summary.responded_at = read_monotonic_clock().0;
             writer.summary.status = Ok(status);
             if writer.has_cookie_key {
@@ -344,6 +352,17 @@ fn find_created_cookie<'a>(
     headers.filter_map(|(name, value)| session::find_in_response(key, name, value)).last()
 }
 
+/// Whether an exchange that asks for an upgrade is an ordinary one if the server declines. A capture
+/// has no `Upgrade` field, so the candidate could not see a user's WebSocket handshake as one.
+fn can_replay_without_upgrade<'a, H>(direction: Direction, head: &RequestHead<'a, H>) -> bool
+where
+    H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+{
+    let is_handshake =
+        head.headers.clone().any(|(name, _)| name.eq_ignore_ascii_case(b"sec-websocket-key"));
+    head.method != b"CONNECT" && (direction == Direction::Outbound || !is_handshake)
+}
+
 impl Writer {
     /// Applies the rules, and sets `cookie` as [`ExchangeCopy::cookie`] describes. Counts nothing.
     fn create<'a, H>(
@@ -360,7 +379,7 @@ impl Writer {
         if is_disabled || shared.is_disabled_locally.load(Relaxed) {
             return Err(Skip::Ineligible(IneligibleReason::KillSwitch));
         }
-        if head.is_upgrade {
+        if head.is_upgrade && !can_replay_without_upgrade(direction, head) {
             return Err(Skip::Ineligible(IneligibleReason::Upgrade));
         }
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
@@ -405,6 +424,7 @@ impl Writer {
                 is_oversized: false,
             },
             is_provisional,
+            awaits_upgrade: head.is_upgrade && admission.is_ok(),
             has_cookie_key,
             admission,
             body_budgets: [rules.max_body_bytes; 2],
@@ -437,17 +457,34 @@ impl Writer {
         }
     }
 
-    /// Samples and counts a provisional exchange by the session that it now has.
+    #[inline]
+    fn is_counted(&self) -> bool {
+        !self.is_provisional && !self.awaits_upgrade
+    }
+
+    /// Counts an exchange that is not counted yet. A provisional one is sampled by the session that
+    /// it now has.
     fn settle_provisional(&mut self) -> Result<(), Stop> {
+        if self.is_counted() {
+            return Ok(());
+        }
+        self.awaits_upgrade = false;
         if std::mem::take(&mut self.is_provisional)
             && let Origin::Inbound { session, .. } = self.summary.origin
-            && let Some(rules) = &*self.shared.rules.load()
         {
+            let Some(rules) = &*self.shared.rules.load() else { return Ok(()) };
             let session = SessionHash(u128::from_le_bytes(session));
             self.admission = rules.check_session(session, self.shared.get_shed_ratio(session));
-            self.admit().map_err(Stop::Skipped)?;
         }
-        Ok(())
+        self.admit().map_err(Stop::Skipped)
+    }
+
+    /// Counts an exchange that has switched protocols.
+    fn skip_upgrade(&mut self) -> Stop {
+        let skip = Skip::Ineligible(IneligibleReason::Upgrade);
+        (self.is_provisional, self.awaits_upgrade) = (false, false);
+        let _ = self.shared.count_decision(self.direction, Err(skip));
+        Stop::Skipped(skip)
     }
 
     /// Counts the exchange, and returns the final decision.
@@ -467,10 +504,10 @@ impl Writer {
         (session != SessionHash::from_key(&self.summary.id.0)).then_some(session)
     }
 
-    /// A provisional exchange is not counted yet, so only its owner can count its drop.
+    /// Only its owner can count the drop of an exchange that is not counted yet.
     #[inline]
     fn get_open_stream(&self) -> Option<OpenStream> {
-        (self.is_rpc && !self.is_provisional)
+        (self.is_rpc && self.is_counted())
             .then(|| OpenStream { direction: self.direction, session: self.get_shared_session() })
     }
 
