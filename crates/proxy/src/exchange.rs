@@ -10,8 +10,8 @@ use shadowtee_tee::ExchangeCopy;
 
 use crate::error::ExchangeError;
 use crate::message::{
-    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, Response, ResponseSink,
-    ResponseSource, pump_body,
+    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, Response,
+    ResponseSink, ResponseSource, pump_body,
 };
 use crate::retry::RetryBuffer;
 use crate::route::{self, Origin};

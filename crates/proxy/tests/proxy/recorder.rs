@@ -144,7 +144,8 @@ fn a_call_that_the_service_abandons_or_that_cannot_connect_is_recorded_as_a_fail
 fn a_call_whose_upgrade_is_declined_is_recorded() {
     let upstream = Upstream::bind();
     let (recorder, mut reader) = RunningProxy::start_with_tee(build_recorder(&upstream.url()));
-    let request = "GET /send HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: TLS/1.2\r\n\r\n";
+    let request =
+        "GET /send HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: TLS/1.2\r\n\r\n";
     let (mut client, mut server) = recorder.open(&upstream, request);
     server.read_head();
     server.send(OK);
