@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shadowtee_capture::{DropReason, RawCapture, RecordHeader, Timestamp};
 use shadowtee_log::{ClockEstimate, Stamp, encode_record};
-use shadowtee_masking::{Key, Masker, Policy};
+use shadowtee_masking::{CaptureLimits, Key, Masker, Policy};
 
 /// Why a capture has no record.
 pub(crate) struct EncodeError {
@@ -77,6 +77,7 @@ impl Encoder {
         &mut self,
         capture: &RawCapture,
         clock: &ClockEstimate,
+        limits: CaptureLimits,
     ) -> Result<(RecordHeader, &[u8]), EncodeError> {
         let clock_error = clock.get_error(capture.responded_at);
         if clock_error > self.max_clock_error {
@@ -87,8 +88,9 @@ impl Encoder {
             self.reset_masker();
         }
         // A restart would read the same capture again, so a panic must cost only that capture.
-        let result =
-            catch_unwind(AssertUnwindSafe(|| self.masker.mask_capture(capture, timestamp)));
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            self.masker.mask_capture_with_limits(capture, timestamp, limits)
+        }));
         let mut masked = result
             .map_err(|_| {
                 let route = Some(self.masker.get_last_route().into());

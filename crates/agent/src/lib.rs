@@ -5,6 +5,7 @@
 //! for every request exactly once.
 
 mod agent;
+mod attempts;
 mod clock;
 mod control;
 mod downtime;

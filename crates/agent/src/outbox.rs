@@ -20,6 +20,8 @@ pub(crate) const STATE_PADDING: [u8; 16] = [0; 16];
 const SLOT_BYTES: usize = 256 << 10;
 /// The checksum of the rest of the slot, then the length of the state.
 const SLOT_HEADER_BYTES: usize = 12;
+/// The end of the second slot, which no state reaches.
+pub(crate) const SCRATCH_BYTES: usize = 32;
 const PAGE_BYTES: usize = 8 << 10;
 const LINK_BYTES: usize = 4;
 const LINKS_OFFSET: usize = 2 * SLOT_BYTES;
@@ -225,7 +227,8 @@ where
         fence(Ordering::SeqCst);
         let slot = &mut self.region[(self.generation % 2) as usize * SLOT_BYTES..][..SLOT_BYTES];
         let content = (self.generation, FORMAT_VERSION, &self.queues, &self.state);
-        let encoded = postcard::to_slice(&content, &mut slot[SLOT_HEADER_BYTES..]);
+        let encoded =
+            postcard::to_slice(&content, &mut slot[SLOT_HEADER_BYTES..SLOT_BYTES - SCRATCH_BYTES]);
         let length = encoded.expect("the state is bounded below the slot size").len();
         slot[8..SLOT_HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         let checksum = xxh3_64(&slot[8..SLOT_HEADER_BYTES + length]);
@@ -298,6 +301,11 @@ where
             sequences.end += header.record_count;
         }
         sequences
+    }
+
+    /// Returns bytes that outlive the agent without a commit. They are zero at first.
+    pub fn get_scratch_bytes(&mut self) -> &mut [u8; SCRATCH_BYTES] {
+        self.region[..LINKS_OFFSET].last_chunk_mut().expect("a slot is larger")
     }
 
     pub fn get_queued_bytes(&self, shard: usize) -> usize {

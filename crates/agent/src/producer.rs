@@ -14,8 +14,9 @@ use shadowtee_log::{
 };
 use shadowtee_tee::{AgentRegion, DroppedRequest, TeeReader, read_monotonic_clock};
 
+use crate::attempts::AttemptTracker;
 use crate::encoder::{EncodeError, Encoder};
-use crate::large::{LargeCaptureThread, LargeResult, is_large};
+use crate::large::{LargeCaptureThread, LargeResult, MAIN_THREAD_LIMITS, is_large};
 use crate::outbox::Outbox;
 use crate::queues::FULL_QUEUE_ERROR;
 use crate::report::{Accounts, Occasion, PendingCapture, Reporter};
@@ -59,6 +60,7 @@ pub(crate) struct Producer {
     complete_through: Timestamp,
     /// One for each of `Accounts::deferred`.
     large_results: VecDeque<Receiver<LargeResult>>,
+    attempts: AttemptTracker,
 }
 
 impl Producer {
@@ -75,7 +77,7 @@ impl Producer {
             reader.map_agent_region().map_err(|error| error.to_string()).and_then(|region| {
                 Outbox::<_, Accounts>::open(region, shard_count).map_err(|error| error.to_string())
             });
-        let outbox = match outbox {
+        let mut outbox = match outbox {
             Ok(outbox) => outbox,
             Err(reason) => return Err(Box::new((reader, reason))),
         };
@@ -87,6 +89,7 @@ impl Producer {
         let mut producer = Self {
             // What an earlier agent was masking is lost, which a closed channel expresses.
             large_results: outbox.state.deferred.iter().map(|_| sync_channel(1).1).collect(),
+            attempts: AttemptTracker::new(outbox.get_scratch_bytes()),
             outbox,
             reader,
             shard_map,
@@ -173,7 +176,7 @@ impl Producer {
             self.stage_gap(build_gap(request, encoder, clock));
             dropped_position += 1;
         }
-        let (mut capture_count, mut byte_count) = (0, 0);
+        let (mut capture_count, mut byte_count, mut jobs) = (0, 0, Vec::new());
         let has_more = loop {
             if capture_count == MAX_DRAIN_COUNT || byte_count >= MAX_DRAIN_BYTES {
                 break true;
@@ -182,23 +185,30 @@ impl Producer {
             capture_count += 1;
             yield_expired_slice();
             self.outbox.state.record_stamp(capture.responded_at);
-            if is_large(&capture) {
-                let pending = describe_capture(&capture, encoder, clock);
-                match large_thread.submit(capture, encoder, *clock) {
-                    Some(receiver) => {
-                        self.outbox.state.deferred.push_back(pending);
-                        self.large_results.push_back(receiver);
+            if !is_large(&capture) {
+                match self.mask_small_capture(&capture, encoder, clock) {
+                    Ok(record_bytes) => {
+                        byte_count += record_bytes;
+                        continue;
                     }
-                    None => self.count_drop(pending, BACKLOG_ERROR),
+                    // It has used up the main thread's limits, and so ends the drain.
+                    Err(EncodeError { reason: DropReason::MaskingLimit, .. }) => {
+                        byte_count = MAX_DRAIN_BYTES
+                    }
+                    Err(error) => {
+                        self.count_drop(describe_capture(&capture, encoder, clock), error);
+                        continue;
+                    }
                 }
-                continue;
             }
-            let result = encoder.encode(&capture, clock).and_then(|(header, record)| {
-                byte_count += record.len();
-                self.stage_record(header, record)
-            });
-            if let Err(error) = result {
-                self.count_drop(describe_capture(&capture, encoder, clock), error);
+            let pending = describe_capture(&capture, encoder, clock);
+            match large_thread.create_job(capture, encoder, *clock) {
+                Some((job, receiver)) => {
+                    self.outbox.state.deferred.push_back(pending);
+                    self.large_results.push_back(receiver);
+                    jobs.push(job);
+                }
+                None => self.count_drop(pending, BACKLOG_ERROR),
             }
         };
         let cursor = self.reader.cursor();
@@ -215,7 +225,24 @@ impl Producer {
             self.reader.release(cursor);
             self.reader.release_dropped_requests(dropped_position);
         }
+        // After the commit, so that no agent reads a capture again whose masking ends the process.
+        jobs.into_iter().for_each(|job| large_thread.submit(job));
         has_more
+    }
+
+    /// Masks and stages `capture` within the main thread's limits. Returns the size of its record.
+    fn mask_small_capture(
+        &mut self,
+        capture: &RawCapture,
+        encoder: &mut Encoder,
+        clock: &ClockEstimate,
+    ) -> Result<usize, EncodeError> {
+        let scratch = self.outbox.get_scratch_bytes();
+        let result = (self.attempts).run_attempt(scratch, capture.id, || {
+            encoder.encode(capture, clock, MAIN_THREAD_LIMITS)
+        });
+        let (header, record) = result.ok_or(BACKLOG_ERROR)??;
+        self.stage_record(header, record).map(|()| record.len())
     }
 
     /// Queues or counts each large capture that is finished, in a commit of its own.

@@ -145,7 +145,7 @@ pub enum FormatError {
     /// The payload is empty or was written by a newer release.
     #[error("unsupported payload version {0:?}; this release reads version {PAYLOAD_VERSION}")]
     UnsupportedVersion(Option<u8>),
-    /// The zstd frame declares no size, or one above the limit.
+    /// The zstd frame declares no size, or the size is above the limit.
     #[error("payload size is unknown or exceeds {MAX_PAYLOAD_BYTES} bytes")]
     InvalidSize,
     /// The decoder does not have the payload's dictionary.
@@ -242,11 +242,11 @@ impl PayloadEncoder {
     pub fn encode(&mut self, capture: &Capture) -> Result<Record, FormatError> {
         self.buffer.clear();
         postcard::to_io(&(&capture.route, capture.latency, &capture.exchange), &mut self.buffer)?;
-        let payload = compress_payload(&mut self.compressor, &self.buffer)?;
+        let payload = compress_payload(&mut self.compressor, &self.buffer);
         if self.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
             self.buffer = Vec::new();
         }
-        Ok(Record { header: capture.header, payload })
+        Ok(Record { header: capture.header, payload: payload? })
     }
 
     /// Reverses [`PayloadDecoder::decompress`].
@@ -259,6 +259,9 @@ fn compress_payload(
     compressor: &mut zstd::bulk::Compressor,
     decompressed: &[u8],
 ) -> Result<Bytes, FormatError> {
+    if decompressed.len() as u64 > MAX_PAYLOAD_BYTES {
+        return Err(FormatError::InvalidSize);
+    }
     let mut payload = Vec::with_capacity(1 + zstd::compress_bound(decompressed.len()));
     payload.push(PAYLOAD_VERSION);
     let mut cursor = std::io::Cursor::new(payload);
@@ -367,6 +370,13 @@ mod tests {
         assert!(matches!(decoder.decode(&record), Err(FormatError::UnknownDictionary(_))));
         dictionaries.insert(&dictionary);
         assert_eq!(decoder.decode(&record).unwrap(), build_capture());
+    }
+
+    #[test]
+    fn refuses_to_encode_a_payload_that_cannot_be_decoded() {
+        let decompressed = vec![0; MAX_PAYLOAD_BYTES as usize + 1];
+        let result = PayloadEncoder::new().unwrap().compress(&decompressed);
+        assert!(matches!(result, Err(FormatError::InvalidSize)));
     }
 
     #[test]

@@ -9,6 +9,17 @@ use crate::CodecError;
 /// The JSON that a codec got back is not what it had decoded.
 pub const STRUCTURE_ERROR: CodecError = CodecError::Invalid("replacement for a decoded field");
 
+/// A byte of a binary format can become several of JSON.
+const MAX_JSON_BYTES: usize = 32 << 20;
+
+/// Fails once the decoded `json` exceeds its limit.
+#[inline]
+pub fn check_size(json: &str) -> Result<(), CodecError> {
+    (json.len() <= MAX_JSON_BYTES)
+        .then_some(())
+        .ok_or(CodecError::OverLimit("32 MiB of decoded messages"))
+}
+
 impl From<JiterError> for CodecError {
     fn from(_: JiterError) -> Self {
         STRUCTURE_ERROR

@@ -10,8 +10,8 @@ use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use crate::json::{
-    STRUCTURE_ERROR, parse_bytes, read_integer, read_number, write_bytes, write_integer,
-    write_string,
+    STRUCTURE_ERROR, check_size, parse_bytes, read_integer, read_number, write_bytes,
+    write_integer, write_string,
 };
 use crate::{BodyCodec, CodecError, increment_depth};
 
@@ -164,7 +164,7 @@ impl<'b> Reader<'b> {
                 json.push('}');
             }
         }
-        Ok(())
+        check_size(json)
     }
 
     fn encode_value(&mut self, depth: usize, json: &mut Jiter, output: &mut ByteBuf) -> Result<()> {

@@ -8,7 +8,7 @@
 use jiter::{Jiter, Peek};
 
 use crate::json::{
-    STRUCTURE_ERROR, parse_bytes, read_integer, read_number, write_bytes, write_integer,
+    STRUCTURE_ERROR, check_size, parse_bytes, read_integer, read_number, write_bytes, write_integer,
 };
 use crate::protobuf_wire::{
     SYNTAX_ERROR, Value, is_float, is_message, read_field, write_delimited, write_varint,
@@ -40,6 +40,7 @@ fn decode_message(mut bytes: &[u8], depth: usize, json: &mut String) -> Result<(
             Value::Delimited(content) => write_bytes(content, json),
         }
         json.extend((!bytes.is_empty()).then_some(','));
+        check_size(json)?;
     }
     json.push('}');
     Ok(())

@@ -150,7 +150,7 @@ impl ColumnMasker {
         let mut walker =
             Walker::new(&self.masker.tokenizer, policy, log).with_caches(&mut self.masker.caches);
         // A value can be far larger than any body, and a snapshot cannot drop it.
-        walker.nested_byte_budget += 4 * value.len();
+        walker.max_nested_bytes += 4 * value.len();
         walker.path = std::mem::take(&mut self.path);
         let cursor = Cursor::new(&self.automata[0], &self.automata[1]).apply_step(self.step);
         let column = Column { column_type: &self.column_type, action: self.action, cursor };

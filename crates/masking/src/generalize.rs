@@ -21,6 +21,8 @@ const GEOMETRY_WORDS: &[&str] = &[
     "Z",
 ];
 const MAX_GEOMETRY_DEPTH: usize = 8;
+/// Bounds the digits of a number that has an exponent. A grid has no effect on a larger one.
+const MAX_MAGNITUDE: f64 = 1e19;
 
 /// The distance between the values that `generalize` writes. It is positive and finite.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,7 @@ impl Grid {
     fn format_nearest(self, value: f64) -> Option<String> {
         // The sum turns -0 into 0.
         let nearest = (value / self.step).round() * self.step + 0.0;
-        nearest.is_finite().then(|| format!("{nearest:.*}", self.decimal_count))
+        (nearest.abs() <= MAX_MAGNITUDE).then(|| format!("{nearest:.*}", self.decimal_count))
     }
 
     /// Appends the number `literal` on the grid. An integer stays one, and so does a decimal.

@@ -106,6 +106,7 @@ impl<'a> Walker<'a> {
         let json = json.ok_or_else(|| crate::MaskError::undecodable("a JWT is not base64url"))?;
         let mut masked = String::with_capacity(json.len());
         self.descend(|walker| walker.write_json(cursor, &json, &mut masked))?;
+        self.count_nested_bytes(masked.len().saturating_sub(json.len()))?;
         URL_SAFE_NO_PAD.encode_string(masked, output);
         output.push('.');
         Ok(())

@@ -3,6 +3,7 @@
 //! `token` maps a value to its token, `policy` maps a field to its action, and `format` finds the
 //! fields of a message. `docs/masking.md` describes all three.
 
+mod budget;
 mod cache;
 mod column;
 mod declared_hosts;
@@ -25,6 +26,7 @@ mod token;
 mod vocabulary;
 mod walker;
 
+pub use budget::CaptureLimits;
 pub use column::{ColumnMasker, ColumnType, format_table_name, qualify_schema};
 pub use declared_hosts::DeclaredHosts;
 pub use detect::has_sensitive_value;

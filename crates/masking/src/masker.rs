@@ -11,6 +11,7 @@ use shadowtee_capture::{
 };
 use shadowtee_grpc::Call;
 
+use crate::budget::{CaptureLimits, run_with_limits};
 use crate::cache::Caches;
 use crate::error::Result;
 use crate::fields::FieldLog;
@@ -27,6 +28,8 @@ use crate::{
 
 /// Increment this whenever a token changes. Masking more than before needs no new version.
 const ALGORITHM_VERSION: u32 = 3;
+/// An append and a read carry at least one whole record, in a message of at most 64 MiB.
+const MAX_RECORD_BYTES: usize = 48 << 20;
 const STANDARD_METHODS: &[&str] =
     &["GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
 
@@ -138,6 +141,16 @@ impl Masker {
         capture: &RawCapture,
         timestamp: Timestamp,
     ) -> std::result::Result<MaskedCapture, MaskError> {
+        self.mask_capture_with_limits(capture, timestamp, CaptureLimits::FULL)
+    }
+
+    /// Like [`Masker::mask_capture`], with other `limits`. A result does not depend on them.
+    pub fn mask_capture_with_limits(
+        &mut self,
+        capture: &RawCapture,
+        timestamp: Timestamp,
+        limits: CaptureLimits,
+    ) -> std::result::Result<MaskedCapture, MaskError> {
         let (slot, kind) = match capture.origin {
             RawOrigin::Inbound { session, call_slot } => (
                 session.slot(),
@@ -169,7 +182,7 @@ impl Masker {
         }
         let mut walker = Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
             .with_caches(&mut self.caches);
-        let exchange = walker.mask_exchange(direction, route, &capture.exchange);
+        let exchange = walker.mask_exchange(direction, route, &capture.exchange, limits);
         if is_inbound && self.policy.0.has_operation_routes {
             let name = walker.operation_name.filter(|name| !name.is_empty());
             template.extend(name.map(|name| format!("#{name}")));
@@ -200,7 +213,12 @@ impl Masker {
             Some(encoder) => encoder,
             empty => empty.insert(PayloadEncoder::new().map_err(to_error)?),
         };
-        encoder.encode(capture).map_err(to_error)
+        let record = encoder.encode(capture).map_err(to_error)?;
+        if record.payload.len() > MAX_RECORD_BYTES {
+            let detail = format!("the compressed record exceeds {MAX_RECORD_BYTES} bytes");
+            return Err(MaskError::over_limit(detail));
+        }
+        Ok(record)
     }
 
     /// Masks `exchange` as [`Masker::mask_capture`] would, on a declared route or not.
@@ -214,7 +232,7 @@ impl Masker {
             format_route_name(&exchange.request, &get_template(route, &exchange.request));
         Walker::new(&self.tokenizer, &self.policy, Some(&mut self.log))
             .with_caches(&mut self.caches)
-            .mask_exchange(direction, route, exchange)
+            .mask_exchange(direction, route, exchange, CaptureLimits::FULL)
             .map_err(|error| MaskError { route: self.log.route.clone(), ..*error })
     }
 
@@ -295,6 +313,21 @@ fn format_route_name(request: &Request, template: &str) -> String {
 
 impl<'a> Walker<'a> {
     fn mask_exchange(
+        &mut self,
+        direction: Direction,
+        route: Option<&'a Route>,
+        exchange: &'a Exchange,
+        limits: CaptureLimits,
+    ) -> Result<Exchange> {
+        self.max_nested_bytes = limits.max_nested_bytes;
+        run_with_limits(limits, || {
+            let result = self.mask_messages(direction, route, exchange);
+            // A `redact` rule recovers from an error, and must not depend on `limits`.
+            result.and_then(|masked| self.check_nested_bytes().map(|()| masked))
+        })
+    }
+
+    fn mask_messages(
         &mut self,
         direction: Direction,
         route: Option<&'a Route>,

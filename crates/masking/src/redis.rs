@@ -141,7 +141,7 @@ impl<'a> RedisKeyMasker<'a> {
         if let Some(field) = field {
             cursor = self.walker.enter_field(cursor, require_text(field, "field name")?);
         }
-        self.walker.nested_byte_budget += 4 * content.len();
+        self.walker.max_nested_bytes += 4 * content.len();
         if let Some(text) = to_text(content) {
             return self.write_string(|walker, _, output| walker.write_value(cursor, text, output));
         }

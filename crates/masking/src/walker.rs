@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use shadowtee_capture::DropReason;
 
+use crate::budget::count_step;
 use crate::cache::Caches;
 use crate::detect::{
     decode_character_escapes, find_sensitive_spans, has_sensitive_value, may_be_sensitive,
@@ -41,8 +42,9 @@ pub struct Walker<'a> {
     /// The GraphQL operation of the request. Empty if its name is missing or tokenized.
     pub operation_name: Option<String>,
     depth: usize,
-    /// How many more bytes may be decoded from nested encodings.
-    pub nested_byte_budget: usize,
+    /// How many bytes may be decoded from nested encodings, or added to values by masking.
+    pub max_nested_bytes: usize,
+    nested_bytes: usize,
 }
 
 impl<'a> Walker<'a> {
@@ -61,7 +63,8 @@ impl<'a> Walker<'a> {
             path: String::new(),
             operation_name: None,
             depth: 0,
-            nested_byte_budget: MAX_BODY_BYTES,
+            max_nested_bytes: MAX_BODY_BYTES,
+            nested_bytes: 0,
         }
     }
 
@@ -75,6 +78,7 @@ impl<'a> Walker<'a> {
         if self.depth == MAX_DEPTH {
             return Err(create_depth_error());
         }
+        count_step(0)?;
         let path_length = self.path.len();
         self.depth += 1;
         let result = visit(self);
@@ -86,11 +90,34 @@ impl<'a> Walker<'a> {
     /// Counts a part, embedded document or escaped text of `byte_count` bytes. Each level of nesting
     /// holds its own copy, so the limit on depth alone would allow gigabytes.
     pub fn count_nested_bytes(&mut self, byte_count: usize) -> Result<()> {
-        self.nested_byte_budget =
-            self.nested_byte_budget.checked_sub(byte_count).ok_or_else(|| {
-                MaskError::over_limit(format!("nested encodings exceed {MAX_BODY_BYTES} bytes"))
-            })?;
-        Ok(())
+        self.nested_bytes = self.nested_bytes.saturating_add(byte_count);
+        self.check_nested_bytes().and_then(|()| count_step(byte_count))
+    }
+
+    /// Fails once the nested bytes have exceeded their limit.
+    pub fn check_nested_bytes(&self) -> Result<()> {
+        let limit = self.max_nested_bytes;
+        match self.nested_bytes > limit {
+            true => Err(MaskError::over_limit(format!("nested encodings exceed {limit} bytes"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Runs `mask`, and counts the bytes by which its output is longer than `text`. Each level of
+    /// nesting escapes the output of the next one again, which can double its size.
+    #[inline]
+    pub fn count_growth<T>(
+        &mut self,
+        text: &str,
+        output: &mut String,
+        mask: impl FnOnce(&mut Self, &mut String) -> Result<T>,
+    ) -> Result<T> {
+        let expected_length = output.len() + text.len();
+        let result = mask(self, output)?;
+        if output.len() > expected_length {
+            self.count_nested_bytes(output.len() - expected_length)?;
+        }
+        Ok(result)
     }
 
     #[inline(always)]
@@ -173,6 +200,15 @@ impl<'a> Walker<'a> {
 
     /// Masks the text leaf at `cursor`, which may hold a JSON document.
     pub fn mask_value(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        output: &mut String,
+    ) -> Result<bool> {
+        self.count_growth(text, output, |walker, output| walker.apply_action(cursor, text, output))
+    }
+
+    fn apply_action(
         &mut self,
         cursor: Cursor<'a>,
         text: &str,
@@ -271,7 +307,10 @@ impl<'a> Walker<'a> {
         if is_kept && self.is_known_clean(text) {
             return Ok(false);
         }
-        let is_replaced = self.mask_suspect_text(text, is_kept, output)?;
+        count_step(text.len())?;
+        let is_replaced = self.count_growth(text, output, |walker, output| {
+            walker.mask_suspect_text(text, is_kept, output)
+        })?;
         if let (Some(caches), false, true) = (&mut self.caches, is_replaced, is_kept) {
             caches.clean_texts.insert(text);
         }
@@ -375,6 +414,7 @@ impl<'a> Walker<'a> {
         batch: &mut TokenBatch,
         output: &mut String,
     ) -> Result<()> {
+        count_step(span.len())?;
         if kind == SpanKind::Email {
             let (name, top_level_domain) = split_email(span);
             for (word, kind, separator) in split_plain_words(name) {

@@ -89,11 +89,17 @@ pub fn decode_string(literal: &str) -> Option<Cow<'_, str>> {
 /// The specification's `BlockStringValue`.
 fn remove_indentation(content: &str) -> String {
     let content = content.replace("\r\n", "\n");
-    let mut lines: Vec<_> = content.split(['\r', '\n']).collect();
-    let find_text = |line: &&str| line.find(|symbol| symbol != ' ' && symbol != '\t');
-    let indentation = lines[1..].iter().filter_map(find_text).min().unwrap_or(0);
-    lines[1..].iter_mut().for_each(|line| *line = line.get(indentation..).unwrap_or_default());
-    let has_text = |line: &&str| find_text(line).is_some();
-    let start = lines.iter().position(has_text).unwrap_or(0);
-    lines[start..lines.iter().rposition(has_text).map_or(0, |index| index + 1)].join("\n")
+    let lines = content.split(['\r', '\n']);
+    let find_text = |line: &str| line.find(|symbol| symbol != ' ' && symbol != '\t');
+    let indentation = lines.clone().skip(1).filter_map(find_text).min().unwrap_or(0);
+    let (mut value, mut text_end) = (String::new(), 0);
+    for (index, line) in lines.enumerate().skip_while(|(_, line)| find_text(line).is_none()) {
+        value.extend((text_end > 0).then_some('\n'));
+        value.push_str(line.get(if index == 0 { 0 } else { indentation }..).unwrap_or_default());
+        if find_text(line).is_some() {
+            text_end = value.len();
+        }
+    }
+    value.truncate(text_end);
+    value
 }

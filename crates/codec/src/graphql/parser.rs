@@ -8,6 +8,9 @@ use crate::{CodecError, increment_depth};
 
 type Result<T = ()> = std::result::Result<T, CodecError>;
 
+/// Bounds the memory of a document's items, each of which can be a byte of its text.
+const MAX_ITEM_COUNT: usize = 1 << 20;
+
 struct Parser<'t> {
     text: &'t str,
     /// The next token. At the end of the text, an empty punctuator.
@@ -35,6 +38,9 @@ impl<'t> Parser<'t> {
     /// Moves to the next token, and records the comments before it.
     fn advance(&mut self) -> Result {
         loop {
+            if self.document.items.len() + self.document.operation_names.len() > MAX_ITEM_COUNT {
+                return Err(CodecError::OverLimit("1,048,576 items in a GraphQL document"));
+            }
             let rest = skip_ignored(&self.text[self.token.1.end..]);
             let start = self.text.len() - rest.len();
             let end_token = rest.is_empty().then_some((TokenKind::Punctuator, 0));

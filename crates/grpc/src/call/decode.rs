@@ -8,7 +8,9 @@ use shadowtee_capture::{Headers, Request, Response};
 use shadowtee_codec::{CodecError, Format, RpcProtocol};
 
 use super::frames::{COMPRESSED_FLAG, decode_text, get_end_flag, take_frame};
-use super::metadata::{decode_fields, parse_trailer_lines, push_trailer};
+use super::metadata::{
+    MAX_METADATA_BYTES, METADATA_SIZE_ERROR, decode_fields, parse_trailer_lines, push_trailer,
+};
 use super::status::{ConnectEnd, DETAILS_FIELD, MESSAGE_FIELD, STATUS_FIELD, Status};
 use super::{BodyFormat, Call};
 use crate::schema::{ANY_TYPE, ValueType};
@@ -181,6 +183,7 @@ impl Call {
                     self.decode_message(format, &content, &mut decoded.body)?;
                     message_count += 1;
                 }
+                _ if content.len() > MAX_METADATA_BYTES => return Err(METADATA_SIZE_ERROR),
                 flags if flags == get_end_flag(protocol) => end = Some(content.into_owned()),
                 _ => return Err(CodecError::Invalid("frame flags")),
             }

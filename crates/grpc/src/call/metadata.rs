@@ -16,6 +16,9 @@ use crate::message::{format_bytes, parse_bytes};
 /// What `grpc-message` escapes besides non-ASCII bytes. A field's value cannot end in a space.
 pub(super) const ESCAPED_BYTES: &AsciiSet = &CONTROLS.add(b'%').add(b' ');
 const BINARY_SUFFIX: &str = "-bin";
+/// The limit on a block of fields, and on a status frame. Each value of a list repeats the name.
+pub(super) const MAX_METADATA_BYTES: usize = 1 << 20;
+pub(super) const METADATA_SIZE_ERROR: CodecError = CodecError::OverLimit("1 MiB of metadata");
 /// Decoded bodies are sent again without compression, and none is asked for.
 const TRANSPORT_FIELDS: [&str; 7] = [
     "connect-accept-encoding",
@@ -66,7 +69,7 @@ pub(super) fn decode_fields<'f>(
             continue;
         }
         for item in value.split(|&byte| byte == b',') {
-            decoded.push(name, format_bytes(&decode_base64(item)?).as_bytes());
+            push_field(name, format_bytes(&decode_base64(item)?).as_bytes(), decoded)?;
         }
     }
     Ok(())
@@ -87,8 +90,12 @@ pub(super) fn encode_fields(fields: &Headers, encoded: &mut Headers) {
 /// Appends a trailer that was found in a body, where no HTTP parser has checked its `name`.
 pub(super) fn push_trailer(name: &[u8], value: &[u8], trailers: &mut Headers) -> Result<()> {
     let name = HeaderName::from_bytes(name).map_err(|_| CodecError::Invalid("trailer name"))?;
-    trailers.push(name.as_str(), value.trim_ascii());
-    Ok(())
+    push_field(name.as_str(), value.trim_ascii(), trailers)
+}
+
+fn push_field(name: &str, value: &[u8], fields: &mut Headers) -> Result<()> {
+    fields.push(name, value);
+    (fields.as_bytes().len() <= MAX_METADATA_BYTES).then_some(()).ok_or(METADATA_SIZE_ERROR)
 }
 
 /// Appends the lines of gRPC-Web's last frame to `trailers`.

@@ -2,7 +2,7 @@
 
 use std::fmt::{Debug, Write};
 
-use shadowtee_codec::json::{write_integer, write_string};
+use shadowtee_codec::json::{check_size, write_integer, write_string};
 use shadowtee_codec::protobuf_wire::{
     SYNTAX_ERROR, Value, WireType, is_float, is_message, read_field, read_value,
 };
@@ -17,11 +17,9 @@ use crate::schema::{
     Cardinality, Field, MessageKind, MessageType, Schema, TYPE_URL_PREFIX, UNKNOWN_TYPE, ValueType,
 };
 
-/// Two bytes on the wire can become a long key or enum name.
-const MAX_JSON_BYTES: usize = 32 << 20;
-/// Bounds the memory that sorting the fields of one message takes.
+/// Bounds the memory that sorting the fields of a message, and of those around it, takes.
 const MAX_FIELD_COUNT: usize = 1 << 20;
-/// The copies of one message's parts, which may be nested in each other.
+/// The copies of the parts of a document's messages, which may be nested in each other.
 const MAX_MERGED_BYTES: usize = 32 << 20;
 
 /// One occurrence of a field on the wire.
@@ -38,7 +36,8 @@ type Occurrences<'s, 'b> = SmallVec<[Occurrence<'s, 'b>; 12]>;
 struct Decoder<'s, 'd> {
     schema: &'s Schema,
     document: &'d mut Document,
-    merged_byte_count: usize,
+    /// The fields of the messages that are being written.
+    open_field_count: usize,
 }
 
 impl Schema {
@@ -49,7 +48,9 @@ impl Schema {
         bytes: &[u8],
         document: &mut Document,
     ) -> Result<()> {
-        Decoder { schema: self, document, merged_byte_count: 0 }.write_message(type_index, bytes, 0)
+        Decoder { schema: self, document, open_field_count: 0 }
+            .write_message(type_index, bytes, 0)?;
+        check_size(&document.json)
     }
 }
 
@@ -68,29 +69,32 @@ impl Field {
 }
 
 /// Adds the fields of `bytes` in the order of their numbers. Of a `oneof`, the last member counts.
+/// Returns how many it read.
 #[inline]
 fn read_occurrences<'s, 'b>(
     message: &'s MessageType,
     mut bytes: &'b [u8],
+    open_field_count: usize,
     occurrences: &mut Occurrences<'s, 'b>,
-) -> Result<()> {
+) -> Result<usize> {
     let mut member_count = 0;
     while !bytes.is_empty() {
         let (tag, value) = read_field(&mut bytes).ok_or(SYNTAX_ERROR)?;
         let field = message.find_field(tag >> 3).filter(|field| field.accepts_wire_type(tag & 7));
         member_count += usize::from(field.is_some_and(|field| field.oneof_id.is_some()));
-        if occurrences.len() == MAX_FIELD_COUNT {
-            return Err(CodecError::OverLimit("1,048,576 fields in one message"));
+        if open_field_count + occurrences.len() >= MAX_FIELD_COUNT {
+            return Err(CodecError::OverLimit("1,048,576 fields in a message and its parents"));
         }
         occurrences.push(Occurrence { number: tag >> 3, field, value });
     }
+    let field_count = occurrences.len();
     if member_count > 1 {
         remove_replaced_members(occurrences);
     }
     if !occurrences.is_sorted_by_key(Occurrence::get_sort_key) {
         occurrences.sort_by_key(Occurrence::get_sort_key);
     }
-    Ok(())
+    Ok(field_count)
 }
 
 /// Removes each member of a `oneof` that another member follows.
@@ -161,13 +165,15 @@ impl Decoder<'_, '_> {
     fn write_message(&mut self, type_index: usize, bytes: &[u8], depth: usize) -> Result<()> {
         let (message, depth) = (&self.schema.messages[type_index], increment_depth(depth)?);
         let mut occurrences = Occurrences::new();
-        read_occurrences(message, bytes, &mut occurrences)?;
+        let outer_field_count = self.open_field_count;
+        let field_count = read_occurrences(message, bytes, outer_field_count, &mut occurrences)?;
         if message.kind == MessageKind::Timestamp
             && let Some(text) = format_timestamp(&occurrences)
         {
             write_string(&text, &mut self.document.json);
             return Ok(());
         }
+        self.open_field_count += field_count;
         self.document.json.push('{');
         if message.kind != MessageKind::Any || !self.write_known_any(&occurrences, depth)? {
             let is_same_field = |left: &Occurrence, right: &Occurrence| {
@@ -181,6 +187,7 @@ impl Decoder<'_, '_> {
             }
         }
         self.close_container('}');
+        self.open_field_count = outer_field_count;
         Ok(())
     }
 
@@ -224,10 +231,7 @@ impl Decoder<'_, '_> {
     #[inline]
     fn end_value(&mut self) -> Result<()> {
         self.document.json.push(',');
-        match self.document.json.len() > MAX_JSON_BYTES {
-            true => Err(CodecError::OverLimit("32 MiB of decoded messages")),
-            false => Ok(()),
-        }
+        check_size(&self.document.json)
     }
 
     fn write_field(&mut self, field: &Field, group: &[Occurrence], depth: usize) -> Result<()> {
@@ -266,8 +270,8 @@ impl Decoder<'_, '_> {
     ) -> Result<()> {
         if let (ValueType::Message(type_index), [_, _, ..]) = (value_type, group) {
             let merged = Vec::from_iter(group.iter().flat_map(get_content).copied());
-            self.merged_byte_count += merged.len();
-            if self.merged_byte_count > MAX_MERGED_BYTES {
+            self.document.merged_byte_count += merged.len();
+            if self.document.merged_byte_count > MAX_MERGED_BYTES {
                 return Err(CodecError::OverLimit("32 MiB of merged messages"));
             }
             return self.write_message(type_index, &merged, depth);
@@ -315,7 +319,9 @@ impl Decoder<'_, '_> {
         self.document.json.push('{');
         for entry in group {
             let mut parts = Occurrences::new();
-            read_occurrences(entry_message, get_content(entry), &mut parts)?;
+            let outer_field_count = self.open_field_count;
+            self.open_field_count +=
+                read_occurrences(entry_message, get_content(entry), outer_field_count, &mut parts)?;
             // A map discards the unknown fields of its entries.
             parts.retain(|part| part.field.is_some_and(|field| field.number <= 2));
             let (keys, values) = parts.split_at(parts.partition_point(|part| part.number == 1));
@@ -324,6 +330,7 @@ impl Decoder<'_, '_> {
             self.write_singular_value(key_type, keys, depth)?;
             self.document.json.extend([quote, ":"]);
             self.write_singular_value(value_type, values, depth)?;
+            self.open_field_count = outer_field_count;
             self.end_value()?;
         }
         self.close_container('}');

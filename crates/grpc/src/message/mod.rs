@@ -27,6 +27,8 @@ pub struct Document {
     /// Whether it was JSON on the wire. Otherwise the other objects have only the keys of a schema and
     /// field numbers.
     pub is_verbatim: bool,
+    /// The bytes that were copied to merge the parts of its messages.
+    merged_byte_count: usize,
 }
 
 /// Whether `key` is that of a field that the schema lacks, such as `f7` or `f7_fixed64`.

@@ -6,10 +6,11 @@ use shadowtee_codec::Format;
 
 use super::parameters::find_parameter;
 use super::percent::Dialect;
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::Cursor;
 use crate::walker::{Walker, get_constant};
-use crate::{MaskError, REDACTED_TEXT};
+use crate::{MAX_BODY_BYTES, MaskError, REDACTED_TEXT};
 
 /// A masked body, without content coding.
 #[derive(Default)]
@@ -56,8 +57,13 @@ impl<'a> Walker<'a> {
         if content.is_empty() {
             return Ok(MaskedBody::default());
         }
-        let result = self.descend(|walker| walker.mask_content(cursor, content, content_type));
+        count_step(content.len())?;
+        let result = self.descend(|walker| {
+            let masked = walker.mask_content(cursor, content, content_type)?;
+            check_masked_size(masked.bytes.len()).map(|()| masked)
+        });
         if result.is_err() && self.is_redacted(cursor) {
+            self.check_nested_bytes()?;
             self.choose_action(cursor, "");
             return Ok(Vec::from(get_constant(cursor).unwrap_or(REDACTED_TEXT)).into());
         }
@@ -119,6 +125,16 @@ impl<'a> Walker<'a> {
             _ => self.write_value(cursor, &text, &mut output)?,
         }
         Ok(encode_text(output, encoding, format))
+    }
+}
+
+/// Refuses a masked body of `byte_count` bytes that its readers would refuse.
+pub(super) fn check_masked_size(byte_count: usize) -> Result<()> {
+    match byte_count > MAX_BODY_BYTES {
+        true => {
+            Err(MaskError::over_limit(format!("the masked body exceeds {MAX_BODY_BYTES} bytes")))
+        }
+        false => Ok(()),
     }
 }
 

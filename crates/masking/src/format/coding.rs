@@ -6,6 +6,7 @@ use std::io::Read;
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 
 use crate::MaskError;
+use crate::budget::{count_decompressed_bytes, get_decompression_limit};
 use crate::error::Result;
 
 /// The largest body, after decompression, that is masked.
@@ -42,13 +43,14 @@ pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>
             )));
         }
         let mut decoded = Vec::new();
-        create_decoder(&name.to_ascii_lowercase(), &content)
+        let result = create_decoder(&name.to_ascii_lowercase(), &content)
             .ok_or_else(|| {
                 MaskError::undecodable("the content coding is not gzip, deflate, br or zstd")
             })?
-            .take(limit as u64 + 1)
-            .read_to_end(&mut decoded)
-            .map_err(|_| MaskError::undecodable(format!("the body is not valid {name}")))?;
+            .take(limit.min(get_decompression_limit()) as u64 + 1)
+            .read_to_end(&mut decoded);
+        count_decompressed_bytes(decoded.len())?;
+        result.map_err(|_| MaskError::undecodable(format!("the body is not valid {name}")))?;
         check_size(decoded.len())?;
         content = decoded.into();
     }

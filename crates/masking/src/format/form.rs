@@ -1,6 +1,7 @@
 //! Query strings and `application/x-www-form-urlencoded` bodies.
 
 use super::percent::{Dialect, write_encoded};
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
 use crate::token::TokenBatch;
@@ -67,6 +68,7 @@ impl<'a> Walker<'a> {
             return self.write_key(key_kind, name, output).map(|()| field);
         }
         for piece in name.split_inclusive(['[', ']']) {
+            count_step(piece.len())?;
             let key = piece.trim_end_matches(['[', ']']);
             let key_kind = self.get_key_kind(cursor, key);
             self.write_key(key_kind, key, output)?;

@@ -9,6 +9,7 @@ use shadowtee_grpc::{MESSAGE_FIELD, is_protocol_field};
 use super::body::MaskedBody;
 use super::percent::{Dialect, write_encoded};
 use crate::REDACTED_TEXT;
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::Cursor;
 use crate::signature::digest::mask_digests;
@@ -79,6 +80,8 @@ impl<'a> Walker<'a> {
     ) -> Result<bool> {
         let masked_digests = (message.body)
             .and_then(|body| mask_digests(name, value, message.original_bodies, &body.bytes));
+        let is_hashed = masked_digests.is_some();
+        count_step(if is_hashed { message.original_bodies[1].len() } else { value.len() })?;
         if let Some(masked) =
             masked_digests.or_else(|| self.mask_signature_header(message.request, name, value))
         {

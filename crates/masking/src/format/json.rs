@@ -8,6 +8,7 @@ use super::Rewriter;
 use super::json_reader::{JsonReader, needs_escape, restore_lone_surrogates};
 use super::rpc::KeySource;
 use crate::Action;
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
 use crate::token::{MIN_CARD_LENGTH, SpanKind, TokenBatch};
@@ -122,7 +123,7 @@ impl<'a> Walker<'a> {
         if is_replaced {
             document.rewriter.skip_until(document.reader.index);
         }
-        Ok(())
+        count_step(0)
     }
 
     /// Returns whether the string was replaced.

@@ -93,9 +93,9 @@ impl<'a> Walker<'a> {
                 .map_or("", |(_, value)| value.trim())
         };
 
-        let (mut field, mut masked_name) = (cursor, String::new());
+        let (mut field, mut masked_name) = (cursor, None);
         if let Some(name) = find_parameter(get_header("content-disposition"), "name") {
-            field = self.write_field_name(cursor, name, &mut masked_name)?;
+            field = self.write_field_name(cursor, name, masked_name.insert(String::new()))?;
         }
         let transfer_encoding = get_header("content-transfer-encoding").to_ascii_lowercase();
         if !IDENTITY_TRANSFER_ENCODINGS.contains(&transfer_encoding.as_str()) {
@@ -118,10 +118,10 @@ impl<'a> Walker<'a> {
                 "content-transfer-encoding" => head.push_str(&format!(" {transfer_encoding}")),
                 "content-disposition" => {
                     self.write_parameters(value, &mut head, |walker, name, value, head| {
-                        if name != "name" {
-                            return walker.write_file_name(value, head);
+                        match masked_name.take_if(|_| name == "name") {
+                            Some(masked_name) => head.push_str(&masked_name),
+                            None => walker.write_file_name(value, head)?,
                         }
-                        head.push_str(&masked_name);
                         Ok(())
                     })?
                 }

@@ -4,6 +4,7 @@ use shadowtee_capture::{DropReason, Headers, Request, Response};
 use shadowtee_codec::CodecError;
 use shadowtee_grpc::{Call, DETAILS_FIELD, DecodedMessage, Document, is_unknown_key};
 
+use super::body::check_masked_size;
 use super::coding::decode_content;
 use super::header::Message;
 use crate::error::Result;
@@ -62,6 +63,7 @@ impl<'a> Walker<'a> {
             let mut body = String::with_capacity(decoded.body.json.len() + 32);
             if !decoded.body.json.is_empty() {
                 walker.write_decoded_json(cursor, &decoded.body, &mut body)?;
+                check_masked_size(body.len())?;
             }
             let message = Message { is_rpc: true, ..message };
             let headers = walker.mask_headers(message, &decoded.headers)?;

@@ -8,6 +8,7 @@ use quick_xml::events::{BytesStart, Event};
 
 use super::Rewriter;
 use crate::MaskError;
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
 use crate::token::TokenBatch;
@@ -51,6 +52,7 @@ impl<'a> Walker<'a> {
             let start = reader.buffer_position() as usize;
             let event = reader.read_event().map_err(|_| create_syntax_error(start))?;
             let end = reader.buffer_position() as usize;
+            count_step(end - start)?;
             match &event {
                 Event::Text(content) => text.push_str(content),
                 Event::CData(content) => text.push_str(content),
@@ -190,6 +192,7 @@ impl<'a> Walker<'a> {
         let mut masked = String::new();
         if mask(self, &mut masked)? {
             let escaped = if is_attribute { escape(&masked) } else { partial_escape(&masked) };
+            self.count_nested_bytes(escaped.len().saturating_sub(range.len().max(masked.len())))?;
             rewriter.copy_until(range.start).push_str(&escaped);
             rewriter.skip_until(range.end);
         }

@@ -42,6 +42,9 @@ impl Algorithm {
     }
 }
 
+/// Each digest of a header hashes the whole body, and there are fewer algorithms than this.
+const MAX_DIGEST_COUNT: usize = 16;
+
 /// How one digest is written.
 #[derive(Clone, Copy)]
 enum Notation {
@@ -107,6 +110,7 @@ fn replace_digests(name: &str, value: &str, replace: impl Fn(Entry) -> String) -
     if let Some(algorithm_name) = algorithm_name {
         return replace_text(algorithm_name, value);
     }
+    (value.split(',').count() <= MAX_DIGEST_COUNT).then_some(())?;
     let pairs = value.split(',').map(|pair| {
         let (algorithm_name, text) = pair.split_once('=')?;
         Some(format!("{algorithm_name}={}", replace_text(algorithm_name, text)?))

@@ -302,9 +302,10 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
     {
         return (length, SpanKind::Phone);
     }
-    if !is_after_dot && has_shape(&text[digits.len()..], ".0") {
-        let dotted = get_prefix(text, |character| matches!(character, '0'..='9' | '.'));
-        let dotted = dotted.trim_end_matches('.');
+    if !is_after_dot
+        && has_shape(&text[digits.len()..], ".0")
+        && let Some(dotted) = match_dotted_digits(text)
+    {
         if is_whole(dotted.len()) && dotted.parse::<Ipv4Addr>().is_ok() {
             return (dotted.len(), SpanKind::Ipv4);
         }
@@ -313,6 +314,18 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
         }
     }
     (digits.len(), SpanKind::Integer)
+}
+
+/// Returns the run of digits and dots that starts `text`, without its last dots, if it has at most
+/// four groups between single dots. It reads no further, so a long run takes linear time.
+fn match_dotted_digits(text: &str) -> Option<&str> {
+    let mut length = count_digits(text);
+    for _ in 1..4 {
+        if has_shape(&text[length..], ".0") {
+            length += 1 + count_digits(&text[length + 1..]);
+        }
+    }
+    (!has_shape(text[length..].trim_start_matches('.'), "0")).then(|| &text[..length])
 }
 
 fn match_grouped_card(text: &str) -> Option<(usize, SpanKind)> {

@@ -7,6 +7,7 @@ mod detectors;
 mod exchanges;
 mod generalize;
 mod grpc;
+mod limits;
 mod mutation;
 mod names;
 mod policy;

@@ -41,6 +41,21 @@ async fn an_oversized_exchange_is_counted_under_its_route() {
 }
 
 #[tokio::test]
+async fn a_small_exchange_that_expands_is_masked_within_the_limits_or_counted() {
+    let nest_json = |level_count| {
+        (0..level_count).fold("x".to_owned(), |text, _| {
+            format!("[\"{}\"]", text.replace('\\', "\\u005c").replace('"', "\\u0022"))
+        })
+    };
+    let mut cluster = start_cluster("").await;
+    let tee = cluster.start_host("agent-1").await;
+    // The masked bodies would have 128 MiB, and 4 MiB, which is past the main thread's limits.
+    [nest_json(26), nest_json(21), "{}".into()].iter().for_each(|it| copy_exchange(&tee, "{}", it));
+    let ledger = cluster.wait_for_requests(3).await.cluster;
+    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::MaskingLimit)), (2, 1), "{ledger:?}");
+}
+
+#[tokio::test]
 async fn large_exchanges_cost_no_small_one() {
     let mut cluster = start_cluster("").await;
     let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));

@@ -6,6 +6,7 @@ use shadowtee_codec::CodecError;
 use shadowtee_codec::graphql::{Document, Role, decode_string};
 
 use crate::Action;
+use crate::budget::count_step;
 use crate::error::Result;
 use crate::format::Rewriter;
 use crate::policy::Cursor;
@@ -102,6 +103,7 @@ impl<'a> Walker<'a> {
         literal: &str,
         pass: &mut Pass,
     ) -> Result<()> {
+        count_step(literal.len() + self.path.len())?;
         let output = &mut *pass.rewriter.output;
         let value = match role {
             Role::String => decode_string(literal).ok_or(CodecError::Invalid("GraphQL string"))?,

@@ -32,6 +32,8 @@ fn hash_document(text: &str) -> String {
 
 /// Returns the hash in the JSON of `persistedQuery`, unless that has anything but its two members.
 fn parse_persisted_hash(json: &str) -> Option<String> {
+    const MAX_JSON_BYTES: usize = 1 << 10;
+    (json.len() <= MAX_JSON_BYTES).then_some(())?;
     let object: serde_json::Map<String, Value> = serde_json::from_str(json).ok()?;
     let hash = object.get("sha256Hash")?.as_str()?;
     let is_hash = hex::decode(hash).is_ok_and(|bytes| bytes.len() == SHA256.output_len());

@@ -6,12 +6,16 @@ use std::ops::Range;
 use memchr::memmem;
 
 use super::Parameters;
+use crate::MaskError;
 use crate::error::Result;
 use crate::format::Rewriter;
 use crate::format::json_reader::JsonReader;
 use crate::format::percent::Dialect;
 use crate::policy::Cursor;
 use crate::walker::Walker;
+
+/// Bounds the memory of the [`Member`]s of one body.
+const MAX_MEMBER_COUNT: usize = 1 << 18;
 
 /// A member of a JSON object. The ranges include quotes.
 struct Member<'t> {
@@ -38,12 +42,17 @@ fn skip_value(reader: &mut JsonReader) -> Option<Range<usize>> {
     }
 }
 
-/// Reads an object that has at least one member.
-fn read_members<'t>(reader: &mut JsonReader<'t>) -> Option<Vec<Member<'t>>> {
+/// Reads an object that has at least one member, and adds their number to `member_count`. Returns
+/// `None` once that exceeds [`MAX_MEMBER_COUNT`].
+fn read_members<'t>(
+    reader: &mut JsonReader<'t>,
+    member_count: &mut usize,
+) -> Option<Vec<Member<'t>>> {
     reader.expect_byte(b'{').ok()?;
     let mut members = Vec::new();
     while members.is_empty() || reader.take_byte(b',') {
-        reader.peek_byte().filter(|&byte| byte == b'"')?;
+        *member_count += 1;
+        reader.peek_byte().filter(|&byte| byte == b'"' && *member_count <= MAX_MEMBER_COUNT)?;
         let start = reader.index;
         let (key, key_range) = (reader.read_string().ok()?, start..reader.index);
         reader.expect_byte(b':').ok()?;
@@ -53,14 +62,37 @@ fn read_members<'t>(reader: &mut JsonReader<'t>) -> Option<Vec<Member<'t>>> {
 }
 
 /// Returns the members of the object `text`, or of each object in the array `text`.
-fn split_objects(text: &str) -> Option<Vec<Vec<Member<'_>>>> {
-    let mut reader = JsonReader::new(text);
-    let is_batch = reader.take_byte(b'[');
-    let mut objects = vec![read_members(&mut reader)?];
-    while is_batch && reader.take_byte(b',') {
-        objects.push(read_members(&mut reader)?);
+fn split_objects(text: &str) -> Result<Option<Vec<Vec<Member<'_>>>>> {
+    let (mut reader, mut member_count) = (JsonReader::new(text), 0);
+    let mut read_objects = || {
+        let is_batch = reader.take_byte(b'[');
+        let mut objects = vec![read_members(&mut reader, &mut member_count)?];
+        while is_batch && reader.take_byte(b',') {
+            objects.push(read_members(&mut reader, &mut member_count)?);
+        }
+        (reader.take_byte(b']') == is_batch && reader.peek_byte().is_none()).then_some(objects)
+    };
+    let objects = read_objects();
+    if member_count > MAX_MEMBER_COUNT {
+        let detail = format!("a GraphQL request has more than {MAX_MEMBER_COUNT} parameters");
+        return Err(MaskError::over_limit(detail));
     }
-    (reader.take_byte(b']') == is_batch && reader.peek_byte().is_none()).then_some(objects)
+    Ok(objects)
+}
+
+/// Refuses a GraphQL request whose parameter `names` repeat one that was `masked`. Servers differ in
+/// which they read, and each would get a copy of the masked value.
+fn check_repetitions<'n>(
+    names: impl Iterator<Item = &'n str> + Clone,
+    masked: &Parameters,
+) -> Result<()> {
+    let is_repeated = |name| names.clone().filter(|other| *other == name).count() > 1;
+    if (masked.query.is_some() || masked.persisted_query.is_some())
+        && ["query", "operationName", "extensions"].into_iter().any(is_repeated)
+    {
+        return Err(MaskError::undecodable("a GraphQL request repeats a parameter"));
+    }
+    Ok(())
 }
 
 fn parse_string(json: &str) -> Option<String> {
@@ -69,7 +101,7 @@ fn parse_string(json: &str) -> Option<String> {
 }
 
 fn find_persisted_query(extensions: &str) -> Option<String> {
-    let members = read_members(&mut JsonReader::new(extensions))?;
+    let members = read_members(&mut JsonReader::new(extensions), &mut 0)?;
     let member = members.into_iter().find(|member| member.key == "persistedQuery")?;
     Some(extensions[member.value_range].into())
 }
@@ -91,7 +123,8 @@ impl<'a> Walker<'a> {
             && !self.is_redacted(root)
             // The end of both `"query"` and `"persistedQuery"`.
             && memmem::find(text.as_bytes(), b"uery\"").is_some();
-        let Some(objects) = has_parameter.then(|| split_objects(text)).flatten() else {
+        let Some(objects) = has_parameter.then(|| split_objects(text)).transpose()?.flatten()
+        else {
             return Ok(false);
         };
         self.write_requests(root, text, objects, output).map(|()| true)
@@ -116,6 +149,7 @@ impl<'a> Walker<'a> {
                 persisted_query: get_value("extensions").and_then(find_persisted_query),
             };
             let masked = self.mask_parameters(root, parameters)?;
+            check_repetitions(members.iter().map(|member| &*member.key), &masked)?;
             self.write_members(
                 root,
                 &members,
@@ -171,7 +205,7 @@ impl<'a> Walker<'a> {
         masked: &Parameters,
         output: &mut String,
     ) -> Result<()> {
-        let objects = split_objects(json);
+        let objects = split_objects(json)?;
         let (Some(persisted_query), Some([members])) =
             (&masked.persisted_query, objects.as_deref())
         else {
@@ -210,6 +244,7 @@ impl<'a> Walker<'a> {
             persisted_query: find_persisted_query(&extensions),
         };
         let masked = self.mask_parameters(root, parameters)?;
+        check_repetitions(text.split('&').map(get_name), &masked)?;
         let mut masked_extensions = None;
         if masked.persisted_query.is_some() {
             self.descend(|walker| {
