@@ -137,8 +137,14 @@ fn check_memory(limit_bytes: u64) -> Option<Duration> {
             .or_else(|| read_resident(directory))
     };
     let get_free_bytes = |read_bytes: &dyn Fn(&Path) -> Option<u64>| {
-        limit_bytes
-            .checked_sub(list_processes().filter_map(|directory| read_bytes(&directory)).sum())
+        // After the main thread has exited, only the other threads' files show the process's memory.
+        let read_process = |directory: PathBuf| {
+            read_bytes(&directory).or_else(|| {
+                let mut threads = fs::read_dir(directory.join("task")).ok()?.flatten();
+                threads.find_map(|thread| read_bytes(&thread.path()))
+            })
+        };
+        limit_bytes.checked_sub(list_processes().filter_map(read_process).sum())
     };
     let free_bytes =
         get_free_bytes(&read_resident).or_else(|| get_free_bytes(&read_proportional))?;

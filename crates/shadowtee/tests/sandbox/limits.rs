@@ -93,6 +93,21 @@ fn the_memory_of_all_processes_counts_together() {
 }
 
 #[test]
+fn memory_counts_after_the_main_thread_has_exited() {
+    let script = "
+import ctypes, os, threading, time
+def allocate():
+    while 'zombie' not in open(f'/proc/{os.getpid()}/status').read(): time.sleep(0.01)
+    data = b'x' * (200 << 20)
+    time.sleep(100)
+threading.Thread(target=allocate).start()
+ctypes.CDLL(None).pthread_exit(None)";
+    for output in run_limited("memory_bytes = '100 MiB'", script) {
+        assert_contains(&get_stderr(&output), "killed for exceeding limits.memory_bytes");
+    }
+}
+
+#[test]
 fn memory_that_forked_processes_share_counts_once() {
     let script = "import os, time\ndata = b'x' * (40 << 20)\nos.fork(); os.fork()\ntime.sleep(1)";
     for output in run_limited("memory_bytes = '100 MiB'", script) {
