@@ -2,8 +2,10 @@
 //!
 //! One pass over the threads' states is not enough, because work moves from a thread that is read
 //! late to one that was read early. A snapshot is consistent if no thread's scheduler counters change
-//! while the states are read. A thread that waits for a timer counts as asleep.
+//! while the states are read. A thread that waits for a timer counts as asleep, except in a
+//! [short sleep](short_sleep).
 
+mod short_sleep;
 mod tree;
 
 use std::sync::{Arc, Weak};
@@ -12,7 +14,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 pub(crate) use self::tree::ProcessTree;
-use self::tree::Scope;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -73,14 +74,13 @@ impl IdleMonitor {
         if has_backlog() {
             return false;
         }
-        // A running thread is marked as asleep just before it checks for work a last time. The second
-        // snapshot sees it running again.
-        for scope in [Scope::AllThreads, Scope::ActiveThreads] {
-            if !trees.iter_mut().all(|tree| tree.are_threads_asleep(scope))
-                || !trees.iter().all(|tree| tree.are_counters_unchanged(scope))
-            {
-                return false;
-            }
+        // A running thread is marked as asleep just before it checks for work a last time. If it has
+        // left its CPU only after the first reading of its counters, they have changed.
+        if !trees.iter_mut().all(|tree| tree.are_threads_asleep())
+            || !trees.iter_mut().all(|tree| tree.are_active_threads_blocked())
+            || !trees.iter().all(|tree| tree.are_counters_unchanged())
+        {
+            return false;
         }
         trees.iter_mut().for_each(|tree| tree.mark_idle());
         true

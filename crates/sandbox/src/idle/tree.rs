@@ -10,6 +10,10 @@ use rustix::io::{Errno, Result, pread};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::short_sleep::{
+    POLLER_SLEEP_COUNT, TIMESPEC_BYTES, find_duration_address, is_short_duration,
+};
+
 /// One permit for each descriptor that stays open, in all sandboxes together. Further files are opened
 /// for each read, so services with many threads cannot exhaust the worker's descriptors.
 static DESCRIPTOR_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -22,7 +26,7 @@ const MAX_OPEN_DESCRIPTOR_COUNT: u64 = 16_384;
 const FIRST_PROCESS_OFFSET: u64 = 256;
 /// `.` and `..`, which a `task` directory's link count includes.
 const BASE_LINK_COUNT: usize = 2;
-/// Holds `schedstat`, and `stat` up to the state.
+/// Holds `schedstat`, `stat` up to the state, and `syscall` up to the third argument.
 const PREFIX_BYTES: usize = 64;
 
 /// A process ID and a thread ID.
@@ -37,26 +41,17 @@ pub(crate) struct ProcessTree {
     last_busy_thread: Option<ThreadId>,
 }
 
-/// The threads that a snapshot reads.
-#[derive(Clone, Copy)]
-pub(super) enum Scope {
-    AllThreads,
-    /// Those that have run since the tree was last idle.
-    ActiveThreads,
-}
-
-impl Scope {
-    fn contains(self, thread: &Thread) -> bool {
-        matches!(self, Self::AllThreads) || thread.is_active
-    }
-}
-
 struct Thread {
     stat: ProcFile,
     schedstat: ProcFile,
     /// The text of `schedstat`: run time, wait time and the number of time slices.
     counters: [u8; PREFIX_BYTES],
+    /// Whether it has run since the tree was last idle.
     is_active: bool,
+    /// How many different short sleeps in a row the checks have found it in.
+    short_sleep_count: u32,
+    /// `counters` during the last of them.
+    short_sleep_counters: [u8; PREFIX_BYTES],
 }
 
 struct ProcFile {
@@ -79,7 +74,7 @@ impl ProcessTree {
         is_awake
     }
 
-    /// Starts a series of snapshots. Returns false if threads are being created or are ending.
+    /// Starts a snapshot. Returns false if threads are being created or are ending.
     pub(super) fn record_counters(&mut self) -> bool {
         // The list is checked after the counters are read: a thread that creates another one later
         // changes its own counters. The second attempt has an updated list.
@@ -104,8 +99,8 @@ impl ProcessTree {
         false
     }
 
-    pub(super) fn are_threads_asleep(&mut self, scope: Scope) -> bool {
-        for (&id, thread) in self.threads.iter().filter(|(_, thread)| scope.contains(thread)) {
+    pub(super) fn are_threads_asleep(&mut self) -> bool {
+        for (&id, thread) in &self.threads {
             if thread.is_asleep(&self.proc_directory) != Ok(true) {
                 self.last_busy_thread = Some(id);
                 return false;
@@ -114,8 +109,18 @@ impl ProcessTree {
         true
     }
 
-    pub(super) fn are_counters_unchanged(&self, scope: Scope) -> bool {
-        for thread in self.threads.values().filter(|thread| scope.contains(thread)) {
+    /// Returns false if an active thread is still on a CPU or a run queue, or is in a short sleep.
+    pub(super) fn are_active_threads_blocked(&mut self) -> bool {
+        let mut are_blocked = true;
+        for (&(pid, tid), thread) in self.threads.iter_mut().filter(|(_, thread)| thread.is_active)
+        {
+            are_blocked &= thread.is_blocked(&self.proc_directory, &format!("{pid}/task/{tid}"));
+        }
+        are_blocked
+    }
+
+    pub(super) fn are_counters_unchanged(&self) -> bool {
+        for thread in self.threads.values() {
             if thread.schedstat.read_prefix(&self.proc_directory) != Ok(thread.counters) {
                 return false;
             }
@@ -141,7 +146,8 @@ impl ProcessTree {
             let path = format!("{pid}/task");
             let link_count = statat(&self.proc_directory, &path, AtFlags::empty())?.st_nlink;
             let known_count = self.threads.range((pid, 0)..=(pid, u32::MAX)).count();
-            if link_count as usize == BASE_LINK_COUNT + known_count {
+            // A process that has just ended has no threads, and may have left a child.
+            if known_count > 0 && link_count as usize == BASE_LINK_COUNT + known_count {
                 continue;
             }
             has_new_threads = true;
@@ -161,6 +167,8 @@ impl ProcessTree {
             schedstat: ProcFile::open(&self.proc_directory, format!("{directory}/schedstat"))?,
             counters: [0; PREFIX_BYTES],
             is_active: true,
+            short_sleep_count: 0,
+            short_sleep_counters: [0; PREFIX_BYTES],
         })
     }
 }
@@ -172,6 +180,31 @@ impl Thread {
         // The state follows the name, which may contain parentheses. Later fields contain none.
         let name_end = text.iter().rposition(|&byte| byte == b')').ok_or(Errno::INVAL)?;
         Ok(matches!(text.get(name_end + 2), Some(b'S' | b'Z')))
+    }
+
+    /// The kernel returns `syscall` only once the thread has left its CPU and its run queue.
+    fn is_blocked(&mut self, proc_directory: &OwnedFd, directory: &str) -> bool {
+        let file = ProcFile { path: format!("{directory}/syscall"), descriptor: None };
+        let text = match file.read_prefix(proc_directory) {
+            Ok(text) if !text.starts_with(b"running") => text,
+            // The worker may not trace this process, so a second reading of the state must do.
+            Err(Errno::ACCESS | Errno::PERM) => return self.is_asleep(proc_directory) == Ok(true),
+            _ => return false,
+        };
+        let is_short_sleep = |address| {
+            let mut timespec = [0; TIMESPEC_BYTES];
+            let memory = open_file(proc_directory, &format!("{directory}/mem"));
+            memory.and_then(|memory| pread(memory, &mut timespec, address)).is_ok()
+                && is_short_duration(timespec)
+        };
+        if !find_duration_address(&String::from_utf8_lossy(&text)).is_some_and(is_short_sleep) {
+            self.short_sleep_count = 0;
+            return true;
+        }
+        if std::mem::replace(&mut self.short_sleep_counters, self.counters) != self.counters {
+            self.short_sleep_count = self.short_sleep_count.saturating_add(1);
+        }
+        self.short_sleep_count >= POLLER_SLEEP_COUNT
     }
 }
 

@@ -85,6 +85,34 @@ async fn a_call_keeps_the_sandbox_busy_until_it_is_answered() {
 }
 
 #[tokio::test]
+async fn a_short_sleep_keeps_the_sandbox_busy_unless_the_thread_is_a_poller() {
+    // `usleep` is a relative sleep, as at the JVM's safepoints and in Go's monitor thread.
+    let source = r#"
+import ctypes, os, threading
+usleep = ctypes.CDLL(None).usleep
+def poll():
+    while True: usleep(9000)
+threading.Thread(target=poll).start()
+threading.Thread(target=usleep, args=[1_000_000_000]).start()
+os.write(1, b"x")
+while os.read(0, 1):
+    for _ in range(5): usleep(10_000)
+    os.write(2, b"x")
+"#;
+    for clock_start in CLOCK_STARTS.map(|time| time.map(parse_time)) {
+        let spec = SandboxSpec { clock_start, ..build_sandbox_spec("") };
+        let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+        let mut process = start_python(&sandbox, source).await;
+        let (mut stdin, stderr) = (process.take_stdin().unwrap(), process.take_stderr().unwrap());
+        for job_count in 1..=20 {
+            stdin.write_all(b"x").await.unwrap();
+            assert!(sandbox.wait_until_idle(TIMEOUT).await);
+            assert_eq!(rustix::io::ioctl_fionread(&stderr), Ok(job_count));
+        }
+    }
+}
+
+#[tokio::test]
 async fn no_tcp_timer_holds_data_while_every_thread_sleeps() {
     // Nagle's algorithm sends a small segment only once the last is acknowledged.
     let source = r#"
@@ -106,6 +134,9 @@ while connection := listener.accept()[0]:
             assert_eq!(rustix::io::ioctl_fionread(&stream), Ok(16_000), "{address}");
             stream.read_exact(&mut [0; 16_000]).await.unwrap();
         }
+        // The server accepts the next connection only after this one ends. Dropping the stream does
+        // not end it while a child that another test has just forked holds the descriptor.
+        stream.shutdown().await.unwrap();
     }
 }
 
