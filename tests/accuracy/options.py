@@ -56,7 +56,7 @@ def build_parser() -> argparse.ArgumentParser:
         default=0,
         metavar="REQUEST_COUNT",
         help="compares production's version of `delivery` with itself, live; the only targets"
-        " are no mismatch, and a verdict for 99%% of the requests",
+        " are no mismatch, and a match for 99%% of the requests",
     )
     add_option("--services", nargs="+", choices=SERVICES)
     add_option("--runs", nargs="+", choices=RUNS)

@@ -19,8 +19,6 @@ from options import NO_CONTEXT, SELF_COMPARISON, parse_arguments
 from scoring import Score, Truth, check_gate, format_misses
 from services import start_checkout, start_pantry
 
-MIN_SELF_COMPARED_RATIO = 0.99
-
 
 @dataclass
 class RunResult:
@@ -99,14 +97,6 @@ def execute_runs(cluster: ServiceCluster, arguments: Namespace) -> tuple[Truth, 
     return truth, {name: runs[name] for name in arguments.runs}
 
 
-def check_self_comparison(score: Score) -> list[str]:
-    mismatch_count, request_count = score.outcomes["false_mismatch"], score.outcomes.total()
-    failures = [f"false mismatches: {mismatch_count}, above 0"] if mismatch_count else []
-    if score.outcomes["no_verdict"] > (1 - MIN_SELF_COMPARED_RATIO) * request_count:
-        failures.append(f"requests without a verdict: {score.outcomes['no_verdict']}")
-    return failures
-
-
 def score_run(
     cluster: ServiceCluster,
     name: str,
@@ -127,9 +117,7 @@ def score_run(
     miss_lines = (f"{json.dumps(asdict(miss))}\n" for miss in misses)
     cluster.write_file(f"misses-{run_name}.jsonl", "".join(miss_lines))
     gate = cluster.read_report(run_number, run_name)["gate"]
-    if run_name == SELF_COMPARISON:
-        failures = check_self_comparison(score)
-    elif arguments.short:
+    if run_name == SELF_COMPARISON or arguments.short:
         failures = score.list_short_run_failures()
     else:
         failures = score.list_missed_targets()

@@ -136,14 +136,16 @@ class Score:
             for label, count, total, minimum in ratios
             if count / max(total, 1) < minimum
         ]
-        if false_mismatch_count := self.outcomes["false_mismatch"]:
-            failures.append(f"false mismatches: {false_mismatch_count}, above 0")
-        return failures
+        return failures + self.list_wrong_verdicts()
+
+    def list_wrong_verdicts(self) -> list[str]:
+        """Describe each kind of wrong verdict that occurred. No test tolerates any."""
+        counts = [(name, self.outcomes[name]) for name in WRONG_OUTCOMES]
+        return [f"{name}: {count}, above 0" for name, count in counts if count]
 
     def list_short_run_failures(self) -> list[str]:
         """Like `list_missed_targets`, for too few requests to measure a share of 0.1%."""
-        counts = [(name, self.outcomes[name]) for name in WRONG_OUTCOMES]
-        failures = [f"{name}: {count}, above 0" for name, count in counts if count]
+        failures = self.list_wrong_verdicts()
         count, total = self.outcomes["correct"], self.outcomes.total()
         if count < MIN_SHORT_CORRECT_RATIO * total:
             failures.append(f"correct: {count}/{total}, below {MIN_SHORT_CORRECT_RATIO}")

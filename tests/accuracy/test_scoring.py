@@ -69,8 +69,15 @@ class TargetTest(unittest.TestCase):
         score.outcomes["correct"] += 1_000_000
         self.assertEqual(
             [text for text in score.list_missed_targets() if not text.startswith("recall")],
-            ["correct on shop POST /orders: 0/1, below 0.99", "false mismatches: 1, above 0"],
+            ["correct on shop POST /orders: 0/1, below 0.99", "false_mismatch: 1, above 0"],
         )
+
+    def test_one_false_match_misses_the_targets_whatever_the_recall(self) -> None:
+        score = score_request(RequestTruth("GET /", False, ["total"]), build_line("match"))
+        score.outcomes["correct"] += 1_000_000
+        for counts in (score.planted_counts, score.found_counts):
+            counts.update({"shop/total": 1000, "shop/stock": 1000})
+        self.assertEqual(score.list_missed_targets(), ["missed_regression: 1, above 0"])
 
     def test_regression_that_never_occurred_misses_its_target(self) -> None:
         score = score_request(

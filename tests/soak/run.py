@@ -23,7 +23,7 @@ from cluster import ServiceCluster
 from harness.host import Host, show_progress
 from production import POLICY_PATH, Production
 from resources import Usage, compute_growth, list_nodes, measure_usage
-from scoring import Score
+from scoring import MIN_RECALL, Score
 from services import start_checkout
 
 DAY_COUNT = 7
@@ -155,6 +155,7 @@ class Soak:
             steady_usage.descriptor_counts, usages[-1].descriptor_counts
         )
         return score.summarize() | {
+            "wrong_verdicts": score.list_wrong_verdicts(),
             "stale_ratio": stale_count / len(truth),
             "generation_count": len(self.generation_ids),
             "rss_growth_ratio": max(rss_growth.values()),
@@ -185,6 +186,8 @@ def main() -> int:
     growth_keys = ["rss_growth_ratio", "descriptor_growth_ratio", "disk_growth_ratio"]
     meets_targets = (
         result["correct_ratio"] >= MIN_CORRECT_RATIO
+        and result["min_recall"] >= MIN_RECALL
+        and not result["wrong_verdicts"]
         and result["generation_count"] >= DAY_COUNT
         and result["is_ledger_reconciled"]
         and result["has_purged"]
