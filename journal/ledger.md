@@ -69,10 +69,10 @@ the gate had taken for traffic, and the estimate 122. It is a whole flush interv
 
 ## Which run a drop belongs to
 
-A run counted the drops that were *counted* until one closing lag after its end. After a pause of the log, 846 were
-counted later. Each sample of the controller's drop history now also has the earliest time at which its new drops can have
-happened: the previous `complete_through` of the producers whose counts changed. Timestamps on the drops themselves would be
-exact, but the tee has only counters. A test that pauses an agent across a run's end got none of 20 drops before.
+A run first counted the drops that were *counted* until one closing lag after its end. After a pause of the log, 846 were
+counted later. Then the controller sampled the ledger and dated each sample, which lost the times whenever it was down.
+Now [each shard dates a drop](bugs/logbug-2-drop-times.md) in the entry that counts it. Timestamps on the drops themselves would be
+exact, but the tee has only counters.
 
 ## Growth
 

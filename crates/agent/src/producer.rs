@@ -58,6 +58,8 @@ pub(crate) struct Producer {
     senders: BTreeMap<ShardId, Sender>,
     /// Every request that the tee had finished or dropped by this time is queued or counted.
     complete_through: Timestamp,
+    /// The latest report has every drop until this time, which is at most `complete_through`.
+    reported_through: Timestamp,
     /// One for each of `Accounts::deferred`.
     large_results: VecDeque<Receiver<LargeResult>>,
     attempts: AttemptTracker,
@@ -97,6 +99,7 @@ impl Producer {
             reporter: Reporter::new(Instant::now(), heartbeat_interval),
             senders: BTreeMap::new(),
             complete_through: Timestamp(0),
+            reported_through: Timestamp(0),
         };
         if !producer.outbox.check_shard_map(shard_map) {
             producer.reset();
@@ -304,8 +307,13 @@ impl Producer {
                 && self.large_results.is_empty(),
             ..self.outbox.state.build_counters(self.reader.read_counters())
         };
-        if self.reporter.update(current, &mut self.outbox.state, now, occasion) {
+        let has_drops = self.reporter.has_drops(&current);
+        let is_reported = self.reporter.update(current, &mut self.outbox.state, now, occasion);
+        if is_reported {
             self.commit_lease();
+        }
+        if has_drops || is_reported {
+            self.reported_through = self.complete_through;
         }
     }
 
@@ -340,7 +348,7 @@ impl Producer {
             stamp: batch.stamp,
             first_sequence: batch.first_sequence,
             inbound_sequence: batch.inbound_sequence,
-            complete_through: batch.complete_through.unwrap_or_default(),
+            complete_through: batch.complete_through.unwrap_or_default().min(self.reported_through),
             untraced_drop_count: self.reader.count_untraced_drops()
                 + self.outbox.count_untraced_drops(shard),
             tee_age: self.reader.get_age(),

@@ -61,14 +61,6 @@ pub(crate) struct Accounts {
     pub routing: Routing,
 }
 
-fn subtract_drops(drops: &DropCounts, baseline: &DropCounts) -> DropCounts {
-    let mut difference = DropCounts::default();
-    drops.iter().for_each(|(reason, count)| {
-        difference.add(reason, count.saturating_sub(baseline.get(reason)))
-    });
-    difference
-}
-
 impl Accounts {
     /// Starts the accounts of a new producer, for a log that knows nothing of the earlier copies.
     pub fn reset(&mut self, tee: TeeCounters, shard_map: ShardMap) {
@@ -138,8 +130,8 @@ impl Accounts {
         let TeeCounters { mut inbound, mut calls } = tee;
         let in_tee = inbound.copied.saturating_sub(inbound.read + inbound.dropped.total())
             + self.deferred.iter().filter(|capture| capture.is_inbound).count() as u64;
-        inbound.dropped = subtract_drops(&inbound.dropped, &self.baseline.dropped);
-        calls.dropped = subtract_drops(&calls.dropped, &self.baseline.calls_dropped);
+        inbound.dropped = inbound.dropped.subtract(&self.baseline.dropped);
+        calls.dropped = calls.dropped.subtract(&self.baseline.calls_dropped);
         inbound.ineligible.retain(|reason, count| {
             *count = count.saturating_sub(*self.baseline.ineligible.get(reason).unwrap_or(&0));
             *count > 0
@@ -194,6 +186,11 @@ impl Reporter {
         &self.latest
     }
 
+    /// Whether the latest report has every drop of `current`.
+    pub fn has_drops(&self, current: &ProducerReport) -> bool {
+        current.dropped == self.latest.dropped && current.calls_dropped == self.latest.calls_dropped
+    }
+
     /// Makes `current` the latest report if one is due, and returns whether it did. `accounts` must
     /// then be committed before the report is sent.
     pub fn update(
@@ -209,7 +206,7 @@ impl Reporter {
         let is_flush = occasion != Occasion::Poll;
         let is_change_due = occasion == Occasion::Shutdown
             || current.is_final
-            || (is_flush && (elapsed >= REPORT_INTERVAL || current.dropped != self.latest.dropped));
+            || (is_flush && (elapsed >= REPORT_INTERVAL || !self.has_drops(&current)));
         let is_first = self.latest.version == 0;
         let is_due = is_first
             || is_lease_low

@@ -132,6 +132,20 @@ impl DropCounts {
         other.iter().for_each(|(reason, count)| self.add(reason, count));
     }
 
+    /// Raises each count to that of `other`.
+    pub fn raise(&mut self, other: &Self) {
+        self.merge(&other.subtract(self));
+    }
+
+    /// Returns by how much each count exceeds that of `other`.
+    pub fn subtract(&self, other: &Self) -> Self {
+        let mut difference = Self::default();
+        for (reason, count) in self.iter() {
+            difference.add(reason, count.saturating_sub(other.get(reason)));
+        }
+        difference
+    }
+
     /// Returns the count for `reason`.
     pub fn get(&self, reason: DropReason) -> u64 {
         self.0.get(&reason).copied().unwrap_or(0)

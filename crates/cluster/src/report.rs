@@ -64,6 +64,13 @@ pub struct ReportLedger {
     /// The upper bound on `gateway_lost`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway_lost_bound: Option<u64>,
+    /// The likely requests of tees that are silent or behind. No other term has them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreported_estimate: Option<u64>,
+    /// Set if retention had purged the range through this timestamp before the run started. No
+    /// term has those requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purged_through: Option<Timestamp>,
 }
 
 impl ReportLedger {
@@ -78,7 +85,7 @@ impl ReportLedger {
             pending: run.pending,
             in_flight,
             dropped,
-            gateway_lost_bound: None,
+            ..Self::default()
         }
     }
 

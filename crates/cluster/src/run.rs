@@ -5,6 +5,7 @@ use shadowtee_capture::{Epoch, RunId, SlotRange, Timestamp};
 use shadowtee_config::{
     CompareConfig, CompareRule, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig,
 };
+use shadowtee_log::TimeRange;
 use shadowtee_verdict::{DifferenceKind, Location, OVERFLOW_KEY};
 
 use crate::ActivePolicy;
@@ -90,6 +91,11 @@ impl Run {
     /// Whether workers still have work on it.
     pub fn is_running(&self) -> bool {
         self.state == RunState::Running
+    }
+
+    /// Returns the timestamps of its captures.
+    pub fn get_range(&self) -> TimeRange {
+        TimeRange { after: self.start, through: self.end.unwrap_or(Timestamp::MAX) }
     }
 
     /// Iterates over the unfinished partitions that wait for no partition from before a split.

@@ -2,7 +2,6 @@
 //!
 //! It is on no per-request path. Agents, workers and the log keep working while it is down.
 
-mod drop_times;
 mod health;
 mod methods;
 mod placement;
@@ -26,7 +25,6 @@ use shadowtee_replication::{Group, GroupOptions, Node};
 use shadowtee_rpc::{PeerVersions, Role, Router, Status, Transport};
 use tokio::sync::Notify;
 
-use crate::drop_times::DropTimes;
 use crate::progress::ProgressMonitor;
 use crate::registry::Registry;
 use crate::state::{Command, State};
@@ -55,7 +53,6 @@ struct Controller {
     registry: Mutex<Registry>,
     /// Locked after `registry`.
     progress: Mutex<ProgressMonitor>,
-    drop_times: Mutex<DropTimes>,
     /// Wakes the reconciler after a change of the metadata.
     changed: Notify,
 }
@@ -89,7 +86,6 @@ pub async fn run(
         transport: transport.clone(),
         registry: Mutex::default(),
         progress: Mutex::default(),
-        drop_times: Mutex::default(),
         changed: Notify::new(),
     });
 

@@ -204,7 +204,14 @@ impl Call {
         let (now, slot_table) =
             (controller.get_cluster_time().await?, controller.log.get_slot_table());
         let action = format!("started a run of {}", request.spec.candidate.name);
-        let new_run = NewRun { request_id, request, now, slot_table, last_log_run_id };
+        // A shard that a split added has had no capture before that split.
+        let purge_times = shards.iter().filter_map(|shard| {
+            let start = slot_table.get_origin(shard.shard).map(|split| split.after);
+            Some(shard.health.purged_through).filter(|&time| Some(time) > start)
+        });
+        let purged_through = purge_times.max().unwrap_or_default();
+        let new_run =
+            NewRun { request_id, request, now, slot_table, last_log_run_id, purged_through };
         let id = self.propose_audited(action, Command::StartRun(Box::new(new_run))).await?;
         controller.get_run(Some(RunId(id))).await
     }

@@ -6,12 +6,11 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use shadowtee_capture::{Epoch, SlotRange, Timestamp};
+use shadowtee_capture::{Epoch, SlotRange};
 use shadowtee_cluster::{Assignment, Run, WorkerId};
 use shadowtee_log::{Ledger, PartitionId, PartitionState, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
-use crate::drop_times::DropTimes;
 use crate::placement::{PlacedPartition, plan_moves};
 use crate::registry::Registry;
 use crate::state::{Command, build_partitions};
@@ -29,7 +28,7 @@ impl Controller {
                 self.reconcile().await;
             } else {
                 *self.registry.lock() = Registry::default();
-                (*self.progress.lock(), *self.drop_times.lock()) = Default::default();
+                *self.progress.lock() = Default::default();
             }
             self.group.purge_before(self.group.find_retention_index(RETAINED_LOG_BYTES));
             drop(tokio::time::timeout(INTERVAL, self.changed.notified()).await);
@@ -46,7 +45,7 @@ impl Controller {
             self.activate_fingerprint(&shards, has_every_shard),
             self.synchronize_runs(&shards),
             self.assign_partitions(&shards),
-            self.record_drops(&shards, ledger.as_ref()),
+            self.freeze_omissions(&shards, has_every_shard),
         );
         for error in <[_; 4]>::from(results).into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "reconciliation failed and will be repeated");
@@ -197,44 +196,21 @@ impl Controller {
         });
     }
 
-    async fn record_drops(
+    /// Fixes the unclassified fields of the runs that have ended.
+    async fn freeze_omissions(
         &self,
         shards: &[ShardStatus],
-        ledger: Option<&Ledger>,
+        has_every_shard: bool,
     ) -> Result<(), Status> {
-        let Some(ledger) = ledger else { return Ok(()) };
-        let (drops, sample) = self.group.read_state(|state| {
-            let recorded_drops = state.drop_history.get_at(Timestamp::MAX);
-            let drops = Some(ledger.estimate_drops()).filter(|drops| *drops != recorded_drops);
-            (drops, state.omission_history.build_sample(&ledger.cluster))
-        });
-        if drops.is_some() || sample.is_some() {
-            let timestamp = self.get_cluster_time().await?;
-            let closing_lag = self.config.storage.closing_lag;
-            let earliest = self.drop_times.lock().find_earliest(ledger, closing_lag);
-            let commands = [
-                drops.map(|drops| Command::RecordDrops { timestamp, drops, earliest }),
-                sample.map(|sample| Command::RecordOmissions { timestamp, sample, earliest }),
-            ];
-            for command in commands.into_iter().flatten() {
-                // Unlike `propose`, this does not wake the loop, which would spin while drops continue.
-                self.commit_command(command).await?;
-            }
-        }
-        *self.drop_times.lock() = DropTimes::from_ledger(ledger);
-        self.freeze_omissions(shards).await
-    }
-
-    /// Fixes the omissions of the runs that have ended. The drops of `shards` must be recorded.
-    async fn freeze_omissions(&self, shards: &[ShardStatus]) -> Result<(), Status> {
-        let closed = shards.iter().map(|shard| shard.health.closed).min();
+        let closed =
+            shards.iter().map(|shard| shard.health.closed).min().filter(|_| has_every_shard);
         let runs = self.group.read_state(|state| {
             let runs = state.runs.values().filter(|run| !run.is_running() && run.end <= closed);
             let ended_runs = &state.omission_history.ended_runs;
             Vec::from_iter(runs.filter(|run| !ended_runs.contains_key(&run.id)).cloned())
         });
         for run in runs {
-            self.propose(Command::FreezeOmissions(run.id, self.get_omissions(&run))).await?;
+            self.propose(Command::FreezeOmissions(run.id, self.build_omissions(&run))).await?;
         }
         Ok(())
     }

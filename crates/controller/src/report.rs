@@ -1,8 +1,13 @@
 //! Assembles a run's report from the shards.
 
-use shadowtee_capture::{DropReason, RunId, Timestamp};
+use std::collections::BTreeMap;
+
+use shadowtee_capture::{DropCounts, DropReason, RunId, Timestamp};
 use shadowtee_cluster::{ReportLedger, Run, RunReport};
-use shadowtee_log::{Ledger, PartitionId, ShardStatus, sum_ledgers};
+use shadowtee_log::{
+    ClusterLedger, DropScope, Ledger, PartitionId, RunDrops, ScopedDrops, ShardStatus, TimeRange,
+    sum_ledgers,
+};
 use shadowtee_rpc::Status;
 
 use crate::reconcile::find_partition;
@@ -12,6 +17,9 @@ use crate::{Controller, convert_log_error};
 impl Controller {
     pub(crate) async fn get_report(&self, id: Option<RunId>) -> Result<RunReport, Status> {
         let run = self.get_run(id).await?;
+        let range = run.get_range();
+        // Read first, so that the statuses have every drop that it has.
+        let drops = self.log.get_run_drops(run.id, range).await.map_err(convert_log_error)?;
         let shards = self.read_every_shard().await?;
         let find_problems = async {
             if !run.is_running() {
@@ -22,49 +30,83 @@ impl Controller {
         };
         let (summary, problems) = tokio::join!(self.log.get_run_summary(run.id), find_problems);
         let (summary, problems) = (summary.map_err(convert_log_error)?, problems?);
-        let mut ledgers = sum_ledgers(&shards);
+        let ledgers = sum_ledgers(&shards);
 
         let created_at = shards.iter().map(|shard| shard.health.now).max().unwrap_or_default();
-        let closed_end = run.end.filter(|&end| shards.iter().all(|it| it.health.closed >= end));
-        let closing_lag = self.config.storage.closing_lag;
-        let dropped_before_saving = self.group.read_state(|state| match closed_end {
-            Some(end) => state.drop_history.count_between(run.start, end, closing_lag),
-            None => state.drop_history.count_since(run.start, &ledgers.estimate_drops()),
+        let closed = shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
+        let mut scopes = self.count_drops(range, &drops, &ledgers.cluster);
+        let request_drops = scopes.remove(&DropScope::Requests).unwrap_or_default();
+        let call_drops = scopes.remove(&DropScope::Calls).unwrap_or_default();
+        let route_drops = scopes.into_iter().filter_map(|(scope, drops)| match scope {
+            DropScope::Route(route) if drops.total() > 0 => Some((route, drops)),
+            _ => None,
         });
-        let in_flight = if closed_end.is_some() { 0 } else { ledgers.cluster.in_flight };
-        let run_ledger = ledgers.runs.remove(&run.id).unwrap_or_default();
-        let mut ledger = ReportLedger::new(&run_ledger, &dropped_before_saving, in_flight);
-        let estimate = ledger.dropped.get(DropReason::GatewayLost);
-        ledger.gateway_lost_bound =
-            Some(sum_lost_bounds(&run, &ledgers).max(estimate)).filter(|&bound| bound > 0);
-        let Omissions { masking_drops, dropped_call_count, unclassified_fields } =
-            self.get_omissions(&run);
+        let omissions =
+            self.group.read_state(|state| state.omission_history.ended_runs.get(&run.id).cloned());
+        let omissions = omissions.unwrap_or_else(|| self.build_omissions(&run));
         Ok(RunReport {
             created_at,
             replayed_until: find_earliest_cursor(&run, &shards),
-            ledger,
+            ledger: ReportLedger {
+                purged_through: drops.purged_through,
+                ..build_ledger(&run, &ledgers, request_drops, closed)
+            },
             problems,
-            masking_drops,
-            dropped_call_count,
-            unclassified_fields,
+            masking_drops: omissions.masking_drops.unwrap_or(BTreeMap::from_iter(route_drops)),
+            dropped_call_count: omissions.dropped_call_count.unwrap_or(call_drops.total()),
+            unclassified_fields: omissions.unclassified_fields,
             run,
             summary,
         })
     }
 
-    pub(crate) fn get_omissions(&self, run: &Run) -> Omissions {
+    pub(crate) fn build_omissions(&self, run: &Run) -> Omissions {
         let fields = self.registry.lock().list_unclassified_fields(run.policy.fingerprint);
-        let closing_lag = self.config.storage.closing_lag;
-        self.group
-            .read_state(|state| state.omission_history.get_omissions(run, fields, closing_lag))
+        Omissions { unclassified_fields: fields, ..Omissions::default() }
+    }
+
+    /// Returns the drops in `range`. The log has no time for the first drops of an upgraded
+    /// cluster, so these come from the controller's history.
+    fn count_drops(
+        &self,
+        range: TimeRange,
+        drops: &RunDrops,
+        totals: &ClusterLedger,
+    ) -> ScopedDrops {
+        let (mut scopes, closing_lag) = (drops.in_range.clone(), self.config.storage.closing_lag);
+        for (scope, mut undated) in totals.list_scoped_drops() {
+            drops.dated.get(&scope).into_iter().for_each(|dated| undated = undated.subtract(dated));
+            let earlier_drops = self.group.read_state(|state| {
+                Some(state.find_drop_history(&scope)?.count_between(range, closing_lag, &undated))
+            });
+            scopes.entry(scope).or_default().merge(&earlier_drops.unwrap_or_default());
+        }
+        scopes
     }
 }
 
-/// Sums `gateway_lost` over the producers that fell silent within the range of `run`.
-fn sum_lost_bounds(run: &Run, ledger: &Ledger) -> u64 {
-    let range = run.start..=run.end.unwrap_or(Timestamp::MAX);
-    let producers = ledger.producers.values().filter(|it| range.contains(&it.complete_through));
-    producers.map(|producer| producer.ledger.dropped.get(DropReason::GatewayLost)).sum()
+/// Joins the ledger of `run` with `drops`, and with what its producers have not delivered.
+fn build_ledger(
+    run: &Run,
+    ledgers: &Ledger,
+    mut drops: DropCounts,
+    closed: Timestamp,
+) -> ReportLedger {
+    let range = run.get_range();
+    let closed_range = TimeRange { through: range.through.min(closed), ..range };
+    let (mut lost_bound, mut unreported_estimate) = (0, 0);
+    for producer in ledgers.producers.values().filter(|it| it.is_incomplete_in(range)) {
+        drops.add(DropReason::GatewayLost, producer.gateway_lost_estimate);
+        lost_bound += producer.ledger.dropped.get(DropReason::GatewayLost);
+        unreported_estimate += producer.estimate_unreported(closed_range);
+    }
+    let in_flight = if range.through <= closed { 0 } else { ledgers.cluster.in_flight };
+    let run_ledger = ledgers.runs.get(&run.id).cloned().unwrap_or_default();
+    ReportLedger {
+        gateway_lost_bound: Some(lost_bound).filter(|&bound| bound > 0),
+        unreported_estimate: Some(unreported_estimate).filter(|&estimate| estimate > 0),
+        ..ReportLedger::new(&run_ledger, &drops, in_flight)
+    }
 }
 
 /// Returns the time through which every capture of `run` is settled.

@@ -13,7 +13,10 @@ use shadowtee_capture::{
     DropCounts, DropReason, Fingerprint, IneligibleReason, ProducerId, RunId, Timestamp,
 };
 
-use crate::{ProducerActivity, ProducerReport, ProducerStatus, RunStatus, ShardStatus};
+use crate::{
+    DropScope, ProducerActivity, ProducerReport, ProducerStatus, RunStatus, ScopedDrops,
+    ShardStatus, TimeRange,
+};
 
 /// How long an agent holds a copy before it sends it, at most.
 const UNSENT_DURATION: Duration = Duration::from_millis(500);
@@ -81,6 +84,10 @@ pub struct ProducerLedger {
     pub is_past_lease: bool,
     /// Its requests until this time have reached every shard, or are counted as dropped.
     pub complete_through: Timestamp,
+    /// When a shard last heard of it.
+    pub last_seen: Timestamp,
+    /// Its last rate of requests per second, or 0 once it has exited or has a successor.
+    pub request_rate: u64,
 }
 
 /// The sum of the finished producers that the shards no longer list.
@@ -131,10 +138,41 @@ impl Ledger {
     }
 }
 
+impl ProducerLedger {
+    /// Whether requests of `range` may be among those that it has not delivered.
+    pub fn is_incomplete_in(&self, range: TimeRange) -> bool {
+        let undelivered =
+            TimeRange { after: self.complete_through, through: self.last_seen + UNSENT_DURATION };
+        self.state != ProducerState::Finished && !undelivered.intersect(range).is_empty()
+    }
+
+    /// Estimates the requests of `range`, which must be closed, that the tee has served if it is
+    /// only behind or cut off. No term of a run's ledger has them.
+    pub fn estimate_unreported(&self, range: TimeRange) -> u64 {
+        if !self.is_incomplete_in(range) {
+            return 0;
+        }
+        let silence = range.through.duration_since(self.last_seen + UNSENT_DURATION);
+        self.ledger.in_flight + (self.request_rate as f64 * silence.as_secs_f64()) as u64
+    }
+}
+
 impl ClusterLedger {
     /// Whether `copied = saved + dropped + in_flight`.
     pub fn is_balanced(&self) -> bool {
         self.copied == self.saved + self.dropped.total() + self.in_flight
+    }
+
+    /// Returns every drop except `gateway_lost`, which is derived and never counted.
+    pub fn list_scoped_drops(&self) -> ScopedDrops {
+        let mut request_drops = DropCounts::default();
+        let counts = self.dropped.iter().filter(|&(reason, _)| reason != DropReason::GatewayLost);
+        counts.for_each(|(reason, count)| request_drops.add(reason, count));
+        let routes = self.masking_drops.clone().into_iter();
+        let routes = routes.map(|(route, drops)| (DropScope::Route(route), drops));
+        let totals =
+            [(DropScope::Requests, request_drops), (DropScope::Calls, self.calls.dropped.clone())];
+        routes.chain(totals).filter(|(_, drops)| drops.total() > 0).collect()
     }
 
     fn merge(&mut self, other: &Self) {
@@ -236,7 +274,7 @@ struct Silence {
 /// Sums one producer. `views` is keyed by shard index and is not empty.
 fn sum_producer(
     views: &BTreeMap<usize, &ProducerStatus>,
-    Silence { duration, activity, .. }: Silence,
+    Silence { last_seen, duration, activity }: Silence,
     shard_count: usize,
 ) -> ProducerLedger {
     let reports = views.values().map(|view| &view.report);
@@ -285,6 +323,11 @@ fn sum_producer(
             .map(|view| view.complete_through)
             .min()
             .unwrap_or_default(),
+        last_seen,
+        request_rate: match (state, activity.replaced_at) {
+            (ProducerState::Finished, _) | (_, Some(_)) => 0,
+            _ => activity.request_rate,
+        },
     }
 }
 

@@ -8,6 +8,7 @@ mod checked_file;
 mod client;
 mod clock;
 mod command;
+mod drops;
 mod gap;
 mod index;
 mod ledger;
@@ -29,6 +30,7 @@ pub use crate::client::{
     VerdictPage,
 };
 pub use crate::clock::ClockEstimate;
+pub use crate::drops::{DropScope, RunDrops, ScopedDrops};
 pub use crate::gap::{RangeSet, SessionGap, ShardGaps};
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RetiredProducers, RunLedger,

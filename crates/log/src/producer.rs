@@ -136,7 +136,7 @@ pub struct ProducerStatus {
     pub complete_through: Timestamp,
     /// The highest [`AppendHeader::untraced_drop_count`](crate::AppendHeader::untraced_drop_count).
     pub untraced_drop_count: u64,
-    /// When the shard last applied an append of this producer.
+    /// When the shard last applied an append or the exit of this producer.
     pub last_seen: Timestamp,
     /// Whether the producer was silent for `storage.producer_timeout`. The shard refuses its
     /// records until it reports again.

@@ -15,6 +15,7 @@ use shadowtee_rpc::{Method, Role, WithPayloads};
 use shadowtee_verdict::RunSummary;
 
 use crate::clock::Handover;
+use crate::drops::ShardDrops;
 use crate::tier::{ObjectId, ObjectInfo};
 use crate::topology::Topology;
 use crate::{
@@ -98,6 +99,8 @@ pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
     Method::new("log.get_status", STATUS_READERS).idempotent();
 pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
     Method::new("log.get_summary", OBSERVERS).idempotent();
+pub(crate) const GET_DROPS: ShardMethod<(RunId, TimeRange), ShardDrops> =
+    Method::new("log.get_drops", OBSERVERS).idempotent();
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.
 pub(crate) const READ_VERDICTS: ShardMethod<(RunId, u64), WithPayloads<Option<u64>>> =
     Method::new("log.read_verdicts", OBSERVERS).idempotent();
@@ -143,7 +146,7 @@ pub struct AppendHeader {
     /// The number of inbound requests that it queued for this shard, through the batch.
     pub inbound_sequence: u64,
     /// Every request that the tee had finished or dropped by this time is in the sequence through
-    /// the batch, or in `untraced_drop_count`.
+    /// the batch, or in `untraced_drop_count`. Each such drop is in this report or an earlier one.
     pub complete_through: Timestamp,
     /// The cumulative number of the shard's possible drops that have no [`SessionGap`].
     pub untraced_drop_count: u64,

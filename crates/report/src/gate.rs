@@ -135,12 +135,24 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
         ));
     }
     let ledger = &report.ledger;
-    let compared_ratio = ledger.compared as f64 / (ledger.copied - ledger.in_flight).max(1) as f64;
+    if let Some(time) = ledger.purged_through {
+        return Some(format!(
+            "retention had purged the run's captures through {time} before it started, so its totals lack \
+             them; replay a later range"
+        ));
+    }
+    let unreported_count = ledger.unreported_estimate.unwrap_or(0);
+    let copied_count = ledger.copied - ledger.in_flight + unreported_count;
+    let compared_ratio = ledger.compared as f64 / copied_count.max(1) as f64;
     let minimum = input.compare.gate.min_compared_ratio;
     (compared_ratio < minimum).then(|| {
+        let unreported = ledger.unreported_estimate.map(|count| {
+            format!(", counting about {} that a silent agent has not reported", format_count(count))
+        });
         format!(
-            "{} of copied requests were compared; min_compared_ratio is {minimum}",
-            format_ratio(compared_ratio)
+            "{} of copied requests were compared{}; min_compared_ratio is {minimum}",
+            format_ratio(compared_ratio),
+            unreported.unwrap_or_default()
         )
     })
 }

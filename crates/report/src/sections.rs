@@ -91,7 +91,11 @@ fn build_ledger(report: &Report) -> Block<'_> {
             "The bound on the estimate gateway_lost.".into(),
         ]
     });
-    build_table(&[], terms.into_iter().chain(drops).chain(bound))
+    let unreported = ledger.unreported_estimate.map(|estimate| {
+        let description = "An estimate for the tees whose agent is silent. `copied` lacks it.";
+        vec!["unreported".into(), format_count(estimate), description.into()]
+    });
+    build_table(&[], terms.into_iter().chain(drops).chain(bound).chain(unreported))
 }
 
 fn build_verdicts(report: &Report) -> Block<'_> {

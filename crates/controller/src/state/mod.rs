@@ -40,7 +40,7 @@ pub struct State {
     /// The run that each [`NewRun::request_id`] started.
     run_requests: BTreeMap<u64, RunId>,
     pub deleted_runs: BTreeSet<RunId>,
-    pub drop_history: DropHistory,
+    drop_history: DropHistory,
     #[serde(default)]
     pub omission_history: OmissionHistory,
     /// Oldest first.
@@ -98,7 +98,8 @@ pub enum Command {
     },
     /// Adds the entry to the audit log if the command succeeds.
     Audited(AuditEntry, Box<Command>),
-    /// The cluster's cumulative drops before saving. The new ones happened after `earliest`.
+    /// The cluster's cumulative drops before saving. The new ones happened after `earliest`. Only
+    /// formats 1 and 2 have it.
     RecordDrops {
         timestamp: Timestamp,
         drops: DropCounts,

@@ -1,11 +1,12 @@
 //! The life cycle of runs and their partitions.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, RunId, SlotRange, SlotTable, Timestamp};
 use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId};
-use shadowtee_log::{TimeRange, check_partition_count};
+use shadowtee_log::check_partition_count;
 
 use super::{Reply, State};
 
@@ -20,6 +21,9 @@ pub struct NewRun {
     pub slot_table: SlotTable,
     /// The highest run ID on any shard.
     pub last_log_run_id: RunId,
+    /// Retention has purged captures through this timestamp on some shard.
+    #[serde(default)]
+    pub purged_through: Timestamp,
 }
 
 impl State {
@@ -43,13 +47,22 @@ impl State {
             now,
             slot_table,
             last_log_run_id,
+            purged_through,
         } = new_run;
         if let Some(id) = self.run_requests.get(&request_id) {
             return Ok(id.0);
         }
         let start = match start {
+            Some(start) if start < purged_through => {
+                // `--from` is given in milliseconds.
+                let earliest_start = purged_through + Duration::from_millis(1);
+                return Err(format!(
+                    "the run's start is {start}, but retention has purged captures through \
+                     {purged_through}: to replay the rest, use `--from {earliest_start}`"
+                ));
+            }
             Some(start) => start,
-            None => self.get_default_start(spec.database.is_some(), now)?,
+            None => self.get_default_start(spec.database.is_some(), now)?.max(purged_through),
         };
         if let Some(end) = end.filter(|&end| end <= start) {
             return Err(format!("the run's end, {end}, is not after its start, {start}"));
@@ -198,7 +211,7 @@ impl State {
 
 /// Returns the partitions of `run` with those that `table` adds or ends. An outdated table changes nothing.
 pub fn build_partitions(run: &Run, table: &SlotTable) -> Vec<Partition> {
-    let range = TimeRange { after: run.start, through: run.end.unwrap_or(Timestamp::MAX) };
+    let range = run.get_range();
     let mut partitions = run.partitions.clone();
     let indexes: BTreeMap<_, _> = partitions.iter().map(|it| it.slots).zip(0..).collect();
     // An outdated table lacks the end of an ownership that a split ended before `run.start`.

@@ -1,10 +1,12 @@
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde_json::json;
 use shadowtee_capture::{DropReason, Fingerprint, ShardMap, Split};
 use shadowtee_cluster::{ActivePolicy, RunRequest, RunState};
 use shadowtee_config::{CaptureConfig, DatabaseConfig, ReplayConfig};
+use shadowtee_log::TimeRange;
 use shadowtee_replication::StateMachine;
 
 use super::*;
@@ -49,6 +51,10 @@ fn start_run(
     start_hour: Option<u64>,
     end_hour: Option<u64>,
 ) -> Reply {
+    apply(state, Command::StartRun(Box::new(build_new_run(request_id, start_hour, end_hour))))
+}
+
+fn build_new_run(request_id: u64, start_hour: Option<u64>, end_hour: Option<u64>) -> NewRun {
     let spec = json!({
         "candidate": { "name": "v2", "config": { "command": ["checkout"], "port": 80 } },
         "pace": "maximum",
@@ -60,9 +66,8 @@ fn start_run(
     let spec = serde_json::from_value(spec).unwrap();
     let request = RunRequest { spec, start: start_hour.map(at_hour), end: end_hour.map(at_hour) };
     let slot_table = ShardMap { shard_count: 2 }.into();
-    let new_run =
-        NewRun { request_id, request, now: at_hour(100), slot_table, last_log_run_id: RunId(0) };
-    apply(state, Command::StartRun(Box::new(new_run)))
+    let (last_log_run_id, purged_through) = Default::default();
+    NewRun { request_id, request, now: at_hour(100), slot_table, last_log_run_id, purged_through }
 }
 
 fn build_state_with_live_run() -> State {
@@ -96,6 +101,19 @@ fn run_is_refused_without_a_snapshot_that_precedes_it() {
     add_generation(&mut state, 1, 10).unwrap();
     assert!(start_run(&mut state, 1, Some(9), None).unwrap_err().contains("precedes"));
     assert!(start_run(&mut state, 1, Some(12), Some(11)).unwrap_err().contains("not after"));
+}
+
+#[test]
+fn no_run_starts_in_a_range_that_retention_has_purged() {
+    let mut state = build_state_with_live_run();
+    let mut start_after_purge = |request_id, start_hour| {
+        let new_run =
+            NewRun { purged_through: at_hour(15), ..build_new_run(request_id, start_hour, None) };
+        apply(&mut state, Command::StartRun(Box::new(new_run)))
+    };
+    assert!(start_after_purge(8, Some(12)).unwrap_err().contains("retention has purged"));
+    assert_eq!((start_after_purge(8, Some(15)), start_after_purge(9, None)), (Ok(2), Ok(3)));
+    assert_eq!(state.runs[&RunId(3)].start, at_hour(15));
 }
 
 #[test]
@@ -199,17 +217,25 @@ fn drop_history_counts_only_the_drops_of_a_range() {
         apply(&mut state, serde_json::from_value(command).unwrap()).unwrap();
     }
     let history = &state.drop_history;
-    assert_eq!(history.count_since(at_hour(2), &history.get_at(at_hour(4))).total(), 7);
-    assert_eq!(history.count_since(at_hour(0), &history.get_at(at_hour(9))).total(), 40);
-    assert_eq!(history.count_between(at_hour(2), at_hour(4), Duration::ZERO).total(), 7);
-    assert_eq!(history.count_between(at_hour(2), at_hour(4), Duration::from_hours(1)).total(), 35);
+    assert_eq!(count_drops(history, 0..9, Duration::ZERO, u64::MAX), 40);
+    assert_eq!(count_drops(history, 2..4, Duration::ZERO, u64::MAX), 7);
+    assert_eq!(count_drops(history, 2..4, Duration::from_hours(1), u64::MAX), 35);
+    // The log has dated every drop after the first 10.
+    assert_eq!(count_drops(history, 2..9, Duration::ZERO, 10), 5);
+}
+
+fn count_drops(history: &DropHistory, hours: Range<u64>, lag: Duration, max_count: u64) -> u64 {
+    let mut limit = DropCounts::default();
+    limit.add(DropReason::Late, max_count);
+    let range = TimeRange { after: at_hour(hours.start), through: at_hour(hours.end) };
+    history.count_between(range, lag, &limit).total()
 }
 
 #[test]
 fn drop_history_of_format_1_is_restored() {
     let history: DropHistory =
         serde_json::from_value(json!([[at_hour(1), { "late": 5 }]])).unwrap();
-    assert_eq!(history.count_between(at_hour(0), at_hour(1), Duration::ZERO).total(), 5);
+    assert_eq!(count_drops(&history, 0..1, Duration::ZERO, u64::MAX), 5);
 }
 
 #[test]
@@ -221,8 +247,7 @@ fn drops_belong_to_the_range_in_which_they_happened() {
         apply(&mut state, Command::RecordDrops { timestamp: at_hour(hour), drops, earliest })
             .unwrap();
     }
-    let drops = state.drop_history.count_between(at_hour(1), at_hour(4), Duration::ZERO);
-    assert_eq!(drops.total(), 5 + 846);
+    assert_eq!(count_drops(&state.drop_history, 1..4, Duration::ZERO, u64::MAX), 5 + 846);
 }
 
 #[test]
@@ -259,6 +284,6 @@ fn restores_a_checkpoint_of_format_1() {
 
 #[test]
 fn newer_format_is_refused() {
-    let error = State::default().restore(b"\x03{}"[..].into()).unwrap_err();
-    assert!(error.to_string().contains("version Some(3)"));
+    let error = State::default().restore(b"\x04{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(4)"));
 }

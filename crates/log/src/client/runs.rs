@@ -8,7 +8,7 @@ use shadowtee_verdict::{RunSummary, Verdict};
 use super::{LogClient, LogError};
 use crate::protocol::{self, EncodedCommit, Management};
 use crate::{
-    ActiveFingerprint, Commit, CommitOutcome, PartitionId, PartitionState, TimeRange,
+    ActiveFingerprint, Commit, CommitOutcome, PartitionId, PartitionState, RunDrops, TimeRange,
     VerdictPageToken,
 };
 
@@ -177,6 +177,15 @@ impl LogClient {
             result?.iter().for_each(|summary| merged.merge(summary));
         }
         Ok(merged)
+    }
+
+    /// Returns the drops of `run`, whose range is `range`. They are exact for as long as it is open.
+    pub async fn get_run_drops(&self, run: RunId, range: TimeRange) -> Result<RunDrops, LogError> {
+        let results = self.call_every_shard(|shard| async move {
+            self.fetch_splits(shard).await?;
+            self.call(shard, protocol::GET_DROPS, (run, range)).await
+        });
+        Ok(RunDrops::sum_shards(&results.await.into_iter().collect::<Result<Vec<_>, _>>()?))
     }
 
     /// Returns one page of the run's retained verdicts. Start with the default `page`.

@@ -12,7 +12,7 @@ use super::ShardState;
 use crate::batch::{BatchItem, RecordClass, decode_batch};
 use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::{AppendHeader, AppendReply, Stamp};
-use crate::{ProducerReport, ProducerStatus, SessionGap, TimeRange};
+use crate::{DropScope, ProducerReport, ProducerStatus, SessionGap, TimeRange};
 
 /// How far a timestamp may be ahead of the leader's clock.
 pub(crate) const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
@@ -180,6 +180,9 @@ impl ShardState {
         }
         let earliest_drop_at = (self.producers.get(&header.producer))
             .map_or(self.now - header.tee_age - MAX_APPEND_DELAY, |known| known.complete_through);
+        // The agent built the header at `complete_through` or later.
+        let drops_after = (self.get_earliest_drop_time(header.producer))
+            .unwrap_or(earliest_drop_at.max(header.complete_through - header.tee_age));
         if let Some(report) = &header.report {
             self.record_activity(header.producer, report);
         }
@@ -190,6 +193,7 @@ impl ShardState {
         if let Some(report) = header.report {
             producer.is_fenced = false;
             if report.version > producer.report.version {
+                self.drop_history.add_report(&producer.report, &report, drops_after);
                 producer.report = report;
             }
         }
@@ -199,6 +203,8 @@ impl ShardState {
             return AppendReply { next_sequence, is_fenced: true, ..reply };
         }
         producer.last_seen = self.now;
+        let counted_through = drops_after.max(header.complete_through);
+        self.drop_history.counted_through.insert(header.producer, counted_through);
 
         let (mut exclusion, mut has_moved_drop) = (Exclusion::default(), false);
         let mut has_untraced_drop = header.untraced_drop_count > producer.untraced_drop_count;
@@ -227,14 +233,19 @@ impl ShardState {
             if let BatchItem::Gap { replaces_late_request: true, .. } = item {
                 (class, refusal) = (RecordClass::Inbound, Some(DropReason::Late));
             }
-            let counts = match class {
-                RecordClass::Inbound => &mut producer.inbound,
+            let (scope, counts) = match class {
+                RecordClass::Inbound => (DropScope::Requests, &mut producer.inbound),
                 RecordClass::Gap => continue,
                 RecordClass::Broadcast if self.shard != ShardId(0) => continue,
-                RecordClass::Call | RecordClass::Broadcast => &mut producer.calls,
+                RecordClass::Call | RecordClass::Broadcast => {
+                    (DropScope::Calls, &mut producer.calls)
+                }
             };
             match refusal {
-                Some(reason) => counts.dropped.add(reason, 1),
+                Some(reason) => {
+                    counts.dropped.add(reason, 1);
+                    self.drop_history.add_refusal(scope, reason, drops_after);
+                }
                 None => counts.saved += 1,
             }
         }

@@ -2,6 +2,7 @@
 
 mod append;
 mod closing;
+mod drop_history;
 mod exit;
 mod flow;
 mod runs;
@@ -16,6 +17,7 @@ use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
 
 pub(crate) use self::append::{Exclusion, FUTURE_TOLERANCE, Screening};
 use self::closing::ClosingWindow;
+use self::drop_history::DropHistory;
 use self::flow::FlowControl;
 use self::runs::Run;
 use self::split::SplitState;
@@ -78,6 +80,9 @@ pub(crate) struct ShardState {
     pub catalog: Catalog,
     /// The timestamp through which each partition's tiered captures are in its run's count.
     counted_through: BTreeMap<PartitionId, Timestamp>,
+    drop_history: DropHistory,
+    /// For each run whose start was purged before it was opened, the purge's timestamp.
+    purged_run_starts: BTreeMap<RunId, Timestamp>,
 }
 
 impl ShardState {
@@ -107,6 +112,8 @@ impl ShardState {
             splits: SplitState::default(),
             catalog: Catalog::default(),
             counted_through: BTreeMap::new(),
+            drop_history: DropHistory::default(),
+            purged_run_starts: BTreeMap::new(),
         }
     }
 
@@ -129,6 +136,7 @@ impl ShardState {
                     self.producers.retain(|id, _| !retired.latest.contains(id));
                     self.activity.retain(|id, _| !retired.latest.contains(id));
                     self.splits.moved_drop_counts.retain(|id, _| !retired.latest.contains(id));
+                    self.drop_history.counted_through.retain(|id, _| !retired.latest.contains(id));
                     self.retired = *retired;
                 }
                 Ok(Applied::Done)
@@ -164,6 +172,7 @@ impl ShardState {
         if tick.timeline == self.timeline {
             self.now = self.now.max(tick.now);
             self.closing_window.add_tick(self.now, self.closed);
+            self.close_drop_samples();
         }
         // The closed timestamp stands still during an outage, so an outage fences no producer.
         let mut active_count = 0;

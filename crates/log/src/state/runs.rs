@@ -45,6 +45,10 @@ impl Run {
             summary: RunSummary::default(),
         }
     }
+
+    pub(super) fn get_range(&self) -> TimeRange {
+        TimeRange { after: self.start, through: self.end.unwrap_or(Timestamp::MAX) }
+    }
 }
 
 impl PartitionState {
@@ -68,9 +72,7 @@ impl ShardState {
 
     /// Returns the timestamps of the open run `id.run` that are in the period of the partition.
     fn get_partition_range(&self, id: PartitionId) -> TimeRange {
-        let Run { start, end, .. } = self.runs[&id.run];
-        self.get_period(id)
-            .intersect(TimeRange { after: start, through: end.unwrap_or(Timestamp::MAX) })
+        self.get_period(id).intersect(self.runs[&id.run].get_range())
     }
 
     /// Iterates over the partitions of the open `run`, each with the timestamp after which it starts.
@@ -131,6 +133,7 @@ impl ShardState {
                 self.runs.remove(&id);
                 self.splits.partition_periods.retain(|partition, _| partition.run != id);
                 self.counted_through.retain(|partition, _| partition.run != id);
+                self.purged_run_starts.remove(&id);
                 self.deleted_runs.insert(id);
             }
         }
@@ -182,6 +185,9 @@ impl ShardState {
             }
             let range = self.get_partition_range(id);
             let cursor = self.purged_through.min(range.through).max(range.after);
+            if cursor > range.after {
+                self.purged_run_starts.insert(run, self.purged_through);
+            }
             let partition = Partition { epoch: Epoch(0), cursor, last_commit: None };
             self.runs.entry(run).and_modify(|run| _ = run.partitions.insert(slots, partition));
         }

@@ -134,6 +134,7 @@ impl ShardState {
             gaps: self.gaps.clone(),
             deleted_runs: self.deleted_runs.clone(),
             activity: self.activity.clone(),
+            drop_history: self.drop_history.fork_child(),
             splits: SplitState { topology: self.splits.topology.clone(), ..SplitState::default() },
             ..Self::new(child)
         }

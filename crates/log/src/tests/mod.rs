@@ -4,6 +4,7 @@ mod append;
 mod client;
 mod clock;
 mod clock_overload;
+mod drops;
 mod gaps;
 mod index;
 mod ledger;

@@ -251,3 +251,15 @@ fn a_baseline_tells_what_went_away_from_what_was_not_tested() {
         ["New e", "Remains b", "Unconfirmed d", "Accepted c", "Gone a"]
     );
 }
+
+#[test]
+fn a_run_whose_totals_may_lack_requests_fails_the_gate() {
+    let mut results = build_results(10);
+    results.ledger.unreported_estimate = Some(1);
+    assert_eq!(list_failed_checks(&results, ""), [""; 0]);
+    results.ledger.unreported_estimate = Some(900);
+    assert!(build_report(&results, "").gate.reasons[0].contains("about 900 that a silent agent"));
+    results.ledger.unreported_estimate = None;
+    results.ledger.purged_through = Some(Timestamp(1));
+    assert!(build_report(&results, "").gate.reasons[0].contains("retention had purged"));
+}

@@ -50,5 +50,6 @@ pub fn render_ledger(ledger: &ReportLedger) -> Markup {
         }
         @for (reason, _) in ledger.dropped.iter() { p.muted { (reason) ": " (reason.description()) } }
         @if let Some(bound) = ledger.gateway_lost_bound { p.muted { "gateway_lost is an estimate, and at most " (format_count(bound)) "." } }
+        @if let Some(estimate) = ledger.unreported_estimate { p.muted { "A silent agent has not reported about " (format_count(estimate)) " more." } }
     }
 }

@@ -1,0 +1,18 @@
+# A run passed the gate without the requests of a host that was cut off (C2)
+
+**Found by** a review of the documents.
+
+**Symptom.** A host that is cut off keeps serving. `ledger` said that its totals may lack requests, but a run counted only half a
+second of that host's traffic, and its gate passed.
+
+**Cause.** The run's ledger used `gateway_lost_estimate`, which assumes that the host stopped when it fell silent.
+
+**Fix.** For a tee that fell silent within the range and has no successor, the report has `unreported_estimate`: its last rate times the
+rest of the range. The gate counts it as not compared, so one host of 300 changes little and one of two fails the run.
+
+**Rejected.** Failing for every lost host: a week-long run on 300 hosts would rarely pass. Counting it in later runs too: a host that
+was removed would weigh on every run from then on.
+
+**Still true.** The exact number is in no counter once the host is destroyed.
+
+**Tests.** `a_silent_tee_has_an_estimate_in_the_range_in_which_it_fell_silent`, `a_run_whose_totals_may_lack_requests_fails_the_gate`.
