@@ -2,7 +2,7 @@
 //!
 //! The leader of the lowest shard that has one is the reference. A new reference continues from its
 //! own estimate, so no wall clock is read after the start of a *timeline*. A new timeline begins
-//! only when neither a log node nor an agent has an estimate.
+//! only when neither a log node nor an agent has an estimate that is precise enough.
 
 mod round;
 
@@ -110,6 +110,19 @@ impl ClockEstimate {
     pub(crate) fn add_handover_margin(mut self, margin: Duration) -> Self {
         self.handover.max_step += margin.as_nanos() as u64;
         self
+    }
+
+    /// Returns the reference's estimate on a new timeline if the step of its handover leaves agents
+    /// less than a quarter of `max_error`. Otherwise they would drop every capture until it had decayed.
+    pub(crate) fn replace_imprecise_timeline(
+        &self,
+        now: MonotonicTime,
+        max_error: Duration,
+    ) -> Option<Self> {
+        let error = self.get_error(now);
+        // No host has stamped a later time on the old timeline, except by its own error.
+        let time = self.convert(now) + error;
+        (error > max_error * 3 / 4).then(|| Self::define(time.0.max(self.timeline + 1), time, now))
     }
 
     /// Returns the offer to a node whose clock read `node_time` between the two local times.

@@ -135,8 +135,8 @@ impl NodeClock {
         }
     }
 
-    /// Continues the newest timeline that this node, a peer or an agent has a clock for, or starts
-    /// one. Returns `None` while an agent's offer may still come.
+    /// Continues the newest timeline that this node, a peer or an agent has a precise clock for, or
+    /// starts one. Returns `None` while an agent's offer may still come.
     async fn define_time(
         &self,
         previous: Option<ClockEstimate>,
@@ -166,26 +166,42 @@ impl NodeClock {
 
         let ticks = shards.iter().map(|shard| shard.group.read_state(|s| (s.timeline, s.now)));
         let (last_timeline, last_time) = ticks.max().unwrap_or_default();
+        let max_error = shards[0].storage.max_clock_error;
+        let mut replacement = None;
         if let Some(estimate) = estimate.filter(|estimate| estimate.timeline() >= last_timeline) {
-            return Some(
-                estimate.redefine(read_monotonic_clock(), !was_reference || !samples.is_empty()),
-            );
+            let now = read_monotonic_clock();
+            let estimate = estimate.redefine(now, !was_reference || !samples.is_empty());
+            // A fallback starts no timeline, because the leader of shard 0 may only be cut off.
+            let leads_first_shard = shards[0].check_leader().is_ok();
+            replacement =
+                estimate.replace_imprecise_timeline(now, max_error).filter(|_| leads_first_shard);
+            if replacement.is_none() {
+                return Some(estimate);
+            }
         }
-        let offer = self.offer.lock().filter(|offer| offer.sample.timeline == last_timeline);
-        if offer.is_none() && last_timeline > 0 && self.started_at.elapsed() < OFFER_TIMEOUT {
+        // An offer from before this node had a clock is outdated.
+        let has_clock = previous.is_some_and(|estimate| estimate.timeline() >= last_timeline);
+        let offer =
+            self.offer.lock().filter(|offer| !has_clock && offer.sample.timeline == last_timeline);
+        let is_starting = !has_clock && self.started_at.elapsed() < OFFER_TIMEOUT;
+        if offer.is_none() && last_timeline > 0 && is_starting {
             return None;
         }
         let time = read_median_wall_time(peers).await.max(last_time + TIMELINE_MARGIN);
-        let (now, max_error) = (read_monotonic_clock(), shards[0].storage.max_clock_error / 2);
+        let now = read_monotonic_clock();
         let offered =
             offer.map(|offer| ClockEstimate::from_offer(offer, last_time).redefine(now, true));
         if let Some(estimate) = offered.filter(|estimate| {
-            estimate.get_error(now) <= max_error
+            estimate.get_error(now) <= max_error / 2
                 && (last_time - TIMELINE_MARGIN..time + MAX_OFFER_LEAD)
                     .contains(&estimate.convert(now))
         }) {
             tracing::info!(time = %estimate.convert(now), "continuing the timeline of an agent");
             return Some(estimate);
+        }
+        if replacement.is_some() {
+            tracing::warn!("cluster time is too imprecise to continue; starting a timeline");
+            return replacement;
         }
         tracing::info!(%time, "no node has cluster time; starting a timeline");
         Some(ClockEstimate::define(time.0.max(last_timeline + 1), time, now))

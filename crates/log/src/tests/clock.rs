@@ -150,3 +150,24 @@ fn a_widened_bound_covers_the_distance_to_a_second_reference() {
         assert!(widened.get_error(now) >= distance);
     }
 }
+
+#[test]
+fn an_imprecise_handover_starts_a_timeline_on_which_agents_are_precise_again() {
+    let (max_error, mut random) = (Duration::from_millis(50), StdRng::seed_from_u64(2));
+    for (round_trip_ms, is_replaced) in [(1, false), (60, false), (140, true), (300, true)] {
+        let sample = ClockEstimate::define(1, START, MonotonicTime(1 << 50));
+        let (sent_at, now) = (MonotonicTime(0), MonotonicTime(round_trip_ms * 1_000_000));
+        let samples = [(sample.take_sample(MonotonicTime(1 << 50)), sent_at, now)];
+        let successor = ClockEstimate::refine(None, &samples).unwrap().redefine(now, true);
+        let replacement = successor.replace_imprecise_timeline(now, max_error);
+        assert_eq!(replacement.is_some(), is_replaced, "{round_trip_ms} ms");
+
+        let reference = replacement.unwrap_or(successor);
+        assert!(reference.convert(now) >= successor.convert(now));
+        let old = measure(None, REFERENCE, &mut 0, 100_000, &mut random);
+        let agent_time = REFERENCE.read(1_000_000);
+        let samples = [(reference.take_sample(now), agent_time, agent_time)];
+        let agent = ClockEstimate::refine(Some(old), &samples).unwrap();
+        assert!(agent.get_error(agent_time) < max_error, "{round_trip_ms} ms");
+    }
+}
