@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Form;
 use axum::extract::{Request, State};
@@ -14,13 +15,16 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum_extra::extract::CookieJar;
 use axum_extra::extract::cookie::{Cookie, SameSite};
 use maud::html;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
 
 use crate::WebError;
 use crate::error::PageError;
 use crate::layout::Page;
+use crate::sessions::Sessions;
 
+/// It has the ID of a session, never a token.
 const COOKIE_NAME: &str = "shadowtee_token";
 const TOKEN_FILES: [(Access, &str); 2] =
     [(Access::Admin, "ui-admin.token"), (Access::ReadOnly, "ui-read.token")];
@@ -35,7 +39,10 @@ pub enum Access {
     Admin,
 }
 
-pub struct Tokens(Vec<(Access, String)>);
+pub struct Tokens {
+    tokens: Vec<(Access, String)>,
+    sessions: Mutex<Sessions>,
+}
 
 /// Writes each UI token that `directory` lacks. Returns the paths of the new files.
 pub fn write_tokens(directory: &Path) -> Result<Vec<PathBuf>, WebError> {
@@ -64,18 +71,26 @@ impl Tokens {
             let path = directory.join(name);
             Ok((access, read_token(&path).map_err(|source| WebError::Token { path, source })?))
         });
-        tokens.into_iter().collect::<Result<_, _>>().map(Self)
+        let tokens = tokens.into_iter().collect::<Result<_, _>>()?;
+        Ok(Self { tokens, sessions: Mutex::default() })
+    }
+
+    fn end_session(&self, cookies: &CookieJar) {
+        if let Some(cookie) = cookies.get(COOKIE_NAME) {
+            self.sessions.lock().end_session(cookie.value());
+        }
     }
 
     fn find_access(&self, token: &str) -> Option<Access> {
-        let mut tokens = self.0.iter();
+        let mut tokens = self.tokens.iter();
         tokens
             .find(|(_, known)| known.as_bytes().ct_eq(token.as_bytes()).into())
             .map(|(access, _)| *access)
     }
 }
 
-/// Admits a request with a token in its cookie or `Authorization`. Only an admin may change anything.
+/// Admits a request with a session in its cookie or a token in `Authorization`. Only an admin may
+/// change anything.
 pub async fn require_token(
     State(tokens): State<Arc<Tokens>>,
     cookies: CookieJar,
@@ -84,8 +99,12 @@ pub async fn require_token(
 ) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION);
     let bearer_token = authorization.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-    let token = bearer_token.or_else(|| cookies.get(COOKIE_NAME).map(Cookie::value));
-    match token.and_then(|token| tokens.find_access(token)) {
+    let access = match bearer_token {
+        Some(token) => tokens.find_access(token),
+        None => (cookies.get(COOKIE_NAME))
+            .and_then(|cookie| tokens.sessions.lock().find_access(cookie.value(), Instant::now())),
+    };
+    match access {
         None => {
             let target = request.uri().path_and_query().filter(|_| request.method().is_safe());
             let page = render_login(target.map_or("/", |target| target.as_str()), false);
@@ -172,12 +191,15 @@ pub async fn log_in(
 ) -> Response {
     let (token, target) =
         (form.token.trim(), if is_local_target(&form.target) { &form.target } else { "/" });
-    if tokens.find_access(token).is_none() {
+    let Some(access) = tokens.find_access(token) else {
         return (StatusCode::UNAUTHORIZED, render_login(target, true)).into_response();
-    }
+    };
+    // The new cookie replaces this one, so no later sign-out would end its session.
+    tokens.end_session(&cookies);
+    let session_id = tokens.sessions.lock().start_session(access, Instant::now());
     let origin = headers.get(header::ORIGIN);
     // `Strict` would withhold the cookie from a link that was shared elsewhere. No GET changes anything.
-    let cookie = Cookie::build((COOKIE_NAME, token.to_owned()))
+    let cookie = Cookie::build((COOKIE_NAME, session_id))
         .path("/")
         .http_only(true)
         .secure(origin.is_some_and(|origin| origin.as_bytes().starts_with(b"https:")))
@@ -185,7 +207,11 @@ pub async fn log_in(
     (cookies.add(cookie), Redirect::to(target)).into_response()
 }
 
-pub async fn log_out(cookies: CookieJar) -> (CookieJar, Redirect) {
+pub async fn log_out(
+    State(tokens): State<Arc<Tokens>>,
+    cookies: CookieJar,
+) -> (CookieJar, Redirect) {
+    tokens.end_session(&cookies);
     (cookies.remove(Cookie::build(COOKIE_NAME).path("/")), Redirect::to("/login"))
 }
 

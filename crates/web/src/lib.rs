@@ -11,6 +11,7 @@ mod error;
 mod layout;
 mod metrics;
 mod pages;
+mod sessions;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -117,8 +118,8 @@ fn build_ui_router(tokens: Arc<Tokens>) -> Router<Arc<Backend>> {
             get(pages::confirmation::confirm_cancel).post(actions::cancel_run),
         )
         .route_layer(middleware::from_fn_with_state(Arc::clone(&tokens), auth::require_token))
-        .route("/login", get(auth::show_login).post(auth::log_in).with_state(tokens))
-        .route("/logout", post(auth::log_out))
+        .route("/login", get(auth::show_login).post(auth::log_in).with_state(tokens.clone()))
+        .route("/logout", post(auth::log_out).with_state(tokens))
         .layer(middleware::map_response(error::render_rejection))
         .layer(middleware::from_fn(auth::guard_browser))
 }

@@ -26,6 +26,19 @@ async fn a_user_investigates_accepts_and_signs_off() {
     check_sign_off(&fixture).await;
     check_baseline(&fixture).await;
     check_gate_settings(&fixture).await;
+    check_logout(&fixture).await;
+}
+
+async fn check_logout(fixture: &Fixture) {
+    let client = &fixture.browser.client;
+    let cookie = client.get_named_cookie("shadowtee_token").await.unwrap();
+    let token = fs::read_to_string(fixture.directory.path().join("credentials/ui-admin.token"));
+    assert_ne!(cookie.value(), token.unwrap().trim());
+    fixture.browser.click("//button[.='Sign out']").await;
+    fixture.browser.find("//h1[.='Sign in']").await;
+    client.add_cookie(cookie).await.unwrap();
+    fixture.open_page("/runs/1").await;
+    assert_eq!(fixture.browser.read_text("//h1").await, "Sign in");
 }
 
 async fn check_login(fixture: &Fixture) {
