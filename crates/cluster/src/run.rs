@@ -123,6 +123,10 @@ pub struct Acceptance {
     pub location: Location,
     /// How the candidate may differ.
     pub kind: DifferenceKind,
+    /// For a status, its only accepted change, such as `200 to 201`. An acceptance that was stored
+    /// without one covers every status.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status_change: Option<String>,
     /// Why the difference is intended.
     pub reason: String,
     /// Who accepted it.
@@ -135,8 +139,15 @@ impl Acceptance {
     const MAX_TEXT_BYTES: usize = 1000;
 
     /// Whether this is about `kind` at `location`.
-    pub fn covers(&self, location: &Location, kind: DifferenceKind) -> bool {
-        self.location == *location && self.kind == kind
+    pub fn covers(
+        &self,
+        location: &Location,
+        kind: DifferenceKind,
+        status_change: Option<&str>,
+    ) -> bool {
+        self.location == *location
+            && self.kind == kind
+            && self.status_change.as_deref().is_none_or(|accepted| Some(accepted) == status_change)
     }
 
     /// Checks the requirements that the types cannot express.
@@ -173,8 +184,8 @@ pub enum RunChange {
     Revoke(CompareRule),
     /// Adds to [`Run::acceptances`], unless the difference is accepted already.
     AcceptDifference(Acceptance),
-    /// Removes the acceptance of this difference.
-    RevokeAcceptance(Location, DifferenceKind),
+    /// Removes the acceptance of this difference and change of status.
+    RevokeAcceptance(Location, DifferenceKind, #[serde(default)] Option<String>),
 }
 
 /// The progress of a run.

@@ -230,15 +230,23 @@ impl Call {
             ),
             RunChange::Revoke(rule) => format!("removed from run {run} the rule `{rule}`"),
             RunChange::AcceptDifference(new) => format!(
-                "added to run {run} the acceptance of `{} {}`: {}",
-                new.location, new.kind, new.reason
+                "added to run {run} the acceptance of `{} {}`{}: {}",
+                new.location,
+                new.kind,
+                format_status_change(&new.status_change),
+                new.reason
             ),
-            RunChange::RevokeAcceptance(location, kind) => {
-                format!("removed from run {run} the acceptance of `{location} {kind}`")
+            RunChange::RevokeAcceptance(location, kind, status_change) => {
+                let suffix = format_status_change(status_change);
+                format!("removed from run {run} the acceptance of `{location} {kind}`{suffix}")
             }
         };
         action.extend(user.map(|user| format!(" (for {user})")));
         let now = self.controller.get_cluster_time().await?;
         self.propose_audited(action, Command::ChangeRun { run, change, now }).await.map(drop)
     }
+}
+
+fn format_status_change(status_change: &Option<String>) -> String {
+    status_change.iter().map(|change| format!(" from {change}")).collect()
 }

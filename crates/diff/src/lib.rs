@@ -49,7 +49,7 @@ pub use reexecution::{Caveat, Measuring, Reexecution, RoundLimits};
 pub use round::{
     OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement, SessionIdentifiers,
 };
-pub use rules::{matches_pattern, rule_applies};
+pub use rules::{escape_pattern, matches_pattern, rule_applies};
 pub use screening::{EffectPairing, Screening};
 pub use timestamp::to_unix_seconds;
 pub use write::{StoreWrite, WriteValue};

@@ -1,21 +1,38 @@
 //! The configured rules.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use shadowtee_config::{CompareRule, RuleAction};
 
-/// Whether all of `text` matches `pattern`, in which `*` matches any text.
+/// Whether all of `text` matches `pattern`, in which `*` matches any text, and `\*` an asterisk.
 pub fn matches_pattern(pattern: &str, text: &str) -> bool {
-    let Some((prefix, rest)) = pattern.split_once('*') else {
-        return pattern == text;
+    let Some((prefix, mut pattern)) = split_at_wildcard(pattern) else {
+        return unescape_asterisks(pattern) == text;
     };
-    let (middle, suffix) = rest.rsplit_once('*').unwrap_or(("", rest));
-    let inner = text.strip_prefix(prefix).and_then(|text| text.strip_suffix(suffix));
-    inner
-        .and_then(|inner| {
-            middle.split('*').try_fold(inner, |rest, part| Some(rest.split_once(part)?.1))
-        })
-        .is_some()
+    let Some(mut text) = text.strip_prefix(&*unescape_asterisks(prefix)) else { return false };
+    while let Some((part, rest)) = split_at_wildcard(pattern) {
+        let Some((_, later_text)) = text.split_once(&*unescape_asterisks(part)) else {
+            return false;
+        };
+        (pattern, text) = (rest, later_text);
+    }
+    text.ends_with(&*unescape_asterisks(pattern))
+}
+
+/// Returns the pattern that matches only `text`.
+pub fn escape_pattern(text: &str) -> String {
+    text.replace('*', "\\*")
+}
+
+fn split_at_wildcard(pattern: &str) -> Option<(&str, &str)> {
+    let (index, _) =
+        pattern.match_indices('*').find(|&(index, _)| !pattern[..index].ends_with('\\'))?;
+    Some((&pattern[..index], &pattern[index + 1..]))
+}
+
+fn unescape_asterisks(part: &str) -> Cow<'_, str> {
+    if part.contains('*') { part.replace("\\*", "*").into() } else { part.into() }
 }
 
 fn matches_route(rule: &CompareRule, route: &str) -> bool {

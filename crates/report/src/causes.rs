@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_verdict::{
     DifferenceGroup, DifferenceKind, Disposition, Example, Location, MAX_EXAMPLE_COUNT,
-    Occurrences, RunSummary, Suspect,
+    Occurrences, RunSummary, StatusChange, Suspect,
 };
 
 use crate::Approval;
@@ -21,6 +21,9 @@ pub struct Group {
     pub location: Location,
     /// How the candidate differs.
     pub kind: DifferenceKind,
+    /// For a status, the reference's and the candidate's, such as `200 to 201`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status_change: Option<String>,
     /// The likely cause, if it is not the candidate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub suspect: Option<Suspect>,
@@ -35,6 +38,9 @@ pub struct Group {
     pub last_time: String,
     /// The earliest differences.
     pub examples: Vec<Example>,
+    /// The disposition and the cause of each group of the summary that it combines.
+    #[serde(skip)]
+    pub parts: Vec<(Disposition, Option<Location>)>,
 }
 
 /// A regression, and the differences that it explains.
@@ -73,7 +79,16 @@ pub(crate) struct SortedGroups {
     pub(crate) unattributed: Vec<Group>,
 }
 
-/// Combines `parts`, which have the same location and kind.
+pub(crate) fn describe_status_change(group: &DifferenceGroup) -> Option<String> {
+    group.get_status_change().map(|change| change.to_string())
+}
+
+/// Returns what the parts of one [`Group`] have in common.
+fn get_identity(group: &DifferenceGroup) -> (&Location, DifferenceKind, Option<StatusChange<'_>>) {
+    (&group.key.location, group.key.kind, group.get_status_change())
+}
+
+/// Combines `parts`, which have the same identity.
 fn combine(parts: &[&DifferenceGroup]) -> Group {
     let mut occurrences = Occurrences::default();
     parts.iter().for_each(|part| occurrences.merge(&part.occurrences));
@@ -81,6 +96,8 @@ fn combine(parts: &[&DifferenceGroup]) -> Group {
     Group {
         location: key.location.clone(),
         kind: key.kind,
+        status_change: describe_status_change(parts[0]),
+        parts: parts.iter().map(|it| (it.key.disposition.clone(), it.key.cause.clone())).collect(),
         suspect: if let Disposition::Unattributed(suspect) = key.disposition {
             Some(suspect)
         } else {
@@ -110,11 +127,14 @@ pub(crate) fn sort_groups(summary: &RunSummary, acceptances: &Acceptances) -> So
                 continue;
             }
             Disposition::Accepted(reason) => Some(Approval::from_rule(reason)),
-            Disposition::Regression => acceptances.find_approval(location, group.key.kind),
+            Disposition::Regression => {
+                let status_change = describe_status_change(group);
+                acceptances.find_approval(location, group.key.kind, status_change.as_deref())
+            }
         };
         match approval {
             Some(approval) => {
-                accepted.entry((location, group.key.kind, approval)).or_default().push(group)
+                accepted.entry((get_identity(group), approval)).or_default().push(group)
             }
             None => regressions.push(group),
         }
@@ -135,15 +155,13 @@ fn nest_regressions(regressions: &[&DifferenceGroup]) -> Vec<FirstCause> {
         let roots = regressions
             .iter()
             .filter(|root| root.key.cause.is_none() && root.key.location == *cause);
-        roots
-            .max_by_key(|root| root.occurrences.count)
-            .map(|root| (&root.key.location, root.key.kind))
+        roots.max_by_key(|root| root.occurrences.count).map(|root| get_identity(root))
     };
     let mut causes = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for &group in regressions {
         match find_root(group) {
             Some(root) => causes.entry(root).or_default().1.push(combine(&[group])),
-            None => causes.entry((&group.key.location, group.key.kind)).or_default().0.push(group),
+            None => causes.entry(get_identity(group)).or_default().0.push(group),
         }
     }
     let to_cause = |(parts, follow_on): (Vec<_>, _)| FirstCause {

@@ -34,6 +34,11 @@ pub fn describe_difference(location: &Location, kind: DifferenceKind) -> String 
     format!("{}: {} {kind}", location.channel, location.field)
 }
 
+/// Returns what follows the description of a difference in a status, such as ` from 200 to 201`.
+pub fn format_status_change(status_change: &Option<String>) -> String {
+    status_change.iter().map(|change| format!(" from {change}")).collect()
+}
+
 /// Returns the name and value of each side that has one. The candidate is always listed.
 pub fn list_values(example: &Example) -> Vec<(&'static str, &str)> {
     let references = [("production", &example.production), ("control", &example.control)];

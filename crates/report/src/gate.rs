@@ -7,7 +7,7 @@ use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
 use shadowtee_verdict::{MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
 
-use crate::acceptance::format_toml_string;
+use crate::acceptance::format_toml_pattern;
 use crate::uncompared::format_missing_waivers;
 use crate::{
     Finding, Refusal, Report, ReportInput, RouteReport, describe_group, format_count, format_ratio,
@@ -116,7 +116,7 @@ fn format_refusal_rule(destination: &str) -> String {
     format!(
         "[[compare.rule]]\naction = \"accept\"\nfield = {}\nkind = \"refused\"\n\
          reason = \"\"  # why this destination needs no entry in [egress]\n",
-        format_toml_string(destination)
+        format_toml_pattern(destination)
     )
 }
 

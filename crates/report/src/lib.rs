@@ -30,7 +30,10 @@ pub use calibration::{MaskedField, Proposal, propose_rule};
 pub use causes::{AcceptedGroup, FirstCause, Group};
 pub use evidence::render_evidence;
 pub use findings::Finding;
-pub use format::{describe_difference, describe_group, format_count, format_ratio, list_values};
+pub use format::{
+    describe_difference, describe_group, format_count, format_ratio, format_status_change,
+    list_values,
+};
 pub use gate::{Check, Gate};
 pub use html::{render_document, render_gate_html, render_html, render_sections, render_values};
 pub use inconclusive::{FieldCount, InconclusiveCause, get_advice};

@@ -15,7 +15,7 @@ use shadowtee_verdict::{
 
 use crate::acceptance::{Acceptances, rule_accepts};
 use crate::calibration::propose_changes;
-use crate::causes::{SortedGroups, sort_groups};
+use crate::causes::{SortedGroups, describe_status_change, sort_groups};
 use crate::concurrency::is_concurrency_regression;
 use crate::inconclusive::list_inconclusive_causes;
 use crate::refusals::{list_locations, list_refusals};
@@ -247,12 +247,14 @@ fn list_unused_rules(
 ) -> Vec<String> {
     // The report applies an `accept` rule to groups and refusals that the workers did not accept.
     let accepts_anything = |rule: &CompareRule| {
-        let keys = summary.groups.iter().map(|group| &group.key);
-        let mut regressions = keys.filter(|key| key.disposition == Disposition::Regression);
+        let groups = summary.groups.iter();
+        let mut regressions = groups.filter(|it| it.key.disposition == Disposition::Regression);
         let refusals = summary.refusals.values().flatten();
         let mut refusals = refusals.flat_map(|(name, refusal)| list_locations(name, refusal));
-        regressions.any(|key| rule_accepts(rule, &key.location, key.kind))
-            || refusals.any(|location| rule_accepts(rule, &location, DifferenceKind::Refused))
+        regressions.any(|group| {
+            let status_change = describe_status_change(group);
+            rule_accepts(rule, &group.key.location, group.key.kind, status_change.as_deref())
+        }) || refusals.any(|location| rule_accepts(rule, &location, DifferenceKind::Refused, None))
     };
     let other_rules =
         run.spec.compare.rules.iter().filter(|rule| rule.action != RuleAction::Accept);

@@ -40,7 +40,7 @@ pub(crate) fn list_refusals(summary: &RunSummary, acceptances: &Acceptances) -> 
         for (destination, refusal) in destinations {
             let count @ 1.. = refusal.occurrences.count else { continue };
             let approvals: Option<Vec<_>> = list_locations(destination, refusal)
-                .map(|location| acceptances.find_approval(&location, DifferenceKind::Refused))
+                .map(|location| acceptances.find_approval(&location, DifferenceKind::Refused, None))
                 .collect();
             refusals.push(Refusal {
                 side,

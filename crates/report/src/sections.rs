@@ -3,6 +3,7 @@
 use shadowtee_verdict::Stage;
 
 use crate::blocks::{Block, add_section, build_table};
+use crate::format::format_status_change;
 use crate::{Performance, Report, ServiceDescription, describe_group, format_count, format_ratio};
 
 /// A report lists this many fields for each inconclusive reason. JSON has all.
@@ -146,7 +147,7 @@ fn build_accepted(report: &Report) -> Block<'_> {
         let (group, approval) = (&accepted.group, accepted.approval.clone());
         vec![
             group.location.route.clone(),
-            describe_group(group),
+            describe_group(group) + &format_status_change(&group.status_change),
             format_count(group.count),
             approval.reason,
             approval.approver.unwrap_or_else(|| "a rule".into()),

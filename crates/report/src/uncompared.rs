@@ -7,7 +7,7 @@ use shadowtee_config::Waiver;
 use shadowtee_diff::matches_pattern;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
-use crate::acceptance::format_toml_string;
+use crate::acceptance::format_toml_pattern;
 use crate::format_count;
 
 /// Something that one side did, and that was not compared.
@@ -82,7 +82,7 @@ pub(crate) fn format_missing_waivers(effects: &[UncomparedEffect]) -> Vec<String
         format!(
             "[[compare.gate.waiver]]\nkind = \"{kind}\"\nname = {}\n{side}\
              reason = \"\"  # why the release is safe without this comparison\n",
-            format_toml_string(name)
+            format_toml_pattern(name)
         )
     };
     sides.into_iter().map(format_waiver).collect()

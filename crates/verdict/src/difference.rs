@@ -72,6 +72,43 @@ impl fmt::Display for Location {
     }
 }
 
+/// The reference's status and the candidate's. One change of a status says nothing about another,
+/// so each is counted and accepted by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StatusChange<'a>(&'a str, &'a str);
+
+impl<'a> StatusChange<'a> {
+    /// Returns `None` for any other field. `values` are production's, the control's and the candidate's.
+    pub(crate) fn new(
+        channel: Channel,
+        field: &str,
+        values: [&'a Option<String>; 3],
+    ) -> Option<Self> {
+        let [production, control, candidate] = values.map(|value| value.as_deref());
+        let [reference, candidate] =
+            [control.or(production)?, candidate?].map(|status| status.trim_matches('"'));
+        (channel == Channel::Response && field == "status").then_some(Self(reference, candidate))
+    }
+}
+
+/// Such as `200 to 201`.
+impl fmt::Display for StatusChange<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} to {}", self.0, self.1)
+    }
+}
+
+impl Difference {
+    /// Returns the statuses, if this is a difference in the response's status.
+    pub fn get_status_change(&self) -> Option<StatusChange<'_>> {
+        StatusChange::new(
+            self.channel,
+            &self.field,
+            [&self.production, &self.control, &self.candidate],
+        )
+    }
+}
+
 /// What a difference means for the verdict.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -7,7 +7,7 @@ use shadowtee_capture::{CaptureId, SessionId, Timestamp};
 
 use crate::{
     Comparison, Difference, DifferenceKind, Disposition, Evidence, Location, OVERFLOW_KEY,
-    Occurrences,
+    Occurrences, StatusChange,
 };
 
 /// A group keeps this many examples: its earliest.
@@ -48,7 +48,7 @@ impl GroupKey {
     }
 }
 
-/// All differences with one key.
+/// All differences with one key and one [`StatusChange`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DifferenceGroup {
     /// What the differences have in common.
@@ -115,18 +115,21 @@ impl DifferenceGroups {
         if self.0.len() >= MAX_GROUP_COUNT_WITH_EVIDENCE {
             group.examples.iter_mut().for_each(|example| example.evidence = None);
         }
-        if self.find(&group.key).is_err() && self.is_full(&group.key) {
+        if self.find(&group).is_err() && self.is_full(&group.key) {
             group.key.location.field = OVERFLOW_KEY.into();
             group.key.cause = None;
         }
-        match self.find(&group.key) {
+        match self.find(&group) {
             Ok(index) => self.0[index].merge(group),
             Err(index) => self.0.insert(index, group),
         }
     }
 
-    fn find(&self, key: &GroupKey) -> Result<usize, usize> {
-        self.0.binary_search_by(|group| group.key.cmp(key))
+    fn find(&self, other: &DifferenceGroup) -> Result<usize, usize> {
+        self.0.binary_search_by(|group| {
+            let compare_statuses = || group.get_status_change().cmp(&other.get_status_change());
+            group.key.cmp(&other.key).then_with(compare_statuses)
+        })
     }
 
     /// Regressions have a separate quota, so other differences cannot displace them.
@@ -146,6 +149,13 @@ impl DifferenceGroups {
 }
 
 impl DifferenceGroup {
+    /// Returns the statuses, if the differences are in the response's status.
+    pub fn get_status_change(&self) -> Option<StatusChange<'_>> {
+        let Example { production, control, candidate, .. } = self.examples.first()?;
+        let Location { channel, field, .. } = &self.key.location;
+        StatusChange::new(*channel, field, [production, control, candidate])
+    }
+
     fn merge(&mut self, other: Self) {
         self.occurrences.merge(&other.occurrences);
         self.examples.extend(other.examples);

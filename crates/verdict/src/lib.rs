@@ -19,7 +19,9 @@ pub use bounded_map::OVERFLOW_KEY;
 pub use comparison::{
     CallView, Comparison, Evidence, Measurement, MessageView, Side, SideView, Stage,
 };
-pub use difference::{Channel, Difference, DifferenceKind, Disposition, Location, Suspect};
+pub use difference::{
+    Channel, Difference, DifferenceKind, Disposition, Location, StatusChange, Suspect,
+};
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
 pub use histogram::LatencyHistogram;
 pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};

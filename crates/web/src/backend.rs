@@ -46,9 +46,10 @@ impl Backend {
         loop {
             tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
             if let Ok(status) = self.controller.get_status().await
-                && status.shards.iter().any(Option::is_none)
+                && let Some(index) = status.shards.iter().position(Option::is_none)
             {
-                let message = "The log has no quorum, so results cannot be read.";
+                let message =
+                    format!("No leader of log shard {index} answers, so results cannot be read.");
                 let error = PageError::new(StatusCode::SERVICE_UNAVAILABLE, message);
                 return error.with_problems(status.node_problems);
             }

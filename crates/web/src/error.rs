@@ -18,15 +18,22 @@ pub struct PageError {
     status: StatusCode,
     pub message: String,
     problems: Vec<String>,
+    /// What became of a submitted form.
+    outcome: Option<&'static str>,
 }
 
 impl PageError {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), problems: Vec::new() }
+        Self { status, message: message.to_string(), problems: Vec::new(), outcome: None }
     }
 
     pub fn from_internal(error: impl Display) -> Self {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, error)
+    }
+
+    /// Says what an outage has meant for a submitted form. A reload would not submit it again.
+    pub fn with_outcome(self, outcome: &'static str) -> Self {
+        Self { outcome: Some(outcome), ..self }
     }
 
     /// Adds the cluster's `problems` that explain the failure.
@@ -57,10 +64,11 @@ impl IntoResponse for PageError {
         let content = html! {
             p { (self.message) }
             (render_problems(&self.problems))
-            @if is_transient { p.muted { "This page reloads until the cluster has recovered." } }
+            @if is_transient { p.muted { (self.outcome.unwrap_or("This page reloads until the cluster has recovered.")) } }
             p { a href="/" { "All runs" } }
         };
-        let page = Page::new(self.status.to_string(), content).with_refresh(is_transient);
+        let page = Page::new(self.status.to_string(), content)
+            .with_refresh(is_transient && self.outcome.is_none());
         (self.status, page).into_response()
     }
 }

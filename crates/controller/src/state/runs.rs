@@ -142,12 +142,14 @@ impl State {
             RunChange::Revoke(rule) => run.accepted_rules.retain(|accepted| *accepted != rule),
             RunChange::AcceptDifference(new) => {
                 new.validate()?;
-                if !run.acceptances.iter().any(|known| known.covers(&new.location, new.kind)) {
+                let mut known = run.acceptances.iter();
+                if !known.any(|it| it.covers(&new.location, new.kind, new.status_change.as_deref()))
+                {
                     run.acceptances.push(new);
                 }
             }
-            RunChange::RevokeAcceptance(location, kind) => {
-                run.acceptances.retain(|acceptance| !acceptance.covers(&location, kind));
+            RunChange::RevokeAcceptance(location, kind, status_change) => {
+                run.acceptances.retain(|it| !it.covers(&location, kind, status_change.as_deref()));
             }
             RunChange::Delete => {
                 self.runs.remove(&id);

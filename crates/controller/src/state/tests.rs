@@ -287,3 +287,17 @@ fn newer_format_is_refused() {
     let error = State::default().restore(b"\x04{}"[..].into()).unwrap_err();
     assert!(error.to_string().contains("version Some(4)"));
 }
+
+#[test]
+fn an_acceptance_and_its_revocation_of_format_2_still_apply() {
+    let mut state = build_state_with_live_run();
+    let location = json!({ "route": "GET /", "channel": "response", "field": "status" });
+    let acceptance = json!({ "location": location, "kind": "changed", "reason": "r", "approver": "", "time": 0 });
+    for (change, expected_count) in [
+        (json!({ "accept_difference": acceptance }), 1),
+        (json!({ "revoke_acceptance": [location, "changed"] }), 0),
+    ] {
+        change_run(&mut state, serde_json::from_value(change).unwrap(), 11);
+        assert_eq!(state.runs[&RunId(1)].acceptances.len(), expected_count);
+    }
+}

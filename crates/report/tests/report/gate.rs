@@ -27,6 +27,73 @@ fn paste_waivers(report: &Report, reason: &str) -> CompareConfig {
     toml::from_str::<Config>(snippet).unwrap().compare
 }
 
+/// Returns the report under the rule that is offered for the first group that `selects` accepts.
+fn paste_accept_rule(results: &RunReport, selects: impl Fn(&Group) -> bool) -> Report {
+    let report = build_report(results, "");
+    let mut groups = report.differences.iter().map(|cause| &cause.group);
+    let rule = format_accept_rule(groups.find(|group| selects(group)).unwrap());
+    let rule = rule.replace("reason = \"\"", "reason = 'Intended'");
+    Report::new(results, &toml::from_str::<Config>(&rule).unwrap().compare)
+}
+
+fn list_open_fields(report: &Report) -> Vec<String> {
+    let groups = report.differences.iter().map(|cause| &cause.group);
+    groups.map(|it| it.location.field.clone() + &format_status_change(&it.status_change)).collect()
+}
+
+fn add_status_change(results: &mut RunReport, reference: &str, candidate: &str) {
+    let (control, candidate) = (Some(reference.into()), Some(candidate.into()));
+    let difference = build_difference("status", Disposition::Regression);
+    let difference = Difference { control, candidate, ..difference };
+    add_verdict(results, CHECKOUT, vec![difference], Evidence::default());
+}
+
+#[test]
+fn an_accepted_status_covers_no_other_status() {
+    let mut results = build_results(10);
+    (0..10).for_each(|_| add_status_change(&mut results, "200", "201"));
+    add_status_change(&mut results, "200", "500");
+    add_status_change(&mut results, "404", "201");
+    let by_rule = paste_accept_rule(&results, |group| group.count == 10);
+    let group = by_rule.accepted_differences[0].group.clone();
+    results.run.acceptances.push(Acceptance {
+        location: group.location,
+        kind: group.kind,
+        status_change: group.status_change,
+        reason: "Created".into(),
+        approver: String::new(),
+        time: Timestamp(0),
+    });
+    for report in [by_rule, build_report(&results, "")] {
+        assert_eq!(list_open_fields(&report), ["status from 200 to 500", "status from 404 to 201"]);
+        assert!(render_text(&report).contains("status changed from 200 to 201"));
+    }
+}
+
+#[test]
+fn the_rule_for_a_field_with_an_asterisk_accepts_no_other_field() {
+    let mut results = build_results(10);
+    let fields = ["body.*", "body.a", r"body.b\*", r"body.b\c"];
+    let differences = fields.map(|field| build_difference(field, Disposition::Regression));
+    add_verdict(&mut results, CHECKOUT, differences.into(), Evidence::default());
+    for field in fields {
+        let report = paste_accept_rule(&results, |group| group.location.field == field);
+        assert_eq!(report.accepted_differences.len(), 1, "{field}");
+    }
+}
+
+#[test]
+fn a_rule_with_a_kind_accepts_no_unlisted_difference_and_ends_with_its_removal() {
+    let mut results = build_results(10);
+    let differences = ["body.new", OVERFLOW_KEY]
+        .map(|field| build_regression(Channel::Response, field, DifferenceKind::Extra));
+    add_verdict(&mut results, CHECKOUT, differences.into(), Evidence::default());
+    let config = "rule = [{ action = 'accept', field = '*', kind = 'extra', reason = 'r' }]";
+    results.run.spec.compare = toml::from_str(config).unwrap();
+    assert_eq!(list_open_fields(&build_report(&results, config)), [OVERFLOW_KEY]);
+    assert_eq!(list_open_fields(&build_report(&results, "")), [OVERFLOW_KEY, "body.new"]);
+}
+
 #[test]
 fn each_uncompared_effect_of_either_side_fails_the_gate_until_its_waiver_is_pasted() {
     for (&kind, &side) in
@@ -91,12 +158,12 @@ fn an_acceptance_covers_one_kind_at_one_location_and_nothing_inside() {
         add_verdict(&mut results, route, vec![difference], Evidence::default());
     }
     let kind = DifferenceKind::Repeated;
-    let rule = format_accept_rule(&location, kind).replace("reason = \"\"", "reason = 'Retry'");
-    let by_rule = Report::new(&results, &toml::from_str::<Config>(&rule).unwrap().compare);
+    let by_rule = paste_accept_rule(&results, |it| it.location == location && it.kind == kind);
     let (reason, approver) = ("Retry".into(), "release manager".into());
     results.run.acceptances.push(Acceptance {
         location,
         kind,
+        status_change: None,
         reason,
         approver,
         time: Timestamp(0),

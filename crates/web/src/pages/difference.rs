@@ -9,14 +9,16 @@ use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::RunId;
 use shadowtee_report::{
-    Group, describe_group, format_accept_rule, format_count, render_evidence, render_values,
+    Group, describe_group, format_accept_rule, format_count, format_status_change, render_evidence,
+    render_values,
 };
-use shadowtee_verdict::{Channel, DifferenceKind, Location};
+use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::request::find_record;
 use super::search::build_search_url;
 use super::session::render_session;
 use crate::Backend;
+use crate::actions::DifferenceName;
 use crate::auth::Access;
 use crate::error::PageError;
 use crate::layout::Page;
@@ -28,6 +30,7 @@ pub struct Selection {
     channel: Channel,
     field: String,
     kind: DifferenceKind,
+    status_change: Option<String>,
     /// Tells apart the groups at one location that have different causes.
     first_time: String,
     example: usize,
@@ -41,6 +44,7 @@ impl Selection {
             channel: location.channel,
             field: location.field,
             kind: group.kind,
+            status_change: group.status_change.clone(),
             first_time,
             example,
         }
@@ -50,6 +54,7 @@ impl Selection {
         let location = &group.location;
         (&location.route, location.channel, &location.field, group.kind)
             == (&self.route, self.channel, &self.field, self.kind)
+            && (self.status_change.is_none() || self.status_change == group.status_change)
     }
 }
 
@@ -109,30 +114,20 @@ pub async fn show_difference(
             (session)
         };
     }
-    Ok(Page::new(describe_group(group), content))
+    Ok(Page::new(describe_group(group) + &format_status_change(&group.status_change), content))
 }
 
 fn render_acceptance_form(run: RunId, group: &Group) -> Markup {
     html! {
         form method="post" action={ "/runs/" (run) "/accept" } {
-            (render_hidden_inputs(&group.location, group.kind))
+            (DifferenceName::new(&group.location, group.kind, &group.status_change).render_input())
             input name="reason" aria-label="Reason" placeholder="Why this difference is intended" size="50" required;
             input name="approver" aria-label="Your name" placeholder="Your name" autocomplete="name";
             button { "Accept" }
         }
         details.muted {
-            summary { "This accepts only this field and kind, in this run. For every run, add a rule." }
-            pre { (format_accept_rule(&group.location, group.kind)) }
+            summary { "This accepts only this field and kind" (format_status_change(&group.status_change)) ", in this run. For every run, add a rule." }
+            pre { (format_accept_rule(group)) }
         }
-    }
-}
-
-/// Returns the inputs that name a difference in a form.
-pub fn render_hidden_inputs(location: &Location, kind: DifferenceKind) -> Markup {
-    html! {
-        input type="hidden" name="route" value=(location.route);
-        input type="hidden" name="channel" value=(location.channel);
-        input type="hidden" name="field" value=(location.field);
-        input type="hidden" name="kind" value=(kind);
     }
 }

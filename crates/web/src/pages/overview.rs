@@ -12,14 +12,15 @@ use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{Run, RunReport};
 use shadowtee_report::{
     Group, Report, describe_difference, describe_group, format_count, format_ratio,
-    render_gate_html, render_sections,
+    format_status_change, render_gate_html, render_sections,
 };
 
-use super::difference::{build_difference_url, render_hidden_inputs};
+use super::difference::build_difference_url;
 use super::ledger::render_ledger;
 use super::nodes::render_problems;
 use super::search::build_verdict_url;
 use crate::Backend;
+use crate::actions::DifferenceName;
 use crate::auth::Access;
 use crate::charts::{render_latency, render_legend, render_timeline, render_verdict_bar};
 use crate::error::PageError;
@@ -155,7 +156,7 @@ const GROUP_HEADERS: [&str; 4] = ["difference", "route", "requests", "last seen"
 
 fn render_group(run: RunId, group: &Group) -> Markup {
     html! {
-        td { a href=(build_difference_url(run, group, 0)) { (describe_group(group)) } }
+        td { a href=(build_difference_url(run, group, 0)) { (describe_group(group)) } (format_status_change(&group.status_change)) }
         td { (group.location.route) }
         td.figure { (format_count(group.count)) }
         td.muted { (group.last_time) }
@@ -171,7 +172,7 @@ fn render_differences(run: RunId, report: &Report) -> Markup {
             @let group = finding.main_group();
             @let others = Vec::from_iter(finding.groups().skip(1).map(|group| render_group(run, group)));
             article {
-                h3 { (finding.number) ". " a href=(build_difference_url(run, group, 0)) { (describe_group(group)) } }
+                h3 { (finding.number) ". " a href=(build_difference_url(run, group, 0)) { (describe_group(group)) } (format_status_change(&group.status_change)) }
                 p.muted { (group.location.route) " · " (format_count(group.count)) " requests · last seen " (group.last_time) }
                 @if !others.is_empty() {
                     details open[others.len() <= MAX_EXPANDED_GROUP_COUNT] {
@@ -189,9 +190,9 @@ fn render_revocations(run: &Run) -> Markup {
         @for acceptance in &run.acceptances {
             div {
                 form method="post" action={ "/runs/" (run.id) "/revoke" } {
-                    (render_hidden_inputs(&acceptance.location, acceptance.kind))
+                    (DifferenceName::new(&acceptance.location, acceptance.kind, &acceptance.status_change).render_input())
                     button { "Revoke" } (acceptance.location.route) " "
-                    code { (describe_difference(&acceptance.location, acceptance.kind)) }
+                    code { (describe_difference(&acceptance.location, acceptance.kind)) (format_status_change(&acceptance.status_change)) }
                 }
             }
         }
