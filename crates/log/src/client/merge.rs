@@ -1,7 +1,7 @@
 //! Reads all shards in one order.
 
 use futures::future::try_join_all;
-use shadowtee_capture::{Record, Timestamp};
+use shadowtee_capture::{Record, ShardId, Timestamp};
 
 use super::{LogClient, LogError, Reader};
 use crate::TimeRange;
@@ -15,13 +15,21 @@ pub struct MergedReader {
     buffered: Vec<Record>,
     range: TimeRange,
     purged_through: Option<Timestamp>,
+    is_shard_count_checked: bool,
 }
 
 impl LogClient {
     /// Creates a reader of all shards.
     pub fn create_merged_reader(&self, range: TimeRange) -> MergedReader {
         let (client, readers, buffered) = (self.clone(), Vec::new(), Vec::new());
-        let mut reader = MergedReader { client, readers, buffered, range, purged_through: None };
+        let mut reader = MergedReader {
+            client,
+            readers,
+            buffered,
+            range,
+            purged_through: None,
+            is_shard_count_checked: false,
+        };
         reader.add_new_shards();
         reader
     }
@@ -46,6 +54,9 @@ impl MergedReader {
     pub async fn read_records(&mut self) -> Result<Option<Vec<Record>>, LogError> {
         if self.range.is_empty() {
             return Ok(None);
+        }
+        if !std::mem::replace(&mut self.is_shard_count_checked, true) {
+            self.client.fetch_splits(ShardId(0)).await?;
         }
         let slowest = self.readers.iter_mut().filter(|(_, through)| *through == self.range.after);
         let reads = slowest.map(|(reader, through)| async move {

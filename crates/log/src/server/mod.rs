@@ -264,7 +264,7 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
         let mut status = shard.clone().get_status(()).await?;
         let activity = std::mem::take(&mut status.activity);
         let tier = std::mem::take(&mut status.tier);
-        Ok((status, activity, shard.group.read_state(|state| state.splits.topology.clone()), tier))
+        Ok((status, activity, shard.read_topology(), tier))
     });
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_DROPS, |shard, (run, range)| async move {

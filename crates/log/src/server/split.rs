@@ -87,9 +87,15 @@ impl Shard {
     }
 
     pub async fn get_topology(self: Arc<Self>, (): ()) -> Result<Topology, Status> {
+        self.group.wait_for_read_barrier().await?;
+        Ok(self.read_topology())
+    }
+
+    /// It has the initial shard count even before a split, so that a client can check its own.
+    pub fn read_topology(&self) -> Topology {
         let mut topology = Topology { table: self.initial_map.into(), members: [].into() };
-        self.read_latest(|state| topology.merge(&state.splits.topology)).await?;
-        Ok(topology)
+        self.group.read_state(|state| topology.merge(&state.splits.topology));
+        topology
     }
 
     /// Serves an agent of release version 1 or 2, which cannot follow a split.

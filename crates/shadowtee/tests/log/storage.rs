@@ -175,3 +175,15 @@ async fn a_tee_that_outlives_a_teardown_is_counted_from_zero() {
     assert_eq!((ledger.cluster.copied, ledger.producers.len()), (100, 1));
     assert!(ledger.cluster.calls.copied <= 100 && ledger.cluster.masking_drops.is_empty());
 }
+
+#[tokio::test]
+async fn a_client_with_too_few_shards_fails_and_names_the_setting() {
+    let cluster = start_cluster("shard_count = 4").await;
+    cluster.edit_config(|text| text.replace("shard_count = 4", ""));
+    for arguments in [&["ledger"][..], &["capture", "export"]] {
+        let output = cluster.run(arguments).await;
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success(), "{output:?}");
+        assert!(message.contains("shard_count is 2, but the log was created with 4"), "{message}");
+    }
+}
