@@ -143,6 +143,9 @@ impl Shard {
 
     pub async fn report_exit(self: Arc<Self>, report: ExitReport) -> Result<(), Status> {
         self.check_leader_with_time()?;
+        if self.group.read_state(|state| state.is_retired(report.producer)) {
+            return Ok(());
+        }
         self.propose(Command::ReportExit(Box::new(report))).await
     }
 
@@ -152,6 +155,11 @@ impl Shard {
         batch: Bytes,
     ) -> Result<AppendReply, Status> {
         self.check_leader_with_time()?;
+        // A retired producer has no record left, and can only repeat its final report.
+        let is_final = header.report.as_ref().is_some_and(|report| report.is_final);
+        if is_final && self.group.read_state(|state| state.is_retired(header.producer)) {
+            return Ok(AppendReply { next_sequence: header.first_sequence, ..Default::default() });
+        }
         let mut screened = Cow::Borrowed(&batch[..]);
         let last_split_time =
             self.group.read_state(|state| state.slot_table().get_last_split_time(self.id));

@@ -9,7 +9,7 @@ mod runs;
 mod split;
 mod tier;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ use crate::{
 /// From version 2, a run's summary has a version of its own. Version 3 appends the fields from
 /// `splits` on.
 const SNAPSHOT_VERSION: u8 = 3;
+
+/// About seven months of daily restarts of 300 gateways.
+const MAX_RETIRED_ID_COUNT: usize = 1 << 16;
 
 /// The result of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +86,8 @@ pub(crate) struct ShardState {
     drop_history: DropHistory,
     /// For each run whose start was purged before it was opened, the purge's timestamp.
     purged_run_starts: BTreeMap<RunId, Timestamp>,
+    /// The most recently retired producers, oldest first.
+    retired_ids: VecDeque<ProducerId>,
 }
 
 impl ShardState {
@@ -114,6 +119,7 @@ impl ShardState {
             counted_through: BTreeMap::new(),
             drop_history: DropHistory::default(),
             purged_run_starts: BTreeMap::new(),
+            retired_ids: VecDeque::new(),
         }
     }
 
@@ -137,6 +143,9 @@ impl ShardState {
                     self.activity.retain(|id, _| !retired.latest.contains(id));
                     self.splits.moved_drop_counts.retain(|id, _| !retired.latest.contains(id));
                     self.drop_history.counted_through.retain(|id, _| !retired.latest.contains(id));
+                    self.retired_ids.extend(&retired.latest);
+                    self.retired_ids
+                        .drain(..self.retired_ids.len().saturating_sub(MAX_RETIRED_ID_COUNT));
                     self.retired = *retired;
                 }
                 Ok(Applied::Done)
@@ -157,6 +166,12 @@ impl ShardState {
             }
         };
         result.unwrap_or_else(Applied::Rejected)
+    }
+
+    /// Whether the final counters of `producer` are in the retired sum. Only the leader checks it,
+    /// because a replica that was upgraded knows only the producers that were retired since.
+    pub fn is_retired(&self, producer: ProducerId) -> bool {
+        !self.producers.contains_key(&producer) && self.retired_ids.contains(&producer)
     }
 
     fn apply_tick(&mut self, tick: Tick) {

@@ -131,6 +131,7 @@ impl ShardState {
             producers: producers.collect(),
             flow: self.flow.clone(),
             retired: self.retired.clone(),
+            retired_ids: self.retired_ids.clone(),
             gaps: self.gaps.clone(),
             deleted_runs: self.deleted_runs.clone(),
             activity: self.activity.clone(),

@@ -1,12 +1,13 @@
 //! Gateways that exit while their agent is not running.
 
 use rustix::process::Signal;
-use shadowtee_capture::DropReason;
-use shadowtee_log::{MIN_LEASE_SIZE, ProducerState};
+use shadowtee_capture::{DropReason, ProducerId, ShardId};
+use shadowtee_log::{AppendHeader, ExitReport, MIN_LEASE_SIZE, ProducerReport, ProducerState};
+use shadowtee_rpc::Role;
 use shadowtee_tee::{CounterFile, Tee, TeeOptions};
 use shadowtee_testing::{assert_contains, wait_until_ok};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, create_client};
 use crate::crashes::has_only_producers_in;
 use crate::gateway::{Connection, configure_gateways};
 use crate::traffic::*;
@@ -77,4 +78,27 @@ async fn requests_past_the_lease_are_counted_when_the_agent_returns() {
     let mut ledger = cluster.wait_for_requests(REQUEST_COUNT + 1).await;
     ledger.producers.retain(|_, producer| producer.tee_name == "next");
     assert!(ledger.producers.len() == 1 && has_only_producers_in(ProducerState::Finished)(&ledger));
+}
+
+#[tokio::test]
+async fn a_retired_tee_that_is_reported_again_is_counted_once() {
+    let settings = "shard_count = 1\n[storage]\nclosing_lag = '1s'\nretention_age = '4s'";
+    let cluster = start_cluster(settings).await;
+    let agent = create_client(&cluster.config, Role::Agent);
+    let mut report = ProducerReport { version: 1, copied: 7, is_final: true, ..Default::default() };
+    report.dropped.add(DropReason::NoLease, 7);
+    let append_report = async |producer_byte| {
+        let (producer, report) = (ProducerId([producer_byte; 8]), Some(report.clone()));
+        let header = AppendHeader { producer, report, ..AppendHeader::default() };
+        agent.append(ShardId(0), header, Default::default()).await.unwrap();
+    };
+    for producer_byte in [1, 2] {
+        append_report(producer_byte).await;
+        cluster.wait_for_ledger(|ledger| ledger.producers.is_empty()).await;
+    }
+    let producer = ProducerId([1; 8]);
+    let exit = ExitReport { producer, copied: 7, is_exact: true, ..ExitReport::default() };
+    agent.report_exit(ShardId(0), exit).await.unwrap();
+    append_report(1).await;
+    assert_eq!(cluster.log.get_ledger().await.unwrap().cluster.copied, 14);
 }
