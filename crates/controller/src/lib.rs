@@ -2,6 +2,7 @@
 //!
 //! It is on no per-request path. Agents, workers and the log keep working while it is down.
 
+mod fingerprints;
 mod health;
 mod methods;
 mod placement;

@@ -5,17 +5,19 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_capture::{GenerationId, RunId, Timestamp};
 use shadowtee_cluster::protocol::{self, ControllerMethod, Json};
 use shadowtee_cluster::{
     AgentHeartbeat, AuditEntry, Generation, Run, RunChange, RunRequest, SettingsChange,
     SnapshotHeartbeat, VersionedSettings, WorkerHeartbeat, WorkerPlan,
 };
+use shadowtee_log::TimeRange;
 use shadowtee_rpc::{Caller, Router, Status};
 
-use crate::Controller;
+use crate::fingerprints::{find_range_masking, has_lost_fingerprint};
 use crate::report::find_earliest_cursor;
 use crate::state::{Command, NewRun, State};
+use crate::{Controller, convert_log_error};
 
 /// How long `change_settings` waits for every shard before it asks the caller to retry.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -143,16 +145,21 @@ impl Call {
     async fn change_settings(self, change: SettingsChange) -> Result<VersionedSettings, Status> {
         let controller = &self.controller;
         let active = controller.read_state(|state| state.settings.clone()).await?;
-        let active = active.map(|active| active.settings);
+        let active_settings = active.as_ref().map(|active| &active.settings);
         // The state machine applies `change` again, to the settings that are active by then.
-        let expected = change.apply_to(active.as_ref()).map_err(Status::Rejected)?;
-        if active.as_ref() != Some(&expected) {
-            // The kill switch must work while the log is down, so only a new fingerprint reads it.
-            let fingerprint = expected.policy.fingerprint;
-            let shards = match active.is_some_and(|it| it.policy.fingerprint == fingerprint) {
-                true => Vec::new(),
-                false => controller.read_every_shard().await?,
-            };
+        let expected = change.apply_to(active_settings).map_err(Status::Rejected)?;
+        let fingerprint = expected.policy.fingerprint;
+        // The kill switch must work while the log is down, so only a new fingerprint needs it.
+        let shards = match (active_settings.map(|it| it.policy.fingerprint), &change) {
+            (current, _) if current != Some(fingerprint) => controller.read_every_shard().await?,
+            (_, SettingsChange::Replace(_)) => {
+                Vec::from_iter(controller.read_shards().await.into_iter().flatten())
+            }
+            (_, SettingsChange::Adjust { .. }) => Vec::new(),
+        };
+        let has_lost_fingerprint = (active.as_ref())
+            .is_some_and(|active| shards.iter().any(|shard| has_lost_fingerprint(shard, active)));
+        if active_settings != Some(&expected) || has_lost_fingerprint {
             let closed_timestamp =
                 shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
             let versions =
@@ -162,7 +169,12 @@ impl Call {
                 "applied fingerprint {fingerprint}, enabled = {}, sample_ratio = {}",
                 expected.capture.enabled, expected.capture.sample_ratio
             );
-            let command = Command::ChangeSettings { change, closed_timestamp, log_version };
+            let command = Command::ChangeSettings {
+                change,
+                closed_timestamp,
+                log_version,
+                has_lost_fingerprint,
+            };
             self.propose_audited(action, command).await?;
         }
 
@@ -199,8 +211,10 @@ impl Call {
     async fn start_run(self, (request_id, request): (u64, RunRequest)) -> Result<Run, Status> {
         let controller = &self.controller;
         let shards = controller.read_every_shard().await?;
-        let last_log_run_id =
-            shards.iter().flat_map(|shard| shard.runs.keys().copied()).max().unwrap_or_default();
+        let histories = controller.log.get_shard_histories().await.map_err(convert_log_error)?;
+        let open_ids = shards.iter().flat_map(|shard| shard.runs.keys());
+        let deleted_ids = histories.iter().flat_map(|history| &history.deleted_runs);
+        let last_log_run_id = open_ids.chain(deleted_ids).max().copied().unwrap_or_default();
         let (now, slot_table) =
             (controller.get_cluster_time().await?, controller.log.get_slot_table());
         let action = format!("started a run of {}", request.spec.candidate.name);
@@ -210,8 +224,21 @@ impl Call {
             Some(shard.health.purged_through).filter(|&time| Some(time) > start)
         });
         let purged_through = purge_times.max().unwrap_or_default();
-        let new_run =
-            NewRun { request_id, request, now, slot_table, last_log_run_id, purged_through };
+        // A default start is in the period of the active policy.
+        let through = request.end.unwrap_or(Timestamp::MAX);
+        let range = TimeRange { after: request.start.unwrap_or(through), through };
+        let is_closed = shards.iter().all(|shard| through <= shard.health.closed);
+        let masking =
+            Some(find_range_masking(&histories, range, is_closed).map_err(Status::Rejected)?);
+        let new_run = NewRun {
+            request_id,
+            request,
+            now,
+            slot_table,
+            last_log_run_id,
+            purged_through,
+            masking,
+        };
         let id = self.propose_audited(action, Command::StartRun(Box::new(new_run))).await?;
         controller.get_run(Some(RunId(id))).await
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use shadowtee_capture::{Epoch, SlotRange};
-use shadowtee_cluster::{Assignment, Run, WorkerId};
+use shadowtee_cluster::{Assignment, Run, RunChange, WorkerId};
 use shadowtee_log::{Ledger, PartitionId, PartitionState, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
@@ -100,6 +100,13 @@ impl Controller {
             }
             let statuses = || shards.iter().map(|shard| shard.runs.get(&run.id));
             if statuses().any(|status| status.is_none()) {
+                // Controllers that were restored may have a run that was deleted after the backup.
+                let histories = self.log.get_shard_histories().await.unwrap_or_default();
+                if histories.iter().any(|history| history.deleted_runs.contains(&run.id)) {
+                    let (change, now) = (RunChange::Delete, run.start);
+                    self.propose(Command::ChangeRun { run: run.id, change, now }).await?;
+                    continue;
+                }
                 self.log
                     .open_run(run.id, run.start, run.end, run.spec.replay.sandboxes_per_shard)
                     .await

@@ -10,6 +10,7 @@ mod clock;
 mod command;
 mod drops;
 mod gap;
+mod history;
 mod index;
 mod ledger;
 mod producer;
@@ -32,6 +33,7 @@ pub use crate::client::{
 pub use crate::clock::ClockEstimate;
 pub use crate::drops::{DropScope, RunDrops, ScopedDrops};
 pub use crate::gap::{RangeSet, SessionGap, ShardGaps};
+pub use crate::history::{FingerprintPeriod, ShardHistory};
 pub use crate::ledger::{
     CallLedger, ClusterLedger, Ledger, ProducerLedger, ProducerState, RetiredProducers, RunLedger,
     sum_ledgers,

@@ -20,7 +20,8 @@ use crate::tier::{ObjectId, ObjectInfo};
 use crate::topology::Topology;
 use crate::{
     ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerActivity,
-    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardStatus, TierStatus, TimeRange,
+    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardHistory, ShardStatus, TierStatus,
+    TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
@@ -99,6 +100,8 @@ pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
     Method::new("log.get_status", STATUS_READERS).idempotent();
 pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
     Method::new("log.get_summary", OBSERVERS).idempotent();
+pub(crate) const GET_HISTORY: ShardMethod<(), ShardHistory> =
+    Method::new("log.get_history", OBSERVERS).idempotent();
 pub(crate) const GET_DROPS: ShardMethod<(RunId, TimeRange), ShardDrops> =
     Method::new("log.get_drops", OBSERVERS).idempotent();
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.

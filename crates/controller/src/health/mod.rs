@@ -14,6 +14,7 @@ use shadowtee_replication::{Member, ReplicaPhase};
 use shadowtee_rpc::{Role, Status};
 
 use self::runs::{find_run_problems, needs_snapshot_node};
+use crate::fingerprints::has_lost_fingerprint;
 use crate::{Controller, LOG_TIMEOUT};
 
 /// A replica that lacks more entries than this is reported.
@@ -57,6 +58,20 @@ impl Controller {
                 Err(error) => Some(error.to_string()),
             }
         }));
+        let is_log_ahead = self.group.read_state(|state| {
+            let mut shards = shards.iter().flatten();
+            state
+                .settings
+                .as_ref()
+                .is_some_and(|it| shards.any(|shard| has_lost_fingerprint(shard, it)))
+        });
+        if is_log_ahead {
+            problems.push(
+                "cluster: the log has a newer fingerprint than the controllers, so captures are \
+                 refused; use `shadowtee apply`"
+                    .into(),
+            );
+        }
         let ledger = sum_ledgers(shards.iter().flatten());
         let closing_lag = self.config.storage.closing_lag;
         let closing_problems: BTreeSet<_> = shards

@@ -57,6 +57,9 @@ pub enum Command {
         change: SettingsChange,
         closed_timestamp: Timestamp,
         log_version: u64,
+        /// Whether the log had another fingerprint from settings that the controllers have lost.
+        #[serde(default)]
+        has_lost_fingerprint: bool,
     },
     /// What format 1 has instead of `ChangeSettings`.
     ApplySettings {
@@ -123,14 +126,20 @@ impl State {
     pub fn execute(&mut self, command: Command) -> Reply {
         match command {
             Command::ApplySettings { settings, closed_timestamp, log_version } => {
-                return self.apply_settings(settings, closed_timestamp, log_version);
+                return self.apply_settings(settings, closed_timestamp, log_version, false);
             }
-            Command::ChangeSettings { change, closed_timestamp, log_version } => {
+            Command::ChangeSettings {
+                change,
+                closed_timestamp,
+                log_version,
+                has_lost_fingerprint,
+            } => {
                 let active = self.settings.as_ref().map(|active| &active.settings);
                 return self.apply_settings(
                     change.apply_to(active)?,
                     closed_timestamp,
                     log_version,
+                    has_lost_fingerprint,
                 );
             }
             Command::Audited(entry, command) => {

@@ -9,6 +9,7 @@ use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunSt
 use shadowtee_log::check_partition_count;
 
 use super::{Reply, State};
+use crate::fingerprints::RangeMasking;
 
 /// A request to start a run, with what the leader read from the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,11 +20,13 @@ pub struct NewRun {
     pub now: Timestamp,
     #[serde(alias = "shard_map")]
     pub slot_table: SlotTable,
-    /// The highest run ID on any shard.
+    /// The highest run ID that any shard has or had.
     pub last_log_run_id: RunId,
     /// Retention has purged captures through this timestamp on some shard.
     #[serde(default)]
     pub purged_through: Timestamp,
+    /// Formats 1 and 2 lack it, and their runs have the first version of a policy.
+    pub masking: Option<RangeMasking>,
 }
 
 impl State {
@@ -48,6 +51,7 @@ impl State {
             slot_table,
             last_log_run_id,
             purged_through,
+            masking,
         } = new_run;
         if let Some(id) = self.run_requests.get(&request_id) {
             return Ok(id.0);
@@ -67,7 +71,10 @@ impl State {
         if let Some(end) = end.filter(|&end| end <= start) {
             return Err(format!("the run's end, {end}, is not after its start, {start}"));
         }
-        let policy = self.find_policy(start, end)?.clone();
+        let policy = match masking {
+            Some(masking) => self.find_newest_policy(start, end, masking)?.clone(),
+            None => self.find_policy(start, end)?.clone(),
+        };
         if spec.database.is_some() {
             let oldest = self
                 .iter_generations(policy.fingerprint)

@@ -5,6 +5,7 @@ use shadowtee_capture::Timestamp;
 use shadowtee_cluster::{ActivePolicy, Settings, VersionedSettings};
 
 use super::{Reply, State};
+use crate::fingerprints::RangeMasking;
 
 /// A range of cluster time in which every saved capture was masked with one key and policy.
 ///
@@ -12,7 +13,11 @@ use super::{Reply, State};
 /// run may cover them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PolicyPeriod {
+    /// The policy with which the period began.
     pub policy: ActivePolicy,
+    /// The policy with which it ended. It may differ in the settings that do not affect masking.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_policy: Option<ActivePolicy>,
     /// Unknown until every shard has activated the fingerprint.
     pub start: Option<Timestamp>,
     /// Absent while the policy is active.
@@ -27,15 +32,18 @@ impl State {
         self.policy_periods.last().is_some_and(|period| period.start.is_some())
     }
 
-    /// Returns the version of the settings.
+    /// Returns the version of the settings. `has_lost_fingerprint` says that the log no longer
+    /// accepts the fingerprint of the current settings.
     pub(super) fn apply_settings(
         &mut self,
         settings: Settings,
         closed_timestamp: Timestamp,
         log_version: u64,
+        has_lost_fingerprint: bool,
     ) -> Reply {
         let current = self.settings.as_ref();
         let version = current.map_or(0, |current| current.version);
+        let current = current.filter(|_| !has_lost_fingerprint || log_version < version);
         if current.is_some_and(|current| current.settings == settings) {
             return Ok(version);
         }
@@ -44,6 +52,7 @@ impl State {
             self.end_policy_period(closed_timestamp)?;
             self.policy_periods.push(PolicyPeriod {
                 policy: settings.policy.clone(),
+                last_policy: None,
                 start: None,
                 end: None,
                 is_first: log_version == 0 && self.settings.is_none(),
@@ -67,6 +76,8 @@ impl State {
         }
         if let Some(period) = self.policy_periods.last_mut() {
             period.end = Some(end);
+            let active = self.settings.as_ref().map(|active| &active.settings.policy);
+            period.last_policy = active.filter(|&policy| *policy != period.policy).cloned();
         }
         Ok(())
     }
@@ -86,7 +97,37 @@ impl State {
             .ok_or_else(|| "no masking policy is active: use `shadowtee apply`".to_owned())
     }
 
-    /// Returns the one policy that masked every capture in `start..end`.
+    /// Returns the newest version of the one policy that masked every capture in `start..end`.
+    pub(super) fn find_newest_policy(
+        &self,
+        start: Timestamp,
+        end: Option<Timestamp>,
+        masking: RangeMasking,
+    ) -> Result<&ActivePolicy, String> {
+        let active_fingerprint = self.get_active_policy()?.0.fingerprint;
+        let fingerprint = match masking {
+            RangeMasking::Unknown => self.find_policy(start, end)?.fingerprint,
+            RangeMasking::Closed(fingerprint) => fingerprint,
+            RangeMasking::Open(fingerprint) if fingerprint == active_fingerprint => fingerprint,
+            RangeMasking::Open(fingerprint) => {
+                return Err(format!(
+                    "the range has not closed, and the log's fingerprint, {fingerprint}, is not the \
+                     active one, {active_fingerprint}: use `shadowtee apply`"
+                ));
+            }
+        };
+        let earlier = self.policy_periods.iter().rev();
+        let earlier = earlier.map(|period| period.last_policy.as_ref().unwrap_or(&period.policy));
+        let active = self.settings.iter().map(|active| &active.settings.policy);
+        active.chain(earlier).find(|policy| policy.fingerprint == fingerprint).ok_or_else(|| {
+            format!(
+                "the range was masked with fingerprint {fingerprint}, whose policy the controllers \
+                 have lost: use `shadowtee apply` with that key and policy once"
+            )
+        })
+    }
+
+    /// Returns the first version of the one policy whose period covers `start..end`.
     pub(super) fn find_policy(
         &self,
         start: Timestamp,

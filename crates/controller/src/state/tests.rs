@@ -10,6 +10,7 @@ use shadowtee_log::TimeRange;
 use shadowtee_replication::StateMachine;
 
 use super::*;
+use crate::fingerprints::RangeMasking;
 
 fn at_hour(hour: u64) -> Timestamp {
     Timestamp(0) + Duration::from_hours(hour)
@@ -32,6 +33,13 @@ fn activate_policy(state: &mut State, fingerprint_byte: u8, hour: u64) -> Reply 
         Command::ApplySettings { settings, closed_timestamp: at_hour(hour), log_version: 0 },
     )?;
     apply(state, Command::ConfirmPolicy { version, timestamp: at_hour(hour + 1) })
+}
+
+fn change_settings(state: &mut State, change: SettingsChange) {
+    let (closed_timestamp, log_version, has_lost_fingerprint) = Default::default();
+    let command =
+        Command::ChangeSettings { change, closed_timestamp, log_version, has_lost_fingerprint };
+    apply(state, command).unwrap();
 }
 
 fn add_generation(state: &mut State, fingerprint_byte: u8, hour: u64) -> Reply {
@@ -67,7 +75,16 @@ fn build_new_run(request_id: u64, start_hour: Option<u64>, end_hour: Option<u64>
     let request = RunRequest { spec, start: start_hour.map(at_hour), end: end_hour.map(at_hour) };
     let slot_table = ShardMap { shard_count: 2 }.into();
     let (last_log_run_id, purged_through) = Default::default();
-    NewRun { request_id, request, now: at_hour(100), slot_table, last_log_run_id, purged_through }
+    let masking = Some(RangeMasking::Unknown);
+    NewRun {
+        request_id,
+        request,
+        now: at_hour(100),
+        slot_table,
+        last_log_run_id,
+        purged_through,
+        masking,
+    }
 }
 
 fn build_state_with_live_run() -> State {
@@ -263,9 +280,7 @@ fn only_an_explicit_change_turns_the_kill_switch_off() {
         (adjust(None, Some(0.5)), (false, 0.5)),
         (adjust(Some(true), None), (true, 0.5)),
     ] {
-        let (closed_timestamp, log_version) = Default::default();
-        apply(&mut state, Command::ChangeSettings { change, closed_timestamp, log_version })
-            .unwrap();
+        change_settings(&mut state, change);
         let capture = &state.settings.as_ref().unwrap().settings.capture;
         assert_eq!((capture.enabled, capture.sample_ratio), expected);
     }
@@ -300,4 +315,18 @@ fn an_acceptance_and_its_revocation_of_format_2_still_apply() {
         change_run(&mut state, serde_json::from_value(change).unwrap(), 11);
         assert_eq!(state.runs[&RunId(1)].acceptances.len(), expected_count);
     }
+}
+
+#[test]
+fn a_run_gets_the_newest_text_of_its_fingerprint() {
+    let mut state = build_state_with_live_run();
+    let mut settings = state.settings.clone().unwrap().settings;
+    settings.policy.text = "corrected".into();
+    change_settings(&mut state, SettingsChange::Replace(Box::new(settings)));
+    start_run(&mut state, 8, Some(10), Some(12)).unwrap();
+    change_run(&mut state, RunChange::Stop, 19);
+    activate_policy(&mut state, 2, 20).unwrap();
+    start_run(&mut state, 9, Some(10), Some(12)).unwrap();
+    let texts = state.runs.values().map(|run| run.policy.text.as_str());
+    assert_eq!(Vec::from_iter(texts), ["", "corrected", "corrected"]);
 }

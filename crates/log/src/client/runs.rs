@@ -8,8 +8,8 @@ use shadowtee_verdict::{RunSummary, Verdict};
 use super::{LogClient, LogError};
 use crate::protocol::{self, EncodedCommit, Management};
 use crate::{
-    ActiveFingerprint, Commit, CommitOutcome, PartitionId, PartitionState, RunDrops, TimeRange,
-    VerdictPageToken,
+    ActiveFingerprint, Commit, CommitOutcome, PartitionId, PartitionState, RunDrops, ShardHistory,
+    TimeRange, VerdictPageToken,
 };
 
 const VERDICT_COMPRESSION_LEVEL: i32 = 1;
@@ -177,6 +177,12 @@ impl LogClient {
             result?.iter().for_each(|summary| merged.merge(summary));
         }
         Ok(merged)
+    }
+
+    /// Returns the history of each shard that this client knows of, by shard index.
+    pub async fn get_shard_histories(&self) -> Result<Vec<ShardHistory>, LogError> {
+        let results = self.call_every_shard(|shard| self.call(shard, protocol::GET_HISTORY, ()));
+        results.await.into_iter().collect()
     }
 
     /// Returns the drops of `run`, whose range is `range`. They are exact for as long as it is open.

@@ -270,6 +270,9 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     routes.add(protocol::GET_DROPS, |shard, (run, range)| async move {
         shard.read_latest(|state| state.get_drops(run, range)).await
     });
+    routes.add(protocol::GET_HISTORY, |shard, ()| async move {
+        shard.read_latest(|state| state.get_history()).await
+    });
     routes.add(protocol::GET_PARTITION, Shard::get_partition);
     routes.add(protocol::GET_DICTIONARY, Shard::get_dictionary);
     routes.add(protocol::GET_FALLBACK_TIME, |shard, ()| {

@@ -4,6 +4,7 @@ mod append;
 mod closing;
 mod drop_history;
 mod exit;
+mod fingerprints;
 mod flow;
 mod runs;
 mod split;
@@ -27,8 +28,9 @@ use crate::gap::LATE_GAP_MARGIN;
 use crate::protocol::AppendReply;
 use crate::tier::Catalog;
 use crate::{
-    ActiveDictionary, ActiveFingerprint, CommitOutcome, PartitionId, ProducerActivity,
-    ProducerStatus, RetiredProducers, ShardGaps, ShardHealth, ShardStatus, TierStatus, TimeRange,
+    ActiveDictionary, ActiveFingerprint, CommitOutcome, FingerprintPeriod, PartitionId,
+    ProducerActivity, ProducerStatus, RetiredProducers, ShardGaps, ShardHealth, ShardStatus,
+    TierStatus, TimeRange,
 };
 
 /// From version 2, a run's summary has a version of its own. Version 3 appends the fields from
@@ -88,6 +90,7 @@ pub(crate) struct ShardState {
     purged_run_starts: BTreeMap<RunId, Timestamp>,
     /// The most recently retired producers, oldest first.
     retired_ids: VecDeque<ProducerId>,
+    fingerprint_periods: Vec<FingerprintPeriod>,
 }
 
 impl ShardState {
@@ -120,6 +123,7 @@ impl ShardState {
             drop_history: DropHistory::default(),
             purged_run_starts: BTreeMap::new(),
             retired_ids: VecDeque::new(),
+            fingerprint_periods: Vec::new(),
         }
     }
 

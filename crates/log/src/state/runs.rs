@@ -108,11 +108,7 @@ impl ShardState {
 
     pub(super) fn apply_management(&mut self, change: Management) -> Result<(), String> {
         match change {
-            Management::ActivateFingerprint(new) => {
-                if self.active_fingerprint.is_none_or(|active| active.version < new.version) {
-                    self.active_fingerprint = Some(new);
-                }
-            }
+            Management::ActivateFingerprint(new) => self.activate_fingerprint(new),
             Management::OpenRun { run, start, end, partitions } => {
                 self.open_run(run, start, end, &partitions)?;
             }

@@ -132,6 +132,7 @@ impl ShardState {
             flow: self.flow.clone(),
             retired: self.retired.clone(),
             retired_ids: self.retired_ids.clone(),
+            fingerprint_periods: self.fingerprint_periods.clone(),
             gaps: self.gaps.clone(),
             deleted_runs: self.deleted_runs.clone(),
             activity: self.activity.clone(),

@@ -14,6 +14,7 @@ mod large;
 mod membership;
 mod object_server;
 mod reads;
+mod restored_controller;
 mod rotation;
 mod splits;
 mod storage;

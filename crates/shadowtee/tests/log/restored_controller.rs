@@ -1,0 +1,63 @@
+//! A single controller that has lost its disk, or was restored, beside an intact log.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use shadowtee_capture::Timestamp;
+use shadowtee_testing::{assert_contains, run_expecting};
+
+use crate::cluster::Cluster;
+use crate::traffic::*;
+
+const SETTINGS: &str = "shard_count = 1\n[storage]\nclosing_lag = '1s'\n\
+                        [replay]\ncandidate = 'v2'\n[service.v2]\ncommand = ['true']\nport = 8080";
+
+/// Runs the shell `script` in the data directory while the controller is down.
+fn change_disk(cluster: &mut Cluster, script: &str) {
+    cluster.stop("controller-1", Signal::TERM);
+    let directory = &cluster.config.cluster.data_directory;
+    run_expecting(0, Command::new("sh").args(["-c", script]).current_dir(directory));
+    cluster.spawn("controller-1");
+}
+
+/// Returns the ID of a new run from `start` until now, or the reason why there is none.
+async fn start_run(cluster: &Cluster, start: Timestamp) -> Result<u64, String> {
+    let end = cluster.log.get_cluster_time().await.unwrap().to_string();
+    let start = start.to_string();
+    let arguments = ["run", "start", "--no-control", "--json", "--from", &start, "--to", &end];
+    let output = cluster.run(&arguments).await;
+    let run = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap_or_default();
+    run["id"].as_u64().ok_or_else(|| String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[tokio::test]
+async fn an_empty_controller_replays_saved_ranges_and_reuses_no_run_id() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    assert_eq!(start_run(&cluster, Timestamp(0)).await, Ok(1));
+    cluster.wait_for_ledger(|ledger| !ledger.runs.is_empty()).await;
+    assert!(cluster.run(&["run", "delete", "1"]).await.status.success());
+    cluster.wait_for_ledger(|ledger| ledger.runs.is_empty()).await;
+    change_disk(&mut cluster, "rm -r controller");
+    cluster.apply_settings().await;
+    assert_eq!(start_run(&cluster, Timestamp(0)).await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_restored_controller_mixes_no_fingerprints_and_activates_its_own_again() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    let get_fingerprint = async |cluster: &Cluster| {
+        cluster.log.get_shard_statuses().await.unwrap()[0].active_fingerprint.unwrap().fingerprint
+    };
+    let (first_fingerprint, path) =
+        (get_fingerprint(&cluster).await, cluster.path().join("policy.toml"));
+    change_disk(&mut cluster, "cp -a controller backup");
+    let policy = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("{policy}\n[inbound.'GET /added']\nkeep = ['response.id']"))
+        .unwrap();
+    cluster.apply_settings().await;
+    change_disk(&mut cluster, "rm -r controller && mv backup controller");
+    std::fs::write(&path, policy).unwrap();
+    cluster.apply_settings().await;
+    assert_eq!(get_fingerprint(&cluster).await, first_fingerprint);
+    assert_contains(&start_run(&cluster, Timestamp(0)).await.unwrap_err(), "cannot mix tokens");
+}
