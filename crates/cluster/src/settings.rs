@@ -32,7 +32,7 @@ pub enum SettingsChange {
     Adjust {
         /// False turns the kill switch on.
         enabled: Option<bool>,
-        /// The share of sessions to copy.
+        /// The share of sessions to copy. It ends `sample_ramp`.
         sample_ratio: Option<f64>,
     },
 }
@@ -51,7 +51,9 @@ impl SettingsChange {
                     .ok_or("no settings are active yet: use `shadowtee apply` without options")?;
                 let capture = &mut settings.capture;
                 capture.enabled = enabled.unwrap_or(capture.enabled);
-                capture.sample_ratio = sample_ratio.unwrap_or(capture.sample_ratio);
+                if let Some(ratio) = *sample_ratio {
+                    (capture.sample_ratio, capture.sample_ramp) = (ratio, None);
+                }
                 Ok(settings)
             }
         }

@@ -29,6 +29,7 @@ pub struct CaptureConfig {
     /// Outbound routes whose recorded answers may serve any request, such as a token refresh.
     pub context_free_routes: Vec<String>,
     /// An exchange with a larger request or response body is dropped.
+    #[serde(serialize_with = "crate::size::serialize_exactly")]
     pub max_body_bytes: ByteSize,
     /// Lets processes that cannot lock their memory hold unmasked data on a host with swap. It is
     /// off because that data could reach the disk. Turn it on where the swap is encrypted, or the

@@ -39,6 +39,7 @@ pub struct DatabaseConfig {
     /// How an overlay is stored. Default: the best backend that works on the host.
     pub overlay_backend: Option<OverlayBackend>,
     /// An overlay that has grown by this much causes a new generation.
+    #[serde(serialize_with = "crate::size::serialize_exactly")]
     pub overlay_quota: ByteSize,
     /// Server parameters of each shadow database, such as `shared_buffers`.
     pub settings: BTreeMap<String, String>,

@@ -17,6 +17,7 @@ mod redis;
 mod replay;
 mod route;
 mod service;
+mod size;
 mod validate;
 
 use std::collections::BTreeMap;

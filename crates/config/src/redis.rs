@@ -30,6 +30,7 @@ pub struct RedisConfig {
     /// The server that runs in a sandbox. Default: `valkey-server` or `redis-server` in `PATH`.
     pub program: Option<PathBuf>,
     /// The memory limit of each copy.
+    #[serde(serialize_with = "crate::size::serialize_exactly")]
     pub max_memory: ByteSize,
     /// Directives of each copy's configuration file, such as `requirepass`.
     pub settings: BTreeMap<String, String>,

@@ -48,10 +48,12 @@ pub struct ResourceLimits {
     /// The number of CPUs that it may run on. Default: all, at a lower priority than the worker.
     pub cpu_count: Option<u16>,
     /// It is killed when its anonymous and shared memory exceed this size.
+    #[serde(serialize_with = "crate::size::serialize_exactly")]
     pub memory_bytes: ByteSize,
     /// It cannot start a process or thread while the sandbox has this many.
     pub process_count: u32,
     /// The total size of the files that it writes, which are kept in memory.
+    #[serde(serialize_with = "crate::size::serialize_exactly")]
     pub scratch_bytes: ByteSize,
 }
 

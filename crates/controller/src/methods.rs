@@ -100,7 +100,10 @@ impl Call {
         let entry = AuditEntry { time: SystemTime::now().into(), actor, action };
         let id =
             self.controller.propose(Command::Audited(entry.clone(), Box::new(command))).await?;
-        tracing::info!(actor = entry.actor, action = entry.action, "audit");
+        let is_logged = |state: &State| state.audit_log.iter().any(|it| it.time == entry.time);
+        if self.controller.group.read_state(is_logged) {
+            tracing::info!(actor = entry.actor, action = entry.action, "audit");
+        }
         Ok(id)
     }
 

@@ -99,7 +99,7 @@ pub enum Command {
         run: RunId,
         slots: SlotRange,
     },
-    /// Adds the entry to the audit log if the command succeeds.
+    /// Adds the entry to the audit log if the command succeeds, unless it leaves its run as it was.
     Audited(AuditEntry, Box<Command>),
     /// The cluster's cumulative drops before saving. The new ones happened after `earliest`. Only
     /// formats 1 and 2 have it.
@@ -122,6 +122,17 @@ pub enum Command {
 /// The ID that a command assigned (0 if none), or the reason why it changed nothing.
 pub type Reply = Result<u64, String>;
 
+impl Command {
+    /// Returns the run that the command changes, or that an earlier attempt at it has started.
+    fn get_changed_run(&self, state: &State) -> Option<RunId> {
+        match self {
+            Self::ChangeRun { run, .. } => Some(*run),
+            Self::StartRun(new_run) => state.run_requests.get(&new_run.request_id).copied(),
+            _ => None,
+        }
+    }
+}
+
 impl State {
     pub fn execute(&mut self, command: Command) -> Reply {
         match command {
@@ -143,7 +154,12 @@ impl State {
                 );
             }
             Command::Audited(entry, command) => {
+                let run = command.get_changed_run(self);
+                let previous = run.map(|id| self.runs.get(&id).cloned());
                 let id = self.execute(*command)?;
+                if run.is_some_and(|id| Some(self.runs.get(&id).cloned()) == previous) {
+                    return Ok(id);
+                }
                 if self.audit_log.len() == MAX_AUDIT_ENTRY_COUNT {
                     self.audit_log.pop_front();
                 }

@@ -330,3 +330,33 @@ fn a_run_gets_the_newest_text_of_its_fingerprint() {
     let texts = state.runs.values().map(|run| run.policy.text.as_str());
     assert_eq!(Vec::from_iter(texts), ["", "corrected", "corrected"]);
 }
+
+#[test]
+fn a_sample_ratio_ends_the_ramp_and_sizes_stay_exact() {
+    let mut state = build_state_with_live_run();
+    let mut settings = state.settings.clone().unwrap().settings;
+    let ramp = json!({ "start": "2100-01-01T00:00:00Z", "duration": "1h", "initial_ratio": 0.5 });
+    let capture = json!({ "sample_ramp": ramp, "max_body_bytes": "1100KB" });
+    settings.capture = serde_json::from_value(capture).unwrap();
+    change_settings(&mut state, SettingsChange::Replace(Box::new(settings)));
+    change_settings(&mut state, SettingsChange::Adjust { enabled: None, sample_ratio: Some(0.0) });
+    let capture = state.settings.unwrap().settings.capture;
+    assert_eq!(capture.get_sample_ratio(std::time::UNIX_EPOCH), 0.0);
+    assert_eq!(capture.max_body_bytes.as_u64(), 1_100_000);
+}
+
+#[test]
+fn the_audit_log_has_only_the_commands_that_changed_a_run() {
+    let mut state = build_state_with_live_run();
+    for (action, change) in [
+        ("stop", RunChange::Stop),
+        ("again", RunChange::Stop),
+        ("cancel", RunChange::Cancel),
+        ("again", RunChange::Cancel),
+    ] {
+        let entry = AuditEntry { time: at_hour(11), actor: String::new(), action: action.into() };
+        let command = Command::ChangeRun { run: RunId(1), change, now: at_hour(11) };
+        apply(&mut state, Command::Audited(entry, Box::new(command))).unwrap();
+    }
+    assert_eq!(Vec::from_iter(state.audit_log.iter().map(|it| &it.action)), ["stop", "cancel"]);
+}

@@ -1,6 +1,7 @@
 //! `shadowtee apply`
 
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use serde_json::json;
 use shadowtee_cluster::{ActivePolicy, Settings, SettingsChange, VersionedSettings};
@@ -23,7 +24,7 @@ use super::output::print_json;
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigOption,
-    /// Changes only the share of sessions to copy. Needs no key.
+    /// Changes only the share of sessions to copy, and ends a ramp. Needs no key.
     #[arg(long, value_name = "RATIO", value_parser = parse_ratio)]
     sample_ratio: Option<f64>,
     /// Changes only the kill switch: stops all copying, until --enable. Needs no key.
@@ -58,7 +59,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.json {
         print_json(&json!({ "version": version, "fingerprint": fingerprint, "capture": capture }))?;
     } else {
-        let percentage = if capture.enabled { capture.sample_ratio * 100.0 } else { 0.0 };
+        let ratio = capture.get_sample_ratio(SystemTime::now());
+        let percentage = if capture.enabled { ratio * 100.0 } else { 0.0 };
         print_status!(
             "Settings version {version} is active: fingerprint {fingerprint}, copying {percentage:.2}% of sessions."
         );
