@@ -141,7 +141,11 @@ impl Call {
     }
 
     async fn handle_snapshot_heartbeat(self, heartbeat: SnapshotHeartbeat) -> Result<(), Status> {
-        self.controller.registry.lock().record_snapshot_node(heartbeat, Instant::now());
+        let controller = self.controller;
+        let exists = controller.registry.lock().record_snapshot_node(heartbeat, Instant::now());
+        if controller.group.read_state(|state| state.has_snapshot_node != exists) {
+            controller.propose(Command::RecordSnapshotNode(exists)).await?;
+        }
         Ok(())
     }
 

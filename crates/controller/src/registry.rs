@@ -49,6 +49,8 @@ pub struct Registry {
     /// The first and last times of the current unbroken series of worker heartbeats. Silence from
     /// all workers at once may be this node's own outage, so only silence within a series counts.
     listening_period: Option<(Instant, Instant)>,
+    /// The time of the first [`Registry::prune`], which follows the election of this leader.
+    started_at: Option<Instant>,
 }
 
 impl Registry {
@@ -79,14 +81,16 @@ impl Registry {
         restarts.content.record_heartbeat(incarnation, now);
     }
 
-    pub fn record_snapshot_node(&mut self, heartbeat: SnapshotHeartbeat, now: Instant) {
+    /// Returns false if the node was stopped.
+    pub fn record_snapshot_node(&mut self, heartbeat: SnapshotHeartbeat, now: Instant) -> bool {
         // A periodic heartbeat may arrive after the last one of its process.
-        if self.snapshot_node.as_ref().is_some_and(|Received { content: last, .. }| {
-            last.incarnation == heartbeat.incarnation
-                && !matches!(last.state, SnapshotState::Running { .. })
-        }) {
-            return;
+        if let Some(Received { content: last, .. }) = &self.snapshot_node
+            && last.incarnation == heartbeat.incarnation
+            && !matches!(last.state, SnapshotState::Running { .. })
+        {
+            return !matches!(last.state, SnapshotState::Stopped);
         }
+        let is_stopped = matches!(heartbeat.state, SnapshotState::Stopped);
         self.record_incarnation(SNAPSHOT_NODE_NAME.into(), heartbeat.incarnation, now);
         match &heartbeat.state {
             SnapshotState::Running { .. } => {}
@@ -99,6 +103,7 @@ impl Registry {
             }
         }
         self.snapshot_node = Some(Received { at: now, content: heartbeat });
+        !is_stopped
     }
 
     /// Returns the snapshot node's problems. Its absence is one if `is_needed`, or unless it was
@@ -114,6 +119,7 @@ impl Registry {
             Some((SnapshotState::Running { problem }, true)) => problem.clone(),
             Some((SnapshotState::Running { .. }, false)) => Some("no heartbeat".into()),
             Some((SnapshotState::Failed { .. }, _)) => None,
+            None if self.started_at.is_none_or(|at| now - at < HEARTBEAT_TIMEOUT) => None,
             Some((SnapshotState::Stopped, _)) | None => is_needed.then(|| {
                 "a run needs it, but it is not running: use `shadowtee snapshot serve`".into()
             }),
@@ -168,6 +174,7 @@ impl Registry {
 
     /// Forgets expired nodes, and the failures of runs for which `is_running` is false.
     pub fn prune(&mut self, now: Instant, is_running: impl Fn(RunId) -> bool) {
+        self.started_at.get_or_insert(now);
         self.agents.retain(|_, agent| now - agent.at < EXPIRY_TIME);
         self.gateways.retain(|_, report| report.is_recent(now));
         self.workers.retain(|_, worker| now - worker.at < EXPIRY_TIME);

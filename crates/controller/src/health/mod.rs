@@ -13,7 +13,8 @@ use shadowtee_log::{Ledger, LogError, ProducerState, ShardStatus, sum_ledgers};
 use shadowtee_replication::{Member, ReplicaPhase};
 use shadowtee_rpc::{Role, Status};
 
-use self::runs::{find_run_problems, needs_snapshot_node};
+use self::runs::find_run_problems;
+pub(crate) use self::runs::needs_snapshot_node;
 use crate::fingerprints::has_lost_fingerprint;
 use crate::{Controller, LOG_TIMEOUT};
 
@@ -88,6 +89,9 @@ impl Controller {
             let runs = state.runs.values().filter(|run| only_run.is_none_or(|id| id == run.id));
             runs.filter(|run| run.is_running()).cloned().collect()
         });
+        let has_node_run = self.group.read_state(|state| state.has_snapshot_node);
+        let is_node_needed =
+            runs.iter().any(|run| needs_snapshot_node(run, &self.config, has_node_run));
         let (registry, now) = (self.registry.lock(), Instant::now());
         let mut status = ClusterStatus {
             controller: self.name.clone(),
@@ -116,7 +120,7 @@ impl Controller {
         let progress = self.progress.lock();
         problems.extend(closing_problems);
         problems.extend(tier_problems);
-        problems.extend(registry.list_snapshot_problems(runs.iter().any(needs_snapshot_node), now));
+        problems.extend(registry.list_snapshot_problems(is_node_needed, now));
         problems.extend(registry.list_restart_problems(now));
         problems
             .extend(progress.describe_drops(None, now).map(|drops| format!("cluster: {drops}")));

@@ -4,18 +4,21 @@ use std::time::Instant;
 
 use shadowtee_capture::SlotRange;
 use shadowtee_cluster::{ClusterStatus, PartitionFailure, PartitionPhase, Run};
-use shadowtee_config::SnapshotMethod;
+use shadowtee_config::{Config, SnapshotMethod};
 
 use crate::progress::ProgressMonitor;
 use crate::registry::Registry;
 
 /// Whether a running `run` depends on `snapshot serve`, and not only on existing generations.
-pub fn needs_snapshot_node(run: &Run) -> bool {
-    let snapshot = run.spec.database.as_ref().map(|database| &database.snapshot);
-    snapshot.is_some_and(|snapshot| {
+/// `has_node_run` says that the node was started and not stopped. A run's own `[database]` has no
+/// `snapshot` section, so this takes that of `config`.
+pub fn needs_snapshot_node(run: &Run, config: &Config, has_node_run: bool) -> bool {
+    let snapshot = config.database.as_ref().map(|database| &database.snapshot);
+    let is_configured = snapshot.is_some_and(|snapshot| {
         snapshot.address.is_some()
             || (run.end.is_none() && snapshot.method == Some(SnapshotMethod::Follow))
-    })
+    });
+    run.spec.database.is_some() && (is_configured || has_node_run)
 }
 
 pub fn find_run_problems(

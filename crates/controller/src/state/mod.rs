@@ -43,6 +43,9 @@ pub struct State {
     drop_history: DropHistory,
     #[serde(default)]
     pub omission_history: OmissionHistory,
+    /// Whether a snapshot node has sent heartbeats, and was not stopped since.
+    #[serde(default)]
+    pub has_snapshot_node: bool,
     /// Oldest first.
     pub audit_log: VecDeque<AuditEntry>,
 }
@@ -117,6 +120,8 @@ pub enum Command {
     },
     /// Fixes the omissions of a run that has ended.
     FreezeOmissions(RunId, Omissions),
+    /// Sets [`State::has_snapshot_node`].
+    RecordSnapshotNode(bool),
 }
 
 /// The ID that a command assigned (0 if none), or the reason why it changed nothing.
@@ -187,6 +192,7 @@ impl State {
                 self.find_run(Some(run))?;
                 self.omission_history.ended_runs.entry(run).or_insert(omissions);
             }
+            Command::RecordSnapshotNode(exists) => self.has_snapshot_node = exists,
             Command::RecordDrops { timestamp, drops, earliest } => {
                 self.drop_history.record(timestamp, drops, earliest)
             }

@@ -1,16 +1,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use shadowtee_capture::{DropReason, Fingerprint, ShardMap, Split};
-use shadowtee_cluster::{ActivePolicy, RunRequest, RunState};
-use shadowtee_config::{CaptureConfig, DatabaseConfig, ReplayConfig};
+use shadowtee_cluster::{ActivePolicy, HEARTBEAT_TIMEOUT, RunRequest, RunState};
+use shadowtee_config::{CaptureConfig, Config, DatabaseConfig, ReplayConfig};
 use shadowtee_log::TimeRange;
 use shadowtee_replication::StateMachine;
 
 use super::*;
 use crate::fingerprints::RangeMasking;
+use crate::health::needs_snapshot_node;
+use crate::registry::Registry;
 
 fn at_hour(hour: u64) -> Timestamp {
     Timestamp(0) + Duration::from_hours(hour)
@@ -359,4 +361,22 @@ fn the_audit_log_has_only_the_commands_that_changed_a_run() {
         apply(&mut state, Command::Audited(entry, Box::new(command))).unwrap();
     }
     assert_eq!(Vec::from_iter(state.audit_log.iter().map(|it| &it.action)), ["stop", "cancel"]);
+}
+
+#[test]
+fn a_new_leader_misses_a_snapshot_node_that_was_not_stopped() {
+    for exists in [false, true] {
+        let mut state = build_state_with_live_run();
+        apply(&mut state, Command::RecordSnapshotNode(exists)).unwrap();
+        let is_needed = needs_snapshot_node(
+            &state.runs[&RunId(1)],
+            &Config::default(),
+            state.has_snapshot_node,
+        );
+        let (mut registry, now) = (Registry::default(), Instant::now());
+        registry.prune(now, |_| true);
+        let counts = [now, now + HEARTBEAT_TIMEOUT]
+            .map(|now| registry.list_snapshot_problems(is_needed, now).len());
+        assert_eq!(counts, [0, usize::from(exists)]);
+    }
 }
