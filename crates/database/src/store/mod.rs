@@ -250,6 +250,19 @@ impl SnapshotStore {
         }
     }
 
+    /// Whether a store can have created the entry `name` in its directory.
+    pub fn is_own_entry(name: &str) -> bool {
+        let prefixes =
+            [PARTIAL_PREFIX, FETCH_PREFIX, FOLLOWER_DIRECTORY, SERVER_LOCK_FILE, ".cut-"];
+        let is_snapshot = name.split_once("Z-").is_some_and(|(time, checksum)| {
+            time.replace(|character: char| character.is_ascii_digit(), "0") == "00000000T000000"
+                && checksum.bytes().all(|byte| byte.is_ascii_hexdigit())
+        });
+        is_snapshot
+            || name == change_log::CHANGES_DIRECTORY
+            || prefixes.iter().any(|prefix| name.starts_with(prefix))
+    }
+
     /// Returns where the masked follower keeps its cluster.
     pub fn get_follower_directory(&self) -> PathBuf {
         self.directory.join(FOLLOWER_DIRECTORY)

@@ -187,3 +187,24 @@ async fn a_client_with_too_few_shards_fails_and_names_the_setting() {
         assert!(message.contains("shard_count is 2, but the log was created with 4"), "{message}");
     }
 }
+
+#[tokio::test]
+async fn teardown_follows_a_linked_directory_and_keeps_the_files_of_other_programs() {
+    let cluster = Cluster::create("", POLICY);
+    let own_paths = [
+        "disk/log-1/shard-0/segment",
+        "disk/former/shard-count",
+        "data/output/log.log-1.log",
+        "data/snapshots/20270107T120000Z-0f3a/manifest.json",
+    ];
+    let other_paths =
+        ["disk/nginx/access.log", "data/snapshots/nightly.dump", "data/output/job.log"];
+    for path in own_paths.iter().chain(&other_paths).map(|path| cluster.path().join(path)) {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, "content").unwrap();
+    }
+    std::os::unix::fs::symlink("../disk", cluster.path().join("data/log")).unwrap();
+    assert!(cluster.run(&["teardown", "--yes"]).await.status.success());
+    let exists = |path| cluster.path().join(path).exists();
+    assert_eq!((own_paths.map(exists), other_paths.map(exists)), ([false; 4], [true; 3]));
+}

@@ -30,7 +30,7 @@ use super::{SnapshotStore, get_name, list_directory};
 use crate::TriggerName;
 use crate::error::{DatabaseError, Result};
 
-const CHANGES_DIRECTORY: &str = "changes";
+pub(super) const CHANGES_DIRECTORY: &str = "changes";
 const PAUSED_EXTENSION: &str = "paused";
 const FORMAT_VERSION: u8 = 2;
 /// Version 1 has statements for only some tables, which cannot bring an overlay up to date.

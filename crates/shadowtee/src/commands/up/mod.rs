@@ -164,7 +164,15 @@ async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result
     let mut pending_change = Some(SettingsChange::Replace(Box::new(settings)));
     let mut find_problems = async || {
         if let Some(change) = pending_change.clone() {
-            admin.controller.change_settings(change).await?;
+            match admin.controller.change_settings(change).await {
+                // The remedy is a command that needs the nodes.
+                Err(error @ ControllerError::Refused(_)) => {
+                    print_diagnostic!(
+                        "Problem: the previous policy and [capture] stay active: {error}"
+                    );
+                }
+                result => drop(result?),
+            }
             pending_change = None;
         }
         let status = admin.controller.get_status().await?;

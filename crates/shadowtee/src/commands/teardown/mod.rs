@@ -1,5 +1,7 @@
 //! `shadowtee teardown`
 
+mod entries;
+
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -13,18 +15,9 @@ use shadowtee_database::SnapshotStore;
 use shadowtee_log::{SpanStore, list_store_prefixes};
 use shadowtee_logging::{print_diagnostic, print_status};
 
+use self::entries::{SUBDIRECTORIES, remove_own_entries};
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
-
-/// What shadowtee keeps in `cluster.data_directory`. Anything else there is left alone.
-const SUBDIRECTORIES: [(&str, &str); 6] = [
-    ("log", "captures and verdicts"),
-    ("snapshots", "snapshots"),
-    ("worker", "overlays and the services' output"),
-    ("controller", "runs and settings"),
-    ("agent", "agents' sockets"),
-    ("output", "nodes' output"),
-];
 
 /// Removes this host's captures, verdicts, snapshots, overlays and replication slot, and lists what it removed.
 ///
@@ -142,14 +135,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     )?;
     items.extend(objects.into_iter().map(|(url, size)| ("tiered captures", url, ByteSize(size))));
     for (name, content) in SUBDIRECTORIES {
-        let path = data_directory.join(name);
-        if path.exists() {
-            let size = ByteSize(shadowtee_overlay::get_directory_size(&path)?);
-            if arguments.yes {
-                std::fs::remove_dir_all(&path)
-                    .with_context(|| format!("cannot remove {}", path.display()))?;
-            }
-            items.push((content, path.display().to_string(), size));
+        let directory = data_directory.join(name);
+        if directory.is_dir() {
+            let size = remove_own_entries(&config, name, arguments.yes)
+                .with_context(|| format!("cannot remove {}", directory.display()))?;
+            items.extend(size.map(|size| (content, directory.display().to_string(), size)));
         }
     }
     if arguments.json {
