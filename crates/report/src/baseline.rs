@@ -20,7 +20,7 @@ pub struct BaselineComparison {
     pub changes: Vec<Change>,
 }
 
-/// One difference, refusal or uncompared effect that fails the gate in either run.
+/// One difference, refusal or uncompared effect of either run.
 #[derive(Clone, Debug, Serialize)]
 pub struct Change {
     /// What became of it.
@@ -43,9 +43,9 @@ pub enum ChangeStatus {
     New,
     /// Both runs have it.
     Remains,
-    /// This run lacks it, but has fewer conclusive verdicts there, which may be why.
+    /// This run lacks it, but has fewer conclusive verdicts or more wrong statuses there, which may be why.
     Unconfirmed,
-    /// This run has it too, and accepts or waives it.
+    /// This run has it, and accepts or waives it.
     Accepted,
     /// This run lacks it.
     Gone,
@@ -98,29 +98,38 @@ fn count_conclusive(report: &Report) -> BTreeMap<&str, u64> {
     routes.chain([("", report.verdicts.conclusive())]).collect()
 }
 
+/// Returns the requests on `route` with another status, which may be why they lack a difference.
+fn count_status_changes(report: &Report, route: &str) -> u64 {
+    let regressions = report.differences.iter().flat_map(|cause| cause.groups());
+    let groups = regressions.chain(report.accepted_differences.iter().map(|it| &it.group));
+    let groups = groups.filter(|it| it.status_change.is_some() && it.location.route == route);
+    groups.map(|group| group.count).sum()
+}
+
 impl Report {
     /// Sets [`baseline`](Self::baseline) to the comparison with `baseline`.
     pub fn compare_with(&mut self, baseline: &Self) {
         let [old_items, new_items] = [baseline, self].map(list_items);
         let [old_coverage, new_coverage] = [baseline, self].map(count_conclusive);
         let keys = BTreeSet::from_iter(old_items.keys().chain(new_items.keys()));
-        let changes = keys.into_iter().filter_map(|key| {
+        let changes = keys.into_iter().map(|key| {
             let [old, new] = [&old_items, &new_items].map(|items| items.get(key));
             let [baseline_count, count] =
                 [old, new].map(|counts| counts.map_or(0, |counts| counts.values().sum()));
             let has_failed = |counts: Option<&BTreeMap<_, _>>| counts?.get(&true).copied();
             let [old_count, new_count] = [&old_coverage, &new_coverage]
                 .map(|counts| counts.get(&*key.0).copied().unwrap_or(0));
+            let has_new_status =
+                count_status_changes(self, &key.0) > count_status_changes(baseline, &key.0);
             let status = match (has_failed(old), has_failed(new)) {
-                (None, None) => return None,
                 (_, Some(_)) if old.is_none() => ChangeStatus::New,
                 (_, Some(_)) => ChangeStatus::Remains,
                 _ if new.is_some() => ChangeStatus::Accepted,
-                _ if new_count < old_count => ChangeStatus::Unconfirmed,
+                _ if new_count < old_count || has_new_status => ChangeStatus::Unconfirmed,
                 _ => ChangeStatus::Gone,
             };
             let (route, description) = key.clone();
-            Some(Change { status, route, description, baseline_count, count })
+            Change { status, route, description, baseline_count, count }
         });
         let mut changes: Vec<_> = changes.collect();
         changes.sort_by_key(|change| change.status);

@@ -330,3 +330,19 @@ fn a_run_whose_totals_may_lack_requests_fails_the_gate() {
     results.ledger.purged_through = Some(Timestamp(1));
     assert!(build_report(&results, "").gate.reasons[0].contains("retention had purged"));
 }
+
+#[test]
+fn a_baseline_lists_accepted_differences_and_takes_no_wrong_status_for_a_fix() {
+    let config = "rule = [{ action = 'accept', field = 'body.total', reason = 'r' }]";
+    let [mut with_total, mut with_status, fixed] = [10, 10, 11].map(build_results);
+    let difference = build_difference("body.total", Disposition::Regression);
+    add_verdict(&mut with_total, CHECKOUT, vec![difference], Evidence::default());
+    add_status_change(&mut with_status, "200", "500");
+    let statuses = [&with_total, &with_status, &fixed].map(|results| {
+        let mut report = build_report(results, config);
+        report.compare_with(&build_report(&with_total, config));
+        let mut changes = report.baseline.unwrap().changes.into_iter();
+        changes.find(|change| change.description.contains("body.total")).unwrap().status
+    });
+    assert_eq!(statuses, [ChangeStatus::Accepted, ChangeStatus::Unconfirmed, ChangeStatus::Gone]);
+}

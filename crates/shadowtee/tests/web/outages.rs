@@ -21,7 +21,15 @@ async fn the_ui_names_what_fails_and_recovers() {
     check_log_outage(&fixture).await;
     check_paused_gateway(&fixture).await;
     check_broken_candidate(&fixture).await;
+    check_default_baseline(&fixture).await;
     check_leader_change_behind_proxy(&fixture).await;
+}
+
+/// Run 2 was cancelled before its first verdict.
+async fn check_default_baseline(fixture: &Fixture) {
+    fixture.run_command(0, "run start --range-of 1 --wait");
+    fixture.open_page("/runs/3").await;
+    assert_eq!(fixture.browser.read_text("//option[@selected]").await, "Run 1: faulty");
 }
 
 async fn check_log_outage(fixture: &Fixture) {

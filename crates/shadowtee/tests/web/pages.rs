@@ -194,6 +194,7 @@ async fn check_baseline(fixture: &Fixture) {
     let expected = [
         "new GET /cart response: body.tip extra 0 1",
         "remains GET /cart response: body.fees.delivery changed 1 1",
+        "gone GET /cart response: body.fees changed type 1 0",
         "gone GET /cart response: body.total changed 116 0",
     ];
     assert_eq!(Vec::from_iter(changes.lines().skip(1)), expected);
@@ -225,4 +226,17 @@ async fn check_gate_settings(fixture: &Fixture) {
         let result = browser.read_text("//tr[td/a='Run 3']/td[3]/span").await;
         assert_eq!(result, if expected_status == 0 { "passed" } else { "failed" });
     }
+}
+
+#[tokio::test]
+async fn the_first_mismatch_of_a_long_session_may_precede_the_rows_shown() {
+    let fixture = Fixture::start().await;
+    fixture.send_requests(1, "/cart", [10, 30].into_iter().chain([10; 260]).chain([31]));
+    fixture.run_command(0, "run stop --wait");
+    fixture.open_page("/runs/1/requests?header=x-step:31").await;
+    fixture.sign_in().await;
+    fixture.browser.click("//table//a").await;
+    let session = fixture.browser.read_text("//h2[.='Session']/following-sibling::p").await;
+    assert_contains(&session, "263 requests. The first mismatch is request 2.");
+    assert_eq!(fixture.browser.count_elements(RESULT_ROWS).await, 250);
 }

@@ -8,8 +8,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::Html;
 use maud::{Markup, html};
 use serde::Deserialize;
-use shadowtee_capture::{RunId, Timestamp};
-use shadowtee_cluster::{Run, RunReport};
+use shadowtee_capture::RunId;
+use shadowtee_cluster::{Run, RunReport, RunState};
 use shadowtee_report::{
     Group, Report, describe_difference, describe_group, format_count, format_ratio,
     format_status_change, render_gate_html, render_sections,
@@ -33,7 +33,7 @@ const MAX_EXPANDED_GROUP_COUNT: usize = 5;
 
 #[derive(Deserialize)]
 pub struct OverviewOptions {
-    /// The run to compare with. Default: the newest earlier one that replayed the same range.
+    /// The run to compare with. Default: the newest earlier one with verdicts on the same range.
     baseline: Option<RunId>,
 }
 
@@ -44,10 +44,24 @@ pub async fn show_sign_off(
     Ok(Html(shadowtee_report::render_html(&backend.load_report(id).await?.1)))
 }
 
-fn find_default_baseline(run: &Run, runs: &[Run]) -> Option<RunId> {
-    let get_end = |run: &Run| run.end.unwrap_or(Timestamp::MAX);
-    let covers = |other: &&Run| other.start <= run.start && get_end(run) <= get_end(other);
-    runs.iter().filter(|other| other.id < run.id).rfind(covers).map(|other| other.id)
+/// Returns the report of the newest earlier run that covers the range of `run` and has verdicts. A
+/// run that was cancelled is the last choice.
+async fn load_default_baseline(
+    backend: &Backend,
+    run: &Run,
+    runs: &[Run],
+) -> Result<Option<Report>, PageError> {
+    let range = run.get_range();
+    let covers = |other: &&Run| other.id < run.id && other.get_range().intersect(range) == range;
+    let mut candidates = Vec::from_iter(runs.iter().rev().filter(covers));
+    candidates.sort_by_key(|other| other.state == RunState::Cancelled);
+    for candidate in candidates {
+        let (_, report) = backend.load_report(candidate.id).await?;
+        if report.verdicts.conclusive() > 0 {
+            return Ok(Some(report));
+        }
+    }
+    Ok(None)
 }
 
 pub async fn show_overview(
@@ -58,10 +72,11 @@ pub async fn show_overview(
 ) -> Result<Page, PageError> {
     let (results, mut report) = backend.load_report(id).await?;
     let (run, runs) = (&results.run, backend.controller.list_runs().await?);
-    let baseline = options.baseline.or_else(|| find_default_baseline(run, &runs));
-    if let Some(baseline) = baseline {
-        report.compare_with(&backend.load_report(baseline).await?.1);
-    }
+    let baseline = match options.baseline {
+        Some(baseline) => Some(backend.load_report(baseline).await?.1),
+        None => load_default_baseline(&backend, run, &runs).await?,
+    };
+    baseline.iter().for_each(|baseline| report.compare_with(baseline));
     let mut routes: Vec<_> = results.summary.routes.iter().collect();
     routes.sort_by_key(|(_, summary)| std::cmp::Reverse(summary.verdicts.total()));
     let unattributed_rows =
@@ -72,7 +87,7 @@ pub async fn show_overview(
         (render_gate_html(&report))
         (render_tiles(&results, &report))
         (render_sections(&report, &["Changes since the baseline"]))
-        (render_baseline_form(id, &runs, baseline))
+        (render_baseline_form(id, &runs, baseline.map(|baseline| baseline.run.id)))
         div.columns {
             section { h2 { "Verdicts over time" } (render_timeline(&results.summary.timeline)) }
             section { h2 { "Ledger" } (render_ledger(&results.ledger)) }

@@ -10,10 +10,12 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{CaptureId, RunId, ShardId, Timestamp};
+use shadowtee_capture::{CaptureId, Headers, RunId, ShardId, Timestamp};
 use shadowtee_log::{LogClient, LogError, VerdictPageToken};
 use shadowtee_report::{Group, Report, format_count};
-use shadowtee_verdict::{Channel, Difference, DifferenceKind, Verdict, VerdictKind};
+use shadowtee_verdict::{
+    Channel, Difference, DifferenceKind, Disposition, Location, Verdict, VerdictKind,
+};
 
 use super::request::build_request_url;
 use super::session::render_verdict;
@@ -39,9 +41,15 @@ pub struct Filter {
     to: String,
     /// `NAME: VALUE`
     header: String,
+    /// An encoded [`GroupParts`].
+    group: String,
     /// Where the previous page ended, as an encoded [`Position`].
     position: String,
 }
+
+/// What tells one group from the others of its field and kind: its change of status, and its
+/// dispositions and causes.
+type GroupParts = (Option<String>, Vec<(Disposition, Option<Location>)>);
 
 /// A page of the log's verdicts, and an index in it.
 type Position = (VerdictPageToken, usize);
@@ -52,6 +60,7 @@ struct Search<'a> {
     from: Timestamp,
     to: Timestamp,
     header: Option<(String, &'a str)>,
+    group: Option<GroupParts>,
     position: Position,
 }
 
@@ -74,7 +83,9 @@ pub fn build_search_url(run: RunId, group: &Group) -> String {
     let location = group.location.clone();
     let (channel, kind) = (location.channel.to_string(), group.kind.to_string());
     let (route, field) = (location.route, location.field);
-    Filter { route, channel, field, kind, ..Filter::default() }.build_url(run)
+    let group =
+        serde_json::to_string(&(&group.status_change, &group.parts)).expect("no key is a map");
+    Filter { route, channel, field, kind, group, ..Filter::default() }.build_url(run)
 }
 
 /// Returns the URL that lists the requests on `route` with `verdict`. Either may be empty.
@@ -100,8 +111,13 @@ impl<'a> Search<'a> {
             text => serde_json::from_str(text).map_err(|_| "The link is damaged.")?,
         };
         let from = parse_time("From", &filter.from, Timestamp(0))?;
-        let to = parse_time("To", &filter.to, Timestamp::MAX)?;
-        Ok(Self { filter, from, to, header, position })
+        // Pages show times in whole milliseconds.
+        let to = parse_time("To", &filter.to, Timestamp::MAX)? + Duration::from_nanos(999_999);
+        let group = match filter.group.as_str() {
+            "" => None,
+            text => Some(serde_json::from_str(text).map_err(|_| "The link is damaged.")?),
+        };
+        Ok(Self { filter, from, to, header, group, position })
     }
 
     /// Checks everything but the header.
@@ -110,7 +126,8 @@ impl<'a> Search<'a> {
         let matches = |expected: &str, actual: &str| expected.is_empty() || expected == actual;
         let selects_difference = |difference: &Difference| {
             matches(channel, difference.channel.as_str())
-                && matches(field, &difference.field)
+                && (matches(field.trim(), &difference.field) || *field == difference.field)
+                && self.group.as_ref().is_none_or(|group| is_in_group(difference, group))
                 && matches(kind, difference.kind.as_str())
         };
         let has_reason =
@@ -151,6 +168,20 @@ impl<'a> Search<'a> {
     }
 }
 
+fn is_in_group(difference: &Difference, (status_change, parts): &GroupParts) -> bool {
+    difference.get_status_change().map(|change| change.to_string()) == *status_change
+        && parts
+            .iter()
+            .any(|part| (&part.0, &part.1) == (&difference.disposition, &difference.cause))
+}
+
+/// Whether `value` is one value of the header `name`, or all of them as a report joins them.
+fn has_header(headers: &Headers, name: &str, value: &str) -> bool {
+    let values = headers.iter().filter(|header| header.0 == name);
+    let values = Vec::from_iter(values.map(|header| String::from_utf8_lossy(header.1)));
+    values.iter().any(|it| it == value) || (values.len() > 1 && values.join(", ") == value)
+}
+
 /// Returns those of `verdicts` whose masked request has the header `name` with `value`.
 async fn find_by_header(
     log: &LogClient,
@@ -164,7 +195,7 @@ async fn find_by_header(
     while let Some(pairs) = join.read_pairs().await? {
         for (verdict, record) in pairs {
             let headers = decoder.decode(&record)?.exchange.request.headers;
-            if headers.iter().any(|header| header == (name, value.as_bytes())) {
+            if has_header(&headers, name, value) {
                 ids.insert(verdict.capture_id);
             }
             // The controller's own tasks share this thread.
@@ -241,5 +272,47 @@ fn render_result(run: RunId, filter: &Filter, mut result: SearchResult) -> Marku
         p.muted { (result.verdicts.len()) " found among " (format_count(result.scanned_count as u64)) " requests." }
         (render_table(&["time", "route", "verdict"], rows, ""))
         @if let Some(url) = next_url { p { a href=(url) rel="next" { "Search further" } } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use shadowtee_capture::SessionId;
+
+    use super::*;
+
+    fn build_verdict(disposition: Disposition) -> Verdict {
+        let difference = json!({ "channel": "response", "field": "body.total", "kind": "changed", "disposition": disposition });
+        Verdict {
+            capture_id: CaptureId([0; 16]),
+            session: SessionId([0; 16]),
+            timestamp: Timestamp(1_800_000_000_000_456_789),
+            route: "GET /".into(),
+            kind: VerdictKind::Mismatch,
+            differences: vec![serde_json::from_value(difference).unwrap()],
+        }
+    }
+
+    #[test]
+    fn a_request_is_found_by_what_the_pages_and_reports_show() {
+        let verdict = build_verdict(Disposition::Regression);
+        let (time, field) = (verdict.timestamp.to_string(), "body.total ".into());
+        let filter = Filter { from: time.clone(), to: time, field, ..Filter::default() };
+        assert!(Search::parse(&filter).unwrap().selects(&verdict));
+        let headers = Headers::from_iter([("x-tag", "a"), ("x-tag", "b")]);
+        assert_eq!(
+            ["b", "a, b", "c"].map(|value| has_header(&headers, "x-tag", value)),
+            [true, true, false]
+        );
+    }
+
+    #[test]
+    fn the_list_of_a_group_has_no_other_group_of_its_field() {
+        let group = json!([null, [["regression", null]]]).to_string();
+        let filter = Filter { field: "body.total".into(), group, ..Filter::default() };
+        let verdicts =
+            [Disposition::Regression, Disposition::Accepted(String::new())].map(build_verdict);
+        assert_eq!(verdicts.map(|it| Search::parse(&filter).unwrap().selects(&it)), [true, false]);
     }
 }

@@ -1,5 +1,6 @@
 //! The requests of one session, with production's responses and the verdicts.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use maud::{Markup, html};
@@ -13,6 +14,8 @@ use crate::layout::render_table;
 
 /// A page shows this many requests on each side of the selected one, and says if there are more.
 const MAX_NEIGHBOR_COUNT: usize = 250;
+/// The first mismatch is searched for among this many earlier requests.
+const MAX_EARLIER_COUNT: usize = 4096;
 /// Each lookup covers four times the time of the previous one, so a busy session is not read whole.
 const FIRST_WINDOW: Duration = Duration::from_secs(2);
 
@@ -33,22 +36,23 @@ pub async fn render_session(
     // A lookup waits until its range is closed, and the cursor never passes the closed timestamp.
     let earlier_range = TimeRange { after: run.start, through: time };
     let later_range = TimeRange { after: time, through: results.replayed_until };
-    let ((mut records, has_earlier), (later_records, has_later)) = tokio::try_join!(
+    let ((mut records, is_cut_off), (later_records, has_later)) = tokio::try_join!(
         read_neighbors(log, selected, session, earlier_range, Direction::Earlier),
         read_neighbors(log, selected, session, later_range, Direction::Later),
     )?;
+    let hidden_count = records.len().saturating_sub(MAX_NEIGHBOR_COUNT);
     records.extend(later_records);
     let headers: Vec<_> = records.iter().map(|record| record.header).collect();
     let verdicts = log.find_verdicts(run.id, &headers).await?;
-    let find_verdict =
-        |header: &RecordHeader| verdicts.iter().find(|verdict| verdict.capture_id == header.id);
+    let verdicts = HashMap::<_, _>::from_iter(verdicts.iter().map(|it| (it.capture_id, it)));
+    let find_verdict = |header: &RecordHeader| verdicts.get(&header.id);
     let first_mismatch = headers.iter().enumerate().find(|(_, header)| {
         find_verdict(header).is_some_and(|verdict| verdict.kind == VerdictKind::Mismatch)
     });
 
     let mut decoder = log.create_decoder()?;
     let mut rows = Vec::new();
-    for record in &records {
+    for record in &records[hidden_count..] {
         let (header, capture) = (&record.header, decoder.decode(record)?);
         let (request, is_selected) = (&capture.exchange.request, header.id == selected.id);
         rows.push(html! {
@@ -61,13 +65,13 @@ pub async fn render_session(
     }
     Ok(html! {
         p {
-            (records.len()) " requests. "
+            (records.len()) " requests" @if is_cut_off { ", not counting the earliest" } ". "
             @if let Some((index, header)) = first_mismatch {
-                a href=(build_request_url(run.id, header.timestamp, header.id)) { "The first mismatch is request " (index + 1) } ". "
+                a href=(build_request_url(run.id, header.timestamp, header.id)) { "The first mismatch" @if is_cut_off { " among them" } " is request " (index + 1) } ". "
             }
             code { "shadowtee replay --run " (run.id) " --session " (session) }
         }
-        @if has_earlier { p.problem { "The session has earlier requests. Open the first one below to see them." } }
+        @if hidden_count > 0 { p.problem { "The session has earlier requests. Open the first one below to see them." } }
         (render_table(&["time", "request", "production", "latency", "verdict"], rows, "None."))
         @if has_later { p.problem { "The session has later requests. Open the last one above to see them." } }
     })
@@ -82,7 +86,9 @@ async fn read_neighbors(
     direction: Direction,
 ) -> Result<(Vec<Record>, bool), LogError> {
     let (mut records, mut window) = (Vec::new(), FIRST_WINDOW);
-    while !range.is_empty() && records.len() <= MAX_NEIGHBOR_COUNT {
+    let max_count =
+        if direction == Direction::Earlier { MAX_EARLIER_COUNT } else { MAX_NEIGHBOR_COUNT };
+    while !range.is_empty() && records.len() <= max_count {
         let mut part = range;
         if direction == Direction::Earlier {
             part.after = range.after.max(range.through - window);
@@ -95,11 +101,11 @@ async fn read_neighbors(
         window *= 4;
     }
     records.sort_by_key(|record| (record.header.timestamp, record.header.id));
-    let excess_count = records.len().saturating_sub(MAX_NEIGHBOR_COUNT);
+    let excess_count = records.len().saturating_sub(max_count);
     if direction == Direction::Earlier {
         records.drain(..excess_count);
     }
-    records.truncate(MAX_NEIGHBOR_COUNT);
+    records.truncate(max_count);
     Ok((records, excess_count > 0))
 }
 
