@@ -65,12 +65,44 @@ impl CompiledStub {
     }
 }
 
-/// An error closes the connection or resets the stream.
-pub(super) async fn handle_call(
+/// Returns the future of the response, which hyper drops when the client closes. A server would
+/// process the call all the same, so a task of its own reads and reports it. An error closes the
+/// connection or resets the stream.
+pub(super) fn start_call(
+    connection: Arc<Connection>,
+    scheme: Scheme,
+    request: http::Request<Incoming>,
+) -> impl Future<Output = io::Result<http::Response<ResponseBody>>> {
+    let task = tokio::spawn(async move { handle_call(&connection, scheme, request).await });
+    async move {
+        match task.await?? {
+            Answer::Response(response) => Ok(*response),
+            Answer::Failure { stall_duration } => {
+                if !stall_duration.is_zero() {
+                    tokio::time::sleep(stall_duration).await;
+                }
+                Err(io::ErrorKind::ConnectionReset.into())
+            }
+        }
+    }
+}
+
+enum Answer {
+    Response(Box<http::Response<ResponseBody>>),
+    Failure { stall_duration: Duration },
+}
+
+impl From<http::Response<ResponseBody>> for Answer {
+    fn from(response: http::Response<ResponseBody>) -> Self {
+        Self::Response(Box::new(response))
+    }
+}
+
+async fn handle_call(
     connection: &Connection,
     scheme: Scheme,
     request: http::Request<Incoming>,
-) -> io::Result<http::Response<ResponseBody>> {
+) -> io::Result<Answer> {
     let (head, body) = request.into_parts();
     let (server, is_head) = (&connection.server, head.method == http::Method::HEAD);
     let (mut request, context) = convert_head(&head, scheme, connection);
@@ -93,11 +125,12 @@ pub(super) async fn handle_call(
     let stub = server.stubs.iter().find(|stub| stub.matches(origin.as_ref(), &request));
 
     let mut reader = BodyReader::new(body, server.worker.clone());
-    let mut has_ended = reader.read_until_idle(protocol.map(|_| OPEN_CALL_DELAY)).await?;
+    let mut has_ended = reader.read_until_idle(protocol.map(|_| OPEN_CALL_DELAY)).await;
     if !has_ended && reader.is_empty() {
-        has_ended = reader.read_until_idle(Some(EMPTY_CALL_DELAY)).await?;
+        has_ended = reader.read_until_idle(Some(EMPTY_CALL_DELAY)).await;
     }
     if !has_ended
+        && !reader.is_aborted()
         && is_declared
         && stub.is_none()
         && let Some((body, permit)) = reader.copy_bytes()
@@ -108,16 +141,20 @@ pub(super) async fn handle_call(
             reply if reply.has_messages() => {
                 let completion = complete_stream(server.worker.clone(), reader, request, context);
                 let completion = tokio::spawn(completion).map(drop).boxed();
-                let mut response =
-                    convert_reply(reply, connection, endpoint, context, is_head, is_grpc).await?;
-                response.body_mut().pause = Some(completion);
-                return Ok(response);
+                let mut answer =
+                    convert_reply(reply, connection, endpoint, context, is_head, is_grpc)?;
+                if let Answer::Response(response) = &mut answer {
+                    response.body_mut().pause = Some(completion);
+                }
+                return Ok(answer);
             }
             // Production's client got no message either, so this one has nothing to wait for.
             _ => has_ended = true,
         }
     }
-    has_ended = has_ended || reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await?;
+    has_ended = has_ended || reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
+    // Nothing compares a call that a stub answers.
+    has_ended |= reader.is_aborted() && stub.is_some();
     let body = reader.into_bytes();
     let refusal_reason = match &body {
         _ if !is_declared => Some(RefusalReason::UndeclaredDestination),
@@ -133,14 +170,14 @@ pub(super) async fn handle_call(
             .worker
             .report(ServerMessage::Refused { destination, reason, call }, body_permit)
             .await;
-        return Ok(build_refusal(reason, endpoint, is_grpc));
+        return Ok(build_refusal(reason, endpoint, is_grpc).into());
     }
     if let Some(stub) = stub {
         server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
-        return convert_response(stub.response.clone(), is_head, None);
+        return convert_response(stub.response.clone(), is_head, None).map(Answer::from);
     }
     let reply = server.worker.forward_call(request, context, body_permit, false).await;
-    convert_reply(reply, connection, endpoint, context, is_head, is_grpc).await
+    convert_reply(reply, connection, endpoint, context, is_head, is_grpc)
 }
 
 /// Reads the rest of a two-way stream whose recorded messages are being sent, and then makes the whole
@@ -157,18 +194,18 @@ async fn complete_stream(
     worker.forward_call(Request { body, ..request }, context, body_permit, false).await;
 }
 
-async fn convert_reply(
+fn convert_reply(
     reply: Reply,
     connection: &Connection,
     endpoint: &Endpoint,
     context: WireContext,
     is_head: bool,
     is_grpc: bool,
-) -> io::Result<http::Response<ResponseBody>> {
+) -> io::Result<Answer> {
     match reply {
-        Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc)),
+        Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc).into()),
         Reply::Recorded { outcome: Outcome::Response(response), .. } => {
-            convert_response(response, is_head, None)
+            convert_response(response, is_head, None).map(Answer::from)
         }
         Reply::Recorded { recording_id, outcome: Outcome::Partial(partial), .. } => {
             let PartialResponse { response, failure, body_duration } = *partial;
@@ -181,13 +218,14 @@ async fn convert_reply(
                     tokio::time::sleep(body_duration.saturating_add(TIMEOUT_MARGIN)).await;
                 }
             };
-            convert_response(response, is_head, Some(Box::pin(stall)))
+            convert_response(response, is_head, Some(Box::pin(stall))).map(Answer::from)
         }
         Reply::Recorded { outcome: Outcome::Failure(failure), latency, .. } => {
-            if failure == Failure::Timeout {
-                tokio::time::sleep(latency.saturating_add(TIMEOUT_MARGIN)).await;
-            }
-            Err(io::ErrorKind::ConnectionReset.into())
+            let stall_duration = match failure {
+                Failure::Timeout => latency.saturating_add(TIMEOUT_MARGIN),
+                _ => Duration::ZERO,
+            };
+            Ok(Answer::Failure { stall_duration })
         }
     }
 }

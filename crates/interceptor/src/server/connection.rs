@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -145,11 +146,9 @@ impl Connection {
         let service = service_fn(|request: http::Request<Incoming>| {
             let connection = self.clone();
             connection.has_request.store(true, Ordering::Relaxed);
-            async move {
-                if request.method() == http::Method::CONNECT {
-                    return connection.open_tunnel(request);
-                }
-                calls::handle_call(&connection, scheme, request).await
+            match request.method() == http::Method::CONNECT {
+                true => std::future::ready(connection.open_tunnel(request)).left_future(),
+                false => calls::start_call(connection, scheme, request).right_future(),
             }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());

@@ -58,6 +58,14 @@ async fn answer_query(server: &Arc<Server>, query: &[u8]) -> Option<Vec<u8>> {
             let (name, data) = (question.qname.clone(), RData::A(address.into()));
             reply.answers.push(ResourceRecord::new(name, CLASS::IN, TTL_SECONDS, data));
         }
+        // A client that finds no such record makes no connection that could be refused.
+        Some(_) if matches!(question.qtype, QTYPE::TYPE(TYPE::SRV | TYPE::MX)) => {
+            let labels = name.iter().flat_map(|name| name.split('.'));
+            let host = Vec::from_iter(labels.skip_while(|label| label.starts_with('_'))).join(".");
+            if !server.destinations.hosts().contains_key(&host) {
+                server.worker.report_refusal(host, RefusalReason::UndeclaredDestination).await;
+            }
+        }
         Some(_) => {}
         None => {
             *reply.rcode_mut() = RCODE::NameError;

@@ -1,6 +1,5 @@
 //! Collects the body of a call, within the limits on its size.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,22 +17,25 @@ pub(super) struct BodyReader {
     /// `None` once the body is too large. The rest is still read, so that the client gets to read
     /// the refusal.
     received: Option<(BytesMut, Option<BytePermit>)>,
+    is_aborted: bool,
 }
 
 impl BodyReader {
     pub fn new(body: Incoming, worker: Arc<WorkerLink>) -> Self {
-        Self { body, worker, received: Some(Default::default()) }
+        Self { body, worker, received: Some(Default::default()), is_aborted: false }
     }
 
-    /// Reads until the body ends, and returns true, or until nothing has arrived for `idle_timeout`.
-    pub async fn read_until_idle(&mut self, idle_timeout: Option<Duration>) -> io::Result<bool> {
-        loop {
+    /// Reads until the body ends, and returns true, or until the client aborts it or nothing has
+    /// arrived for `idle_timeout`.
+    pub async fn read_until_idle(&mut self, idle_timeout: Option<Duration>) -> bool {
+        while !self.is_aborted {
             let frame = match idle_timeout {
                 Some(timeout) => tokio::time::timeout(timeout, self.body.frame()).await,
                 None => Ok(self.body.frame().await),
             };
-            let Ok(Some(frame)) = frame else { return Ok(frame.is_ok()) };
-            let Ok(data) = frame.map_err(io::Error::other)?.into_data() else { continue };
+            let Ok(Some(frame)) = frame else { return frame.is_ok() };
+            self.is_aborted = frame.is_err();
+            let Ok(Ok(data)) = frame.map(|frame| frame.into_data()) else { continue };
             self.received = self.received.take().and_then(|(mut bytes, previous_permit)| {
                 let mut permit = self.worker.try_reserve_body_bytes(data.len())?;
                 previous_permit
@@ -43,6 +45,12 @@ impl BodyReader {
                 (bytes.len() <= MAX_BODY_BYTES).then_some((bytes, Some(permit)))
             });
         }
+        false
+    }
+
+    /// Whether the client closed the call before the end of its body.
+    pub fn is_aborted(&self) -> bool {
+        self.is_aborted
     }
 
     pub fn is_empty(&self) -> bool {

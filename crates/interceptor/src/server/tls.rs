@@ -54,6 +54,8 @@ impl TlsConfigs {
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
+        // Writing a ticket fails if the client has sent its call and closed, which would hide the call.
+        config.send_tls13_tickets = 0;
         config.alpn_protocols = [&b"h2"[..], b"http/1.1", b"http/1.0"].map(Vec::from).into();
         if configs_by_host.len() >= MAX_CACHED_CONFIG_COUNT {
             configs_by_host.clear();

@@ -407,3 +407,43 @@ print(len(connection.makefile('rb').read(8)))""#
     let api_versions_request = "0000000a 0012 0000 00000001 0000";
     assert_eq!(harness.run_script(&format_script(api_versions_request), drop).await, "8\n");
 }
+
+/// With `MSG_MORE`, the request arrives together with the FIN.
+fn build_abandoned_call(host: &str, content_length: usize) -> String {
+    let request = format!(
+        r"POST /a HTTP/1.1\r\nHost: {host}\r\nContent-Length: {content_length}\r\n\r\nping"
+    );
+    format!(
+        "{PYTHON} -c \"import socket; connection = socket.create_connection(('{host}', 80)); \
+         connection.send(b'{request}', socket.MSG_MORE); connection.close()\""
+    )
+}
+
+#[tokio::test]
+async fn a_call_is_reported_although_its_client_does_not_wait() {
+    let mut harness = Harness::start().await;
+    run_process(&harness.sandbox, build_shell_spec(&build_abandoned_call("pay.test", 4))).await;
+    let event = tokio::time::timeout(TIMEOUT, harness.events.receive()).await.unwrap().unwrap();
+    let InterceptorEvent::Call(call) = event else { panic!("unexpected {event:?}") };
+    assert_eq!(call.request.body, "ping");
+
+    for (host, content_length, reason) in [
+        ("sms.partner.test", 4, RefusalReason::UndeclaredDestination),
+        ("sms.partner.test", 9, RefusalReason::UndeclaredDestination),
+        ("pay.test", 9, RefusalReason::UnsupportedProtocol),
+    ] {
+        let script = build_abandoned_call(host, content_length);
+        harness.run_script(&script, |call| panic!("{call:?}")).await;
+        let refusal = harness.take_refusal().await;
+        assert_eq!((refusal.destination, refusal.reason), (format!("{host}:80"), reason));
+    }
+}
+
+#[tokio::test]
+async fn an_srv_lookup_of_an_undeclared_host_is_a_refusal() {
+    let lookups = ["_grpclb._tcp.pay.test", "_mongodb._tcp.orders.test"]
+        .map(|name| format!("node -e \"require('dns').resolveSrv('{name}', () => {{}})\""));
+    let mut harness = Harness::start().await;
+    harness.run_script(&lookups.join("; "), |call| panic!("{call:?}")).await;
+    assert_eq!(harness.take_refusal().await.destination, "orders.test");
+}
