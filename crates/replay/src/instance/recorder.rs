@@ -102,11 +102,6 @@ impl OpenRequest {
     }
 
     fn find_unused_index(&mut self, call: &Request) -> Option<usize> {
-        // A side usually makes production's calls in production's order.
-        let next_index = self.is_used.iter().position(|is_used| !is_used)?;
-        if has_same_content(&self.recordings[next_index].exchange.request, call) {
-            return Some(next_index);
-        }
         let recordings = self.recordings.iter().zip(self.is_used.iter().copied());
         find_recording(call, recordings, &mut self.feature_cache)
     }
@@ -464,7 +459,31 @@ impl EffectRecorder {
 
 #[cfg(test)]
 mod tests {
+    use shadowtee_capture::{CaptureKind, Exchange, RecordHeader};
+
     use super::*;
+
+    #[test]
+    fn a_header_selects_among_recordings_with_equal_content() {
+        let calls = ["first", "second"].map(|account| Request {
+            headers: [("stripe-account", account)].into_iter().collect(),
+            ..Request::default()
+        });
+        let recordings = calls.clone().map(|request| Capture {
+            header: RecordHeader {
+                timestamp: Timestamp(0),
+                clock_error_us: 0,
+                id: CaptureId::default(),
+                slot: Default::default(),
+                kind: CaptureKind::UncorrelatedCall,
+            },
+            route: "/".into(),
+            latency: Default::default(),
+            exchange: Exchange { request, outcome: Outcome::Response(Default::default()) },
+        });
+        let mut request = OpenRequest::new(&recordings[0], recordings.to_vec(), Rc::default());
+        assert_eq!(request.find_unused_index(&calls[1]), Some(1));
+    }
 
     #[test]
     fn a_loop_of_large_calls_is_kept_only_up_to_the_byte_limit() {
