@@ -23,6 +23,10 @@ pub struct ColumnSchema {
     /// Whether the database generates its values: an identity column, or a default that calls a
     /// sequence or a random function.
     pub is_generated: bool,
+    /// Whether the change is an insert whose value here came from the column's sequence, and not
+    /// from elsewhere in the service.
+    #[serde(skip)]
+    pub is_sequence_value: bool,
     /// What an insert that omits the column stores, if that is known to be a constant.
     #[serde(skip)]
     pub default_value: Option<ColumnValue>,

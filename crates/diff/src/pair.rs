@@ -18,7 +18,7 @@ use crate::selector::is_field_kept;
 use crate::text::{Term, align_terms};
 use crate::timestamp::{Time, parse_unix_time};
 use crate::value::Decimal;
-use crate::walk::{Delta, Walker};
+use crate::walk::{Delta, MovedKeys, Walker};
 
 /// Fields that measure the execution itself, so that a slower candidate has other values.
 const TIMING_NAMES: &[&str] =
@@ -78,6 +78,8 @@ pub(crate) struct Pair<'a> {
     pub(crate) time_tolerance: TimeTolerance<'a>,
     /// An index of `findings.new_keys`.
     pub(crate) new_keys: KeyMap,
+    /// Those of them that are integers, and that differ between the sides.
+    pub(crate) moved_keys: MovedKeys,
     pub(crate) findings: Findings,
 }
 
@@ -90,6 +92,7 @@ impl<'a> Pair<'a> {
             known_keys: None,
             time_tolerance: TimeTolerance::Nowhere,
             new_keys: KeyMap::default(),
+            moved_keys: MovedKeys::default(),
             findings: Findings::default(),
         }
     }
@@ -123,7 +126,9 @@ impl<'a> Pair<'a> {
     }
 
     pub(crate) fn is_equal_modulo_identifiers(&self, reference: &[u8], actual: &[u8]) -> bool {
-        is_equal_modulo_terms(reference, actual, |left, right| self.is_mapped(left, right))
+        // Equal bytes may name different rows.
+        self.moved_keys.is_empty()
+            && is_equal_modulo_terms(reference, actual, |left, right| self.is_mapped(left, right))
     }
 
     /// Returns the spellings that a key of the actual execution may have in the reference.
@@ -150,6 +155,7 @@ impl<'a> Pair<'a> {
         let mut walker = Walker::new(self.scope, &translate_key);
         walker.masked_channel =
             matches!(self.relation, Relation::Production(..)).then_some(channel);
+        walker.moved_keys = Some(&self.moved_keys).filter(|keys| !keys.is_empty());
         visit(&mut walker);
         let deltas = walker.finish();
         // A page has a delta for each literal in a tokenized field, and most of them repeat.

@@ -59,11 +59,21 @@ impl Delta<'_> {
 /// Returns the spellings that a key of the actual side may have in the reference.
 pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
 
+/// By the reference's key of a new row, the other key that this row has on the actual side.
+pub(crate) type MovedKeys = foldhash::HashMap<String, String>;
+
+/// Describes an actual `value` that has the reference's key, and so does not name the same row.
+pub(crate) fn describe_moved_key(value: Value<'_>) -> Operand<'_> {
+    Operand::Owned(Value::Object(vec![("refers to another row".into(), value)]))
+}
+
 pub(crate) struct Walker<'a, 'v> {
     scope: &'a Scope<'a>,
     translate_key: KeyTranslator<'a>,
     /// The channel, if the reference is production's masked record.
     pub(crate) masked_channel: Option<Channel>,
+    /// If set, equal values are visited too.
+    pub(crate) moved_keys: Option<&'a MovedKeys>,
     /// A page repeats a few masked tag names, and masking one takes a microsecond.
     translations: HashMap<&'v str, Rc<[String]>>,
     field: String,
@@ -73,7 +83,15 @@ pub(crate) struct Walker<'a, 'v> {
 impl<'a, 'v> Walker<'a, 'v> {
     pub(crate) fn new(scope: &'a Scope<'a>, translate_key: KeyTranslator<'a>) -> Self {
         let (translations, field, deltas) = Default::default();
-        Self { scope, translate_key, masked_channel: None, translations, field, deltas }
+        Self {
+            scope,
+            translate_key,
+            masked_channel: None,
+            moved_keys: None,
+            translations,
+            field,
+            deltas,
+        }
     }
 
     pub(crate) fn finish(self) -> Vec<Delta<'v>> {
@@ -104,12 +122,39 @@ impl<'a, 'v> Walker<'a, 'v> {
                 return self.compare_objects(left, right);
             }
             (Value::Array(left), Value::Array(right)) => return self.compare_arrays(left, right),
+            _ if self.has_moved_key(reference, actual) => {
+                let actual = Some(describe_moved_key(actual.clone()));
+                return self.add(
+                    DifferenceKind::Changed,
+                    Some(Operand::Borrowed(reference)),
+                    actual,
+                );
+            }
             (Value::Number(left), Value::Number(right)) if are_numbers_equal(left, right) => return,
             _ if reference == actual => return,
             _ if discriminant(reference) == discriminant(actual) => DifferenceKind::Changed,
             _ => DifferenceKind::TypeChanged,
         };
         self.add(kind, Some(Operand::Borrowed(reference)), Some(Operand::Borrowed(actual)));
+    }
+
+    /// Whether `actual` has a key of `reference` in place of that key's counterpart.
+    fn has_moved_key(&self, reference: &Value, actual: &Value) -> bool {
+        fn split_terms(text: &str) -> impl Iterator<Item = &str> {
+            text.split(|character: char| !character.is_alphanumeric())
+        }
+        let texts = reference.as_text().zip(actual.as_text());
+        let Some((keys, (reference, actual))) = self.moved_keys.zip(texts) else { return false };
+        let is_in_actual = |key: &str| split_terms(actual).any(|term| term == key);
+        split_terms(reference).filter_map(|term| keys.get_key_value(term)).any(
+            |(key, counterpart)| {
+                reference == actual || (is_in_actual(key) && !is_in_actual(counterpart))
+            },
+        )
+    }
+
+    fn needs_comparison(&self, reference: &Value, actual: &Value) -> bool {
+        self.moved_keys.is_some() || reference != actual
     }
 
     fn compare_arrays(&mut self, reference: &'v [Value<'v>], actual: &'v [Value<'v>]) {
@@ -146,13 +191,25 @@ impl<'a, 'v> Walker<'a, 'v> {
             if let Some(&index) = pairing.extra.first() {
                 self.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(&actual[index])));
             }
+            // The pairing of an unordered array prefers equal elements, whatever rows they name.
+            let moved_keys = self.moved_keys.take_if(|_| is_unordered);
             for (left, right) in pairing.pairs {
                 self.compare(&reference[left], &actual[right]);
             }
+            self.moved_keys = self.moved_keys.or(moved_keys);
         } else {
-            let changed: Vec<_> =
-                (0..reference.len()).filter(|&index| reference[index] != actual[index]).collect();
-            if let Some(index) = find_first_moved(reference, actual, &changed) {
+            let changed: Vec<_> = (0..reference.len())
+                .filter(|&index| self.needs_comparison(&reference[index], &actual[index]))
+                .collect();
+            // Keys in another order may be the counterparts of the reference's.
+            let are_counterparts = |&index: &usize| {
+                let texts = reference[index].as_text().zip(actual[index].as_text());
+                (self.moved_keys.zip(texts)).is_some_and(|(keys, (left, right))| {
+                    keys.get(left).is_some_and(|key| key == right)
+                })
+            };
+            let moved_index = find_first_moved(reference, actual, &changed);
+            if let Some(index) = moved_index.filter(|index| !are_counterparts(index)) {
                 let [left, right] =
                     [reference, actual].map(|elements| Some(Operand::Borrowed(&elements[index])));
                 self.add(DifferenceKind::Reordered, left, right);
@@ -172,7 +229,7 @@ impl<'a, 'v> Walker<'a, 'v> {
     }
 
     fn compare_member(&mut self, reference: &'v Member<'v>, actual: &'v Member<'v>) {
-        if reference.1 != actual.1 {
+        if self.needs_comparison(&reference.1, &actual.1) {
             let visit = |walker: &mut Self| walker.compare(&reference.1, &actual.1);
             // The reference's key may be masked.
             self.descend_to_member(&actual.0, visit);

@@ -1,5 +1,6 @@
 //! The rows that a service commits to its shadow database.
 
+mod sequences;
 mod tables;
 
 use std::borrow::Cow;
@@ -108,6 +109,7 @@ impl ChangeStream {
         result.describe_sql("install the event triggers that report DDL")?;
         let result = client.prepare("SELECT shadowtee_emit_barrier($1, $2, $3)").await;
         let barrier_statement = result.describe_sql("prepare the barrier")?;
+        let tables = Tables::create(&client).await?;
         let mut connection = connector.connect_for_replication(database).await?;
         let slot = connection.create_slot(&slot_name, true).await?;
         connection.start_streaming(&slot_name, slot.position, true).await?;
@@ -116,7 +118,7 @@ impl ChangeStream {
             client,
             barrier_statement,
             log: server.log().clone(),
-            tables: Tables::default(),
+            tables,
             needs_conversion,
             pending_message: None,
             open_transaction: OpenTransaction::default(),
@@ -216,6 +218,7 @@ impl ChangeStream {
             Message::Commit { id, .. } => {
                 let OpenTransaction { changes, schema_changes, byte_count, .. } =
                     std::mem::take(transaction);
+                self.tables.end_transaction();
                 self.committed_position = position;
                 self.batch_bytes += byte_count;
                 if !changes.is_empty() || !schema_changes.is_empty() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 use tokio_postgres::Client;
 
+use super::sequences::{SequenceColumn, Sequences, read_sequence_columns};
 use crate::decoding::{Field, RowMessage, TableName, Value};
 use crate::error::{Result, SqlContext};
 
@@ -13,13 +14,18 @@ const COLUMNS_QUERY: &str = include_str!("columns.sql");
 /// The cache is emptied at this size, in case a service keeps creating tables.
 const MAX_TABLE_COUNT: usize = 10_000;
 
-/// Keyed by the name of the table or partition in the stream.
-#[derive(Default)]
-pub(super) struct Tables(HashMap<TableName<'static>, Table>);
+pub(super) struct Tables {
+    /// Keyed by the name of the table or partition in the stream.
+    tables: HashMap<TableName<'static>, Table>,
+    sequences: Sequences,
+}
 
 #[derive(Clone)]
 struct Table {
     schema: Arc<TableSchema>,
+    sequence_columns: Arc<[SequenceColumn]>,
+    /// `schema` for an insert in which each of `sequence_columns` has a value of its sequence.
+    insert_schema: Arc<TableSchema>,
     /// The type of each column as the stream names it, which differs for a domain.
     declared_types: Arc<[String]>,
     /// A concurrent refresh writes rows, but they only repeat the changes of other tables.
@@ -27,24 +33,62 @@ struct Table {
 }
 
 impl Tables {
+    pub(super) async fn create(client: &Client) -> Result<Self> {
+        Ok(Self { tables: HashMap::new(), sequences: Sequences::read(client).await? })
+    }
+
+    pub(super) fn end_transaction(&mut self) {
+        self.sequences.end_transaction();
+    }
+
     pub(super) async fn convert_row(
         &mut self,
         client: &Client,
         row: RowMessage<'_>,
     ) -> Result<Option<RowChange>> {
-        let tables: &HashMap<TableName<'_>, Table> = &self.0;
+        let tables: &HashMap<TableName<'_>, Table> = &self.tables;
         let table = match tables.get(&row.table).filter(|table| table.matches(&row)) {
             Some(table) => table.clone(),
             None => {
-                let table = Table::read(client, &row.table).await?.adapt(&row);
-                if self.0.len() == MAX_TABLE_COUNT {
-                    self.0.clear();
+                let mut table = Table::read(client, &row.table).await?.adapt(&row);
+                table.sequence_columns = read_sequence_columns(client, &table.schema).await?.into();
+                table.insert_schema = table.mark_sequence_values(table.sequence_columns.iter());
+                if self.tables.len() == MAX_TABLE_COUNT {
+                    self.tables.clear();
                 }
-                self.0.insert(row.table.to_static(), table.clone());
+                self.tables.insert(row.table.to_static(), table.clone());
                 table
             }
         };
-        Ok((!table.is_materialized_view).then(|| convert_values(table.schema, row)))
+        let mut change = convert_values(table.schema.clone(), row);
+        if change.operation == RowOperation::Insert {
+            change.table = self.describe_insert(client, &table, &change.new_values).await?;
+        }
+        Ok((!table.is_materialized_view).then_some(change))
+    }
+
+    /// Returns the schema of `table`, with `is_sequence_value` set for a new row that has `values`.
+    async fn describe_insert(
+        &mut self,
+        client: &Client,
+        table: &Table,
+        values: &[ColumnValue],
+    ) -> Result<Arc<TableSchema>> {
+        let mut filled_columns = Vec::new();
+        for column in &*table.sequence_columns {
+            let index = table.schema.columns.iter().position(|other| other.name == column.name);
+            let value = index.and_then(|index| values.get(index)?.as_ref()?.parse().ok());
+            if let Some(value) = value
+                && self.sequences.has_produced(client, column, value).await?
+            {
+                filled_columns.push(column);
+            }
+        }
+        Ok(match filled_columns.len() {
+            0 => table.schema.clone(),
+            count if count == table.sequence_columns.len() => table.insert_schema.clone(),
+            _ => table.mark_sequence_values(filled_columns.into_iter()),
+        })
     }
 
     pub(super) async fn convert_truncation(
@@ -113,7 +157,7 @@ impl Table {
             is_key: row.get("is_key"),
             is_foreign_key: row.get("is_foreign_key"),
             is_generated: row.get("is_generated"),
-            default_value: None,
+            ..ColumnSchema::default()
         });
         let first_row = rows.first();
         let schema = TableSchema {
@@ -123,9 +167,22 @@ impl Table {
         };
         Ok(Self {
             schema: Arc::new(schema),
+            sequence_columns: Arc::default(),
+            insert_schema: Arc::default(),
             declared_types: rows.iter().map(|row| row.get("declared_type")).collect(),
             is_materialized_view: first_row.is_some_and(|row| row.get("is_materialized_view")),
         })
+    }
+
+    fn mark_sequence_values<'a>(
+        &self,
+        columns: impl Iterator<Item = &'a SequenceColumn> + Clone,
+    ) -> Arc<TableSchema> {
+        let mut schema = (*self.schema).clone();
+        for column in &mut schema.columns {
+            column.is_sequence_value = columns.clone().any(|other| other.name == column.name);
+        }
+        Arc::new(schema)
     }
 
     fn list_columns(&self) -> impl Iterator<Item = (&str, &str)> {

@@ -94,7 +94,7 @@ impl Pair<'_> {
         let writes = [reference, actual]
             .map(|effects| effects.iter().filter_map(Effect::as_write))
             .map(|writes| Vec::from_iter(writes.filter(|write| !write.parts.is_empty())));
-        if writes[0] == writes[1] {
+        if writes[0] == writes[1] && self.moved_keys.is_empty() {
             return;
         }
         let trees = writes

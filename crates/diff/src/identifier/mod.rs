@@ -18,5 +18,5 @@ pub(crate) use self::rewrite::{AliasStatistics, Rewriter, mark_coincidences};
 pub(crate) use self::session::NewMapping;
 pub use self::session::SessionState;
 pub(crate) use self::shape::{
-    Generated, MIN_SHADOW_OFFSET, are_independent, is_identifier_key, is_opaque, looks_random,
+    Generated, are_independent, is_identifier_key, is_opaque, looks_random,
 };

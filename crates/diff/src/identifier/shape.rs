@@ -7,7 +7,7 @@ use crate::timestamp::Time;
 use crate::value::is_digits;
 
 /// A shadow sequence starts at least this far above production's.
-pub(crate) const MIN_SHADOW_OFFSET: u64 = 1_000_000;
+const MIN_SHADOW_OFFSET: u64 = 1_000_000;
 
 /// A kind of value that differs between two executions of the same request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! The channel of rows.
 
+use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_diff::Caveat;
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
@@ -257,6 +258,124 @@ fn another_existing_row_is_not_noise_because_its_key_is_random() {
         assert_eq!(describe(&[line], false), "mismatch; lines.item_id changed");
         for change in [("items", "id=?,n=0", "id=?,n=1"), ("items", "id=?", "")] {
             assert_eq!(describe(&[change], false), "mismatch; items.id changed");
+        }
+    }
+}
+
+#[test]
+fn an_update_of_another_row_is_a_mismatch_whatever_it_leaves() {
+    assert_eq!(
+        describe(
+            &[("stops", "number=1,status=open", "number=1,status=done")],
+            &[("stops", "number=2,status=open", "number=2,status=done")]
+        ),
+        "mismatch; stops.number changed"
+    );
+    assert_eq!(
+        describe(&[("carts", "id=1,n=5", "id=9,n=5")], &[("carts", "id=2,n=5", "id=9,n=5")]),
+        "mismatch; carts.id changed"
+    );
+}
+
+#[test]
+fn rows_that_take_each_others_keys_stay_apart() {
+    let [first, second] = [("stops", "id=1,n=a", "id=2,n=a"), ("stops", "id=2,n=b", "id=3,n=b")];
+    assert_eq!(describe(&[first, second], &[second, first]), "match");
+    assert_eq!(
+        describe(&[first, second], &[("stops", "id=1,n=a", "id=2,n=x"), second]),
+        "mismatch; stops.n changed"
+    );
+}
+
+#[test]
+fn a_supplied_value_in_a_serial_column_is_compared() {
+    assert_eq!(
+        describe(&[("wallets", "", "id=7100")], &[("wallets", "", "id=7600")]),
+        "mismatch; wallets.id changed"
+    );
+}
+
+#[test]
+fn text_is_not_a_counter() {
+    assert_eq!(
+        describe(
+            &[("users", "id=1,zip_code=10001", "id=1,zip_code=02134")],
+            &[("users", "id=1,zip_code=10001", "id=1,zip_code=2134")]
+        ),
+        "mismatch; users.zip_code changed"
+    );
+}
+
+#[test]
+fn json_null_is_not_sql_null() {
+    let json_null = write(&[("users", "", "id=1,extra_json=null")]);
+    let mut sql_null = json_null.clone();
+    sql_null.rows[0].new_values[1] = None;
+    assert_eq!(
+        Session::new().describe("POST /a", [write(&[]), sql_null, json_null]),
+        "mismatch; users.extra_json type_changed"
+    );
+}
+
+#[test]
+fn a_truncation_removes_the_rows_before_it() {
+    let mut control = write(&[("offers", "", "id=1")]);
+    let table = control.rows[0].table.clone();
+    let mut candidate = control.clone();
+    control.rows.insert(0, RowChange::without_values(table, RowOperation::Truncate));
+    candidate.rows.push(control.rows[0].clone());
+    assert_eq!(
+        Session::new().describe("POST /a", [write(&[]), control, candidate]),
+        "mismatch; offers insert missing"
+    );
+}
+
+#[test]
+fn an_equal_number_that_is_another_rows_key_is_a_wrong_reference() {
+    let insert = |streets: [&str; 2], pickup_id: &str| {
+        write(&[
+            ("addresses", "", &format!("id=1000000001,street={}", streets[0])),
+            ("addresses", "", &format!("id=1000000002,street={}", streets[1])),
+            ("deliveries", "", &format!("id=1400000001,pickup_id={pickup_id}")),
+        ])
+    };
+    for (pickup_id, expected) in
+        [("1000000002", "match"), ("1000000001", "mismatch; deliveries.pickup_id changed")]
+    {
+        let sides = [write(&[]), insert(["a", "b"], "1000000001"), insert(["b", "a"], pickup_id)];
+        assert_eq!(Session::new().describe("POST /a", sides), expected);
+    }
+
+    for (returned_offset, expected) in [(1, "match"), (0, "mismatch; body.order_id changed")] {
+        let mut session = Session { is_verified: true, ..Session::new() };
+        let description = session.describe_service("POST /orders", |execution| {
+            let [id, returned_id] =
+                [1, returned_offset].map(|offset| execution.serial + execution.select(0, offset));
+            respond_with_field("order_id", returned_id).with_row("orders", "", &format!("id={id}"))
+        });
+        assert_eq!(description, expected);
+    }
+}
+
+#[test]
+fn rows_that_differ_only_in_a_time_or_in_their_children_match_in_any_order() {
+    for row_count in [3, 40] {
+        let insert_slots = |years: Vec<u64>| {
+            years.iter().zip(1_000_000_001_u64..).fold(write(&[]), |side, (year, id)| {
+                side.with_row("slots", "", &format!("id={id},due_at={year}-03-01 09:00:00+00"))
+            })
+        };
+        let insert_shipments = |skus: Vec<u64>| {
+            skus.iter().zip(1_000_000_001_u64..).fold(write(&[]), |side, (sku, id)| {
+                let item = format!("id={},shipment_id={id},sku={sku}", id + 400_000_000);
+                side.with_row("shipments", "", &format!("id={id}")).with_row("items", "", &item)
+            })
+        };
+        for insert in [insert_slots, insert_shipments] {
+            let values = 2031..2031 + row_count;
+            let sides =
+                [write(&[]), insert(values.clone().collect()), insert(values.rev().collect())];
+            assert_eq!(Session::new().describe("POST /a", sides), "match");
         }
     }
 }

@@ -13,6 +13,8 @@ pub(super) struct Row<'a> {
     pub(super) operation: RowOperation,
     pub(super) old_values: &'a [ColumnValue],
     pub(super) new_values: &'a [ColumnValue],
+    /// A hash of the rows that refer to this one, if it was inserted.
+    pub(super) children_hash: u64,
 }
 
 impl<'a> Row<'a> {
@@ -56,21 +58,41 @@ fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
     parts.fold(0, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash))
 }
 
-/// Folds `changes` into one net change for each row, sorted by table and operation.
-pub(super) fn fold_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) -> Vec<Row<'a>> {
+/// Folds `changes` into one net change for each row, sorted by table and operation. Without
+/// `has_old_images`, the old values of a row are only those of its key.
+pub(super) fn fold_changes<'a>(
+    changes: impl Iterator<Item = &'a RowChange>,
+    has_old_images: bool,
+) -> Vec<Row<'a>> {
     let mut rows = Vec::<Option<Row>>::new();
     // The last change of each key. A table without a key can have equal rows.
     let mut indexes_by_key = HashMap::<u64, Vec<usize>>::new();
     for RowChange { table, operation, old_values, new_values } in changes {
-        let mut row = Row { table, operation: *operation, old_values, new_values };
+        let mut row =
+            Row { table, operation: *operation, old_values, new_values, children_hash: 0 };
+        if *operation == RowOperation::Truncate {
+            let is_removed = |earlier: &mut Row| {
+                earlier.operation != RowOperation::Omitted
+                    && (&earlier.table.schema, &earlier.table.name) == (&table.schema, &table.name)
+            };
+            rows.iter_mut().for_each(|earlier| _ = earlier.take_if(is_removed));
+        }
         let is_insert = *operation == RowOperation::Insert;
         let identity = if is_insert { new_values } else { old_values };
         // Only an insert follows a delete, and nothing else precedes an insert.
-        let is_predecessor = |index: &mut usize| {
-            rows[*index].is_some_and(|row| (row.operation == RowOperation::Delete) == is_insert)
+        let is_predecessor = |&index: &usize| {
+            rows[index].is_some_and(|earlier| {
+                // Under a deferrable constraint, two rows may have one key until the commit.
+                let is_other_row = has_old_images
+                    && !is_insert
+                    && earlier.new_values.len() == row.old_values.len()
+                    && earlier.new_values != row.old_values;
+                (earlier.operation == RowOperation::Delete) == is_insert && !is_other_row
+            })
         };
         let indexes = indexes_by_key.get_mut(&hash_key(table, identity));
-        let earlier_index = indexes.and_then(|indexes| indexes.pop_if(is_predecessor));
+        let earlier_index = indexes
+            .and_then(|indexes| Some(indexes.remove(indexes.iter().rposition(is_predecessor)?)));
         if let Some(earlier) = earlier_index.and_then(|index| rows[index].take()) {
             row.old_values = earlier.old_values;
             row.operation = match (earlier.operation, *operation) {

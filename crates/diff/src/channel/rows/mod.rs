@@ -5,31 +5,36 @@
 
 mod fold;
 mod patch;
+mod similarity;
 
 use std::borrow::Cow;
 
-use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
 use shadowtee_verdict::{Channel, DifferenceKind};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
 pub use self::patch::RowPatch;
+use self::similarity::hash_children;
 use crate::body::parse_json;
-use crate::identifier::MIN_SHADOW_OFFSET;
-use crate::pair::{Pair, Relation};
+use crate::pair::{MIN_DISTINCTIVE_LENGTH, Pair, Relation};
 use crate::pairing::pair_elements;
-use crate::value::{Decimal, Value};
-use crate::walk::{Delta, Operand};
+use crate::value::{Decimal, Value, is_digits};
+use crate::walk::{Delta, Operand, describe_moved_key};
+
+fn is_numeric(column: &ColumnSchema) -> bool {
+    let type_names = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
+    type_names.contains(&column.type_name.as_str())
+}
 
 fn build_value<'a>(column: &ColumnSchema, text: Option<&'a str>) -> Value<'a> {
     let Some(text) = text else {
         return Value::Null;
     };
     match column.type_name.as_str() {
-        "smallint" | "integer" | "bigint" | "numeric" | "real" | "double precision" => {
-            Value::Number(text.into())
-        }
+        _ if is_numeric(column) => Value::Number(text.into()),
+        // `Value::Null` is SQL's NULL.
+        "json" | "jsonb" if text.trim() == "null" => Value::String("(JSON null)".into()),
         "json" | "jsonb" => parse_json(text).unwrap_or(Value::String(text.into())),
         _ if text.starts_with(['{', '[']) => parse_json(text).unwrap_or(Value::String(text.into())),
         _ => Value::String(text.into()),
@@ -40,6 +45,11 @@ fn build_value<'a>(column: &ColumnSchema, text: Option<&'a str>) -> Value<'a> {
 fn is_generated_column(table: &TableSchema, column: &ColumnSchema) -> bool {
     let key_count = table.columns.iter().filter(|column| column.is_key).count();
     column.is_generated || (column.is_key && key_count == 1 && !column.is_foreign_key)
+}
+
+/// Whether the column says which row a change is about. Without a primary key, every column does.
+fn is_identifying_column(table: &TableSchema, column: &ColumnSchema) -> bool {
+    column.is_key || !table.columns.iter().any(|column| column.is_key)
 }
 
 /// Iterates over the columns that both tables have, with the index in each.
@@ -95,9 +105,12 @@ impl Pair<'_> {
         reference: impl Iterator<Item = &'r RowChange>,
         actual: impl Iterator<Item = &'r RowChange>,
     ) -> Vec<(Row<'r>, Row<'r>)> {
-        let (mut reference, mut actual) = (fold_changes(reference), fold_changes(actual));
-        reference.retain(|row| !row.is_unchanged());
-        actual.retain(|row| !row.is_unchanged());
+        let (mut reference, mut actual) =
+            (fold_changes(reference, self.has_old_images()), fold_changes(actual, true));
+        for rows in [&mut reference, &mut actual] {
+            rows.retain(|row| !row.is_unchanged());
+            hash_children(rows);
+        }
         let mut groups: Vec<_> = reference.iter().chain(&actual).map(Row::get_group).collect();
         groups.sort_unstable();
         groups.dedup();
@@ -123,7 +136,7 @@ impl Pair<'_> {
             if let Some((left, right)) = left.first().zip(right.first()) {
                 self.note_schema_changes(left.table, right.table);
             }
-            let pairing = pair_elements(left, right, list_features, |left, right| {
+            let pairing = pair_elements(left, right, Row::list_features, |left, right| {
                 self.compute_distance(left, right)
             });
             for (left, right) in pairing.pairs.iter().map(|&(from, to)| (left[from], right[to])) {
@@ -156,26 +169,9 @@ impl Pair<'_> {
         }
     }
 
-    fn compute_distance(&self, reference: &Row, actual: &Row) -> usize {
-        let is_insert = reference.operation == RowOperation::Insert;
-        let distances =
-            list_common_columns(reference.table, actual.table).map(|(column, left, right)| {
-                let (left, right) = (reference.get_value(left), actual.get_value(right));
-                let is_mapped =
-                    left.zip(right).and_then(|(left, right)| self.check_key(left, right));
-                match () {
-                    () if is_mapped == Some(true) => 0,
-                    () if left == right => {
-                        usize::from(column.is_foreign_key && is_mapped.is_some())
-                    }
-                    () if is_insert && is_generated_column(reference.table, column) => 0,
-                    () if column.type_name.starts_with("timestamp") => 0,
-                    () if column.is_key && !is_insert => 1000,
-                    () if column.is_foreign_key => 1,
-                    () => 2,
-                }
-            });
-        distances.sum()
+    /// The change log has the old values only of a row's key.
+    fn has_old_images(&self) -> bool {
+        !matches!(self.relation, Relation::Production(..))
     }
 
     /// Records a row that only one execution wrote.
@@ -201,64 +197,97 @@ impl Pair<'_> {
         if reference.operation != RowOperation::Insert {
             return;
         }
+        let is_between_sides = matches!(self.relation, Relation::Sides);
         for (column, left, right) in list_common_columns(reference.table, actual.table) {
+            let is_sequence_value =
+                column.is_sequence_value && actual.table.columns[right].is_sequence_value;
             let values = reference.get_value(left).zip(actual.get_value(right));
-            let Some((left, right)) = values.filter(|(left, right)| left != right) else {
+            let Some((left, right)) =
+                values.filter(|(left, right)| left != right || is_between_sides)
+            else {
                 continue;
             };
             if !is_generated_column(reference.table, column) {
                 continue;
             }
-            let is_sequence_value = column.is_generated
-                && (left.parse::<i64>().ok().zip(right.parse::<i64>().ok()))
-                    .is_some_and(|(left, right)| left.abs_diff(right) < MIN_SHADOW_OFFSET);
-            if !is_sequence_value && !matches!(self.relation, Relation::Production(..)) {
+            if left != right
+                && !is_sequence_value
+                && !matches!(self.relation, Relation::Production(..))
+            {
                 self.compare_values(reference.table, column, (Some(left), Some(right)));
             }
             if self.check_key(left, right) != Some(true) {
                 self.new_keys.insert(left, right);
                 self.findings.new_keys.push((left.into(), right.into()));
             }
+            if left == right {
+                self.moved_keys.remove(left);
+            } else if is_digits(left) && self.is_moved_key(left) {
+                self.moved_keys.insert(left.into(), right.into());
+            }
         }
+    }
+
+    /// Whether `value` is the key of a row of the control that has another key in the candidate.
+    fn is_moved_key(&self, value: &str) -> bool {
+        matches!(self.relation, Relation::Sides)
+            && value.len() >= MIN_DISTINCTIVE_LENGTH
+            && self.check_key(value, value) == Some(false)
     }
 
     fn compare_columns(&mut self, reference: &Row, actual: &Row) {
         for (column, left, right) in list_common_columns(reference.table, actual.table) {
-            if self.has_other_value(column, (reference, left), (actual, right)) {
-                let values = (reference.get_value(left), actual.get_value(right));
+            self.compare_column(column, (reference, left), (actual, right));
+        }
+    }
+
+    /// Compares what two rows, each with the index of `column`, have there.
+    fn compare_column(
+        &mut self,
+        column: &ColumnSchema,
+        (reference, left): (&Row, usize),
+        (actual, right): (&Row, usize),
+    ) {
+        let new_values = (reference.get_value(left), actual.get_value(right));
+        let old_values = (reference.get_old_value(left), actual.get_old_value(right));
+        let is_update = reference.operation == RowOperation::Update;
+        let is_written =
+            reference.operation == RowOperation::Insert || (is_update && new_values != old_values);
+        let is_identifying = column.is_key
+            || (is_identifying_column(reference.table, column)
+                && (!is_update || self.has_old_images()));
+        if !is_written && !is_identifying {
+            return;
+        }
+        let is_reference = column.is_key || column.is_foreign_key || column.is_generated;
+        // Other sessions change a shared counter in any order, so only its increment counts.
+        if is_written && !is_reference && is_numeric(column) && self.has_old_images() {
+            let increment = compute_increment(old_values.0, new_values.0);
+            if increment.is_some() && increment == compute_increment(old_values.1, new_values.1) {
+                return;
+            }
+        }
+        let has_old_identity = is_update && is_written && is_identifying && self.has_old_images();
+        for values in [new_values].into_iter().chain(has_old_identity.then_some(old_values)) {
+            let is_mapped = |(left, right)| self.check_key(left, right) == Some(true);
+            if values.0 == values.1 {
+                if let Some(key) = values.0.filter(|key| self.is_moved_key(key)) {
+                    self.add_moved_key(reference.table, column, key);
+                }
+            } else if !(is_reference && values.0.zip(values.1).is_some_and(is_mapped)) {
                 self.compare_values(reference.table, column, values);
             }
         }
     }
 
-    /// Whether the two rows, each with the index of `column`, were written differently there.
-    fn has_other_value(
-        &self,
-        column: &ColumnSchema,
-        (reference, left): (&Row, usize),
-        (actual, right): (&Row, usize),
-    ) -> bool {
-        let new_values = (reference.get_value(left), actual.get_value(right));
-        let old_values = (reference.get_old_value(left), actual.get_old_value(right));
-        let is_written = match reference.operation {
-            RowOperation::Update => column.is_key || new_values != old_values,
-            RowOperation::Delete => {
-                column.is_key || !reference.table.columns.iter().any(|column| column.is_key)
-            }
-            _ => true,
+    fn add_moved_key(&mut self, table: &TableSchema, column: &ColumnSchema, key: &str) {
+        let delta = Delta {
+            field: format!("{}.{}", format_table_name(table), column.name),
+            kind: DifferenceKind::Changed,
+            reference: Some(Operand::Owned(build_value(column, Some(key)))),
+            actual: Some(describe_moved_key(build_value(column, Some(key)))),
         };
-        if new_values.0 == new_values.1 || !is_written {
-            return false;
-        }
-        if column.is_key || column.is_foreign_key || column.is_generated {
-            let values = new_values.0.zip(new_values.1);
-            return values.and_then(|(left, right)| self.check_key(left, right)) != Some(true);
-        }
-        // Other sessions change a shared counter in any order, so only its increment counts.
-        let increment = compute_increment(old_values.0, new_values.0);
-        matches!(self.relation, Relation::Production(..))
-            || increment.is_none()
-            || increment != compute_increment(old_values.1, new_values.1)
+        self.add_delta(Channel::Rows, &delta);
     }
 
     fn compare_values(
@@ -277,21 +306,4 @@ impl Pair<'_> {
 
 fn compute_increment(old_value: Option<&str>, new_value: Option<&str>) -> Option<Decimal> {
     Decimal::parse(new_value?)?.subtract(&Decimal::parse(old_value?)?)
-}
-
-/// Hashes each column that is usually equal on both sides when two rows correspond.
-fn list_features(row: &Row) -> Vec<u64> {
-    let columns = row.table.columns.iter().zip(row.values());
-    let content = columns.filter(|(column, _)| {
-        let is_generated =
-            row.operation == RowOperation::Insert && is_generated_column(row.table, column);
-        !is_generated && !column.type_name.starts_with("timestamp")
-    });
-    let hash = |(column, value): (&ColumnSchema, &ColumnValue)| {
-        xxh3_64_with_seed(
-            value.as_deref().unwrap_or("\0").as_bytes(),
-            xxh3_64(column.name.as_bytes()),
-        )
-    };
-    content.map(hash).collect()
 }

@@ -46,8 +46,8 @@ impl Pair<'_> {
             );
             for (column, left, right) in list_common_columns(control.table, candidate.table) {
                 let values = (control.get_value(left), candidate.get_value(right));
-                if self.has_other_value(column, (&control, left), (&candidate, right)) {
-                    self.compare_values(control.table, column, values);
+                self.compare_column(column, (&control, left), (&candidate, right));
+                if !self.findings.deviations.is_empty() {
                     self.scope.remove_side_noise(
                         &mut self.findings,
                         Inputs::Equal,

@@ -114,13 +114,20 @@ impl Behavior {
         self
     }
 
+    /// Adds a header to the last call.
+    pub fn with_call_header(mut self, name: &str, value: &str) -> Self {
+        self.calls.last_mut().unwrap().0.headers.push(name, value.as_bytes());
+        self
+    }
+
     pub fn with_refusal(mut self, destination: &str) -> Self {
         self.refusals.push(destination.into());
         self
     }
 
     /// Adds a change. Each row is `column=value,...`, or empty if it does not exist. `id` is a
-    /// generated key, `*_id` a foreign key and `*_at` a timestamp.
+    /// generated key, whose sequence starts at 1,000,000,000, `*_id` a foreign key and `*_at` a
+    /// timestamp. A column `*_code` is text whatever its value, and `*_json` is `jsonb`.
     pub fn with_row(mut self, table: &str, old_row: &str, new_row: &str) -> Self {
         let split = |row: &str| -> Vec<(String, String)> {
             let pairs = row.split(',').filter_map(|pair| pair.split_once('='));
@@ -131,6 +138,8 @@ impl Behavior {
         let to_column = |(name, value): &(String, String)| ColumnSchema {
             name: name.clone(),
             type_name: match value.parse::<f64>() {
+                _ if name.ends_with("_code") => "text".into(),
+                _ if name.ends_with("_json") => "jsonb".into(),
                 Ok(_) => "numeric".into(),
                 _ if name.ends_with("_at") => "timestamp with time zone".into(),
                 _ => "text".into(),
@@ -138,6 +147,8 @@ impl Behavior {
             default_value: (name == "version").then(|| Some("1".into())),
             is_key: name == "id",
             is_generated: name == "id",
+            is_sequence_value: name == "id"
+                && value.parse().is_ok_and(|id: u64| id >= 1_000_000_000),
             is_foreign_key: name.ends_with("_id"),
         };
         let columns = columns.iter().map(to_column).collect();
