@@ -275,7 +275,6 @@ impl Comparator {
         self.use_scope(round, |scope| {
             let mut findings = round.compare_with_production(scope, round.get_reference());
             scope.remove_production_noise(&mut findings);
-            // Nothing else of a response is compared after its status.
             let weigh = |deviation: &Deviation| match deviation.channel {
                 _ if deviation.field == "status" => OTHER_STATUS_DISTANCE,
                 Channel::Calls if deviation.is_structural() => OTHER_PATH_DISTANCE,

@@ -74,8 +74,23 @@ pub(crate) fn get_message_format(headers: &Headers, body: &[u8]) -> Format {
 
 /// Decodes the body of an HTTP message. A body that is invalid in its format is text.
 pub(crate) fn decode_message_body<'a>(headers: &Headers, body: &'a [u8]) -> Value<'a> {
-    let format = get_message_format(headers, body);
+    let format = match get_message_format(headers, body) {
+        Format::Multipart if !has_declared_boundary(headers, body) => Format::Text,
+        format => format,
+    };
     decode(format, body).or_else(|_| decode(Format::Text, body)).unwrap_or(Value::Binary(body))
+}
+
+/// Whether the first delimiter of a multipart `body` has the boundary that `Content-Type` declares.
+fn has_declared_boundary(headers: &Headers, body: &[u8]) -> bool {
+    let content_type = String::from_utf8_lossy(headers.get("content-type").unwrap_or_default());
+    let boundary = content_type.split(';').find_map(|parameter| {
+        let (name, value) = parameter.split_once('=')?;
+        name.trim().eq_ignore_ascii_case("boundary").then(|| value.trim().trim_matches('"'))
+    });
+    let mut lines = body.split(|&byte| byte == b'\n');
+    let delimiter = lines.find_map(|line| line.trim_ascii().strip_prefix(b"--"));
+    boundary.is_some_and(|boundary| delimiter == Some(boundary.as_bytes()))
 }
 
 /// Decodes a form or a query.

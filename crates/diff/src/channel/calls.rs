@@ -66,7 +66,10 @@ impl<'a> Calls<'a> {
 struct Call<'a> {
     /// `METHOD host/template`.
     label: String,
+    request: &'a Request,
     tree: Value<'a>,
+    /// The headers of each attempt, without the idempotency key.
+    attempt_headers: Vec<Value<'a>>,
     /// Whether every attempt failed in a way that invites a retry.
     has_failed: bool,
     /// Whether the provider may have executed an attempt that failed.
@@ -112,6 +115,29 @@ fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> 
     ])
 }
 
+fn build_attempt_headers(request: &Request) -> Value<'_> {
+    let mut headers = build_headers(&request.headers);
+    if let Value::Object(members) = &mut headers {
+        members.retain(|(name, _)| !IDEMPOTENCY_HEADERS.contains(&&**name));
+    }
+    headers
+}
+
+impl<'a> Call<'a> {
+    /// Whether both calls are equal but for their idempotency keys.
+    fn is_repeat_of(&self, other: &Self) -> bool {
+        (&self.request.target, &self.request.body, &self.attempt_headers[0])
+            == (&other.request.target, &other.request.body, &other.attempt_headers[0])
+    }
+
+    /// Returns the path, the query and the body. The headers may hold the sandbox's credentials.
+    fn describe_content(&self) -> Option<Operand<'a>> {
+        let Value::Object(members) = &self.tree else { return None };
+        let content = members.iter().filter(|(name, _)| name != "headers").cloned();
+        Some(Operand::Owned(Value::Object(content.collect())))
+    }
+}
+
 /// Folds each retry into its call. An attempt has the recording that answered it, if any. It is a
 /// retry if it repeats an earlier one with the same idempotency key, or, without a key, repeats one
 /// that failed. The exception is an attempt that production did not make and that may execute an
@@ -135,13 +161,22 @@ fn fold_retries<'a>(
         });
         match original {
             Some(call) => {
+                call.attempt_headers.push(build_attempt_headers(request));
                 call.has_failed &= has_failed;
                 call.is_uncertain |= is_uncertain;
             }
             None => {
-                let tree = build_tree(request);
+                let (tree, attempt_headers) =
+                    (build_tree(request), vec![build_attempt_headers(request)]);
                 last_indexes.insert(identity, calls.len());
-                calls.push(Call { label, tree, has_failed, is_uncertain });
+                calls.push(Call {
+                    label,
+                    request,
+                    tree,
+                    attempt_headers,
+                    has_failed,
+                    is_uncertain,
+                });
             }
         }
     }
@@ -239,13 +274,24 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
         walker.descend(&[label], |walker| {
             let count_successes =
                 |calls: &[&Call]| calls.iter().filter(|call| !call.has_failed).count();
-            if left.len() != right.len() {
-                let kind = match left.len() {
-                    0 => DifferenceKind::Extra,
-                    count if count < right.len() => DifferenceKind::Repeated,
-                    _ => DifferenceKind::Missing,
-                };
+            let add_counts = |walker: &mut Walker, kind| {
                 walker.add(kind, describe_count(left.len()), describe_count(right.len()));
+            };
+            if left.is_empty() {
+                add_counts(walker, DifferenceKind::Extra);
+            } else if left.len() > right.len() {
+                add_counts(walker, DifferenceKind::Missing);
+            } else if left.len() < right.len() {
+                let surplus_calls = pairing.extra.iter().map(|&index| right[index]);
+                let (repeats, others): (Vec<_>, Vec<_>) = surplus_calls.partition(|call| {
+                    pairing.pairs.iter().any(|&(_, index)| call.is_repeat_of(right[index]))
+                });
+                if !repeats.is_empty() {
+                    add_counts(walker, DifferenceKind::Repeated);
+                }
+                if let Some(call) = others.first() {
+                    walker.add(DifferenceKind::Extra, None, call.describe_content());
+                }
             } else if count_successes(&right) < count_successes(&left) {
                 let (reference, actual) =
                     (describe("succeeded"), describe("failed and not retried"));
@@ -254,8 +300,22 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
             for &(left_index, right_index) in &pairing.pairs {
                 let trees = (&left[left_index].tree, &right[right_index].tree);
                 walker.descend(&[" "], |walker| walker.compare(trees.0, trees.1));
+                walk_retries(walker, left[left_index], right[right_index]);
             }
         });
+    }
+}
+
+/// Compares the headers of each retry of `actual` with those of the same attempt of `expected`, or of
+/// its last one. The rest of a retry equals the first attempt.
+fn walk_retries<'v>(walker: &mut Walker<'_, 'v>, expected: &'v Call<'v>, actual: &'v Call<'v>) {
+    let (left, right) = (&expected.attempt_headers, &actual.attempt_headers);
+    let mut previous_headers = (&left[0], &right[0]);
+    for index in 1..right.len() {
+        let headers = (&left[index.min(left.len() - 1)], &right[index]);
+        if std::mem::replace(&mut previous_headers, headers) != headers {
+            walker.descend(&[" headers"], |walker| walker.compare(headers.0, headers.1));
+        }
     }
 }
 

@@ -24,6 +24,7 @@ fn is_incidental(name: &str) -> bool {
         "accept-encoding"
             | "age"
             | "alt-svc"
+            | "amz-sdk-request"
             | "connect-timeout-ms"
             | "connection"
             | "content-encoding"
@@ -36,6 +37,7 @@ fn is_incidental(name: &str) -> bool {
             | "grpc-timeout"
             | "grpc-trace-bin"
             | "host"
+            | "http2-settings"
             | "keep-alive"
             | "request-id"
             | "server"
@@ -43,6 +45,7 @@ fn is_incidental(name: &str) -> bool {
             | "te"
             | "trailer"
             | "transfer-encoding"
+            | "upgrade"
             | "user-agent"
             | "via"
             | "x-correlation-id"
@@ -55,7 +58,8 @@ fn is_incidental(name: &str) -> bool {
             | "x-user-agent"
     ) || is_tracing_header(name)
         || ((name.starts_with("x-") || name.starts_with('p'))
-            && PREFIXES.iter().any(|prefix| name.starts_with(prefix)))
+            && PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            && !name.starts_with("x-ratelimit-limit"))
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
@@ -74,10 +78,13 @@ pub(super) fn are_headers_equal(pair: &Pair, reference: &Headers, actual: &Heade
                     && pair.is_equal_modulo_identifiers(value, field.1))
         })
     };
-    list_compared_fields(reference).all(is_equal) && actual_fields.next().is_none()
+    pair.moved_keys.is_empty()
+        && list_compared_fields(reference).all(is_equal)
+        && actual_fields.next().is_none()
 }
 
-/// Returns the compared fields other than `Set-Cookie`, sorted by name.
+/// Returns the compared fields other than `Set-Cookie`, sorted by name. Repeated fields are joined as
+/// Envoy joins them, which does not change their meaning (RFC 9110, section 5.3).
 pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
     let fields = list_compared_fields(headers).filter(|(name, _)| *name != "set-cookie");
     let to_member = |(name, value)| {
@@ -91,17 +98,28 @@ pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
     };
     let mut members: Vec<_> = fields.map(to_member).collect();
     members.sort_by(|left, right| left.0.cmp(&right.0));
+    members.dedup_by(|next, first| match (&mut first.1, &next.1) {
+        (Value::String(joined), Value::String(text)) if first.0 == next.0 => {
+            joined.to_mut().extend([if next.0 == "cookie" { "; " } else { "," }, text]);
+            true
+        }
+        _ => false,
+    });
     Value::Object(members)
 }
 
-/// Drops letter case, spaces, the random multipart boundary and the default character set.
+/// Drops letter case, spaces, the random multipart boundary, and UTF-8 where it is the default.
 fn normalize_content_type(text: Cow<'_, str>) -> Cow<'_, str> {
     if !text.contains(|character: char| character == ';' || character.is_ascii_uppercase()) {
         return text;
     }
     let text = text.to_ascii_lowercase().replace('"', "");
-    let parts = text.split(';').map(str::trim);
-    let parts = parts.filter(|part| *part != "charset=utf-8" && !part.starts_with("boundary="));
+    let is_utf8_default = !text.starts_with("text/")
+        || text.starts_with("text/event-stream")
+        || text.starts_with("text/xml");
+    let parts = text.split(';').map(str::trim).filter(|part| {
+        !(part.starts_with("boundary=") || (is_utf8_default && *part == "charset=utf-8"))
+    });
     parts.collect::<Vec<_>>().join(";").into()
 }
 

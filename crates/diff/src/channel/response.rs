@@ -13,23 +13,29 @@ use crate::value::Value;
 
 impl Pair<'_> {
     pub(crate) fn compare_responses(&mut self, reference: &Outcome, actual: &Outcome) {
-        // After a different status, the rest of a response is about something else.
-        let responses = reference.response().zip(actual.response());
         let get_status = |response: &Response| (response.status, get_status_name(response));
-        let Some((left, right)) =
-            responses.filter(|(left, right)| get_status(left) == get_status(right))
-        else {
-            return self.compare_statuses(reference, actual);
-        };
+        let responses = reference.response().zip(actual.response());
+        if responses.is_none_or(|(left, right)| get_status(left) != get_status(right)) {
+            self.compare_statuses(reference, actual);
+        }
+        // An accepted or ignored status must not hide the rest of the response.
+        let Some((left, right)) = responses else { return };
+        if self.scope.route.starts_with("HEAD ") {
+            self.compare_declared_lengths([left, right]);
+        }
         let has_other_head = !are_headers_equal(self, &left.headers, &right.headers)
             || !are_headers_equal(self, &left.trailers, &right.trailers);
-        let has_other_body = !self.is_equal_modulo_identifiers(&left.body, &right.body);
+        // `Content-Type` has the boundary of a multipart body.
+        let has_other_body = !self.is_equal_modulo_identifiers(&left.body, &right.body)
+            || (has_other_head
+                && left.headers.get("content-type") != right.headers.get("content-type"));
         if !has_other_head && !has_other_body {
             return;
         }
         // Only the parts that differ are decoded. Elision assumes that elements correspond by index.
         let responses = [left, right];
-        let can_elide = has_other_body && !self.scope.has_unordered_array();
+        let can_elide =
+            has_other_body && !self.scope.has_unordered_array() && self.moved_keys.is_empty();
         let messages = responses.iter().map(|response| (&response.headers, &*response.body));
         let elided_bodies = can_elide.then(|| elide_json_bodies(messages)).flatten();
         let mut bodies = match has_other_body {
@@ -39,6 +45,16 @@ impl Pair<'_> {
         let trees =
             responses.map(|response| build_tree(bodies.next(), has_other_head.then_some(response)));
         self.walk(Channel::Response, |walker| walker.compare(&trees[0], &trees[1]));
+    }
+
+    /// In the response to `HEAD`, `Content-Length` is the resource's size, and no part of the framing.
+    fn compare_declared_lengths(&mut self, responses: [&Response; 2]) {
+        let lengths = responses.map(|response| response.headers.get("content-length"));
+        if let [Some(left), Some(right)] = lengths.map(|length| length.map(Value::from_bytes)) {
+            self.walk(Channel::Response, |walker| {
+                walker.descend(&["headers.content-length"], |walker| walker.compare(&left, &right));
+            });
+        }
     }
 
     /// A status is never masked or generated.

@@ -126,3 +126,40 @@ fn many_differences_in_the_response_hide_neither_a_second_charge_nor_their_own_o
         "{description}"
     );
 }
+
+#[test]
+fn a_surplus_call_with_other_content_is_no_repeat() {
+    let once = || respond_ok("{}").with_call(CHARGE, "amount=5");
+    let comparison = Session::new()
+        .compare("POST /a", [once(), once(), once().with_call(CHARGE, "amount=99999")]);
+    let [difference] = &comparison.verdict.differences[..] else { panic!("{comparison:?}") };
+    assert_eq!(difference.kind.as_str(), "extra");
+    assert!(difference.candidate.as_ref().unwrap().contains("99999"), "{difference:?}");
+}
+
+#[test]
+fn the_headers_of_a_retry_are_compared() {
+    let retry = |account| {
+        charge(&[("a", 503)])
+            .with_call_header("stripe-account", "first")
+            .with_attempt(CHARGE, "amount=5", "a", 200)
+            .with_call_header("stripe-account", account)
+    };
+    assert_eq!(
+        Session::new().describe("POST /a", ["first", "first", "second"].map(retry)),
+        "mismatch; POST pay.test/charges headers.stripe-account changed"
+    );
+}
+
+#[test]
+fn an_offer_of_h2c_is_not_a_difference() {
+    let offer = || {
+        charge(&[("", 200)])
+            .with_call_header("upgrade", "h2c")
+            .with_call_header("http2-settings", "AAEA")
+    };
+    assert_eq!(
+        Session::new().describe("POST /a", [charge(&[("", 200)]), offer(), offer()]),
+        "match"
+    );
+}

@@ -31,7 +31,7 @@ fn a_refused_call_explains_the_failure_its_missing_effects_and_the_later_not_fou
     assert_eq!(
         session.describe(
             "POST /checkout",
-            [success(), success(), respond(500, "").with_refusal("a.test")]
+            [success(), success(), respond(500, "{}").with_refusal("a.test")]
         ),
         "mismatch; a.test refused; status changed <- a.test; POST pay.test/sms missing <- a.test; \
          orders insert missing <- a.test"

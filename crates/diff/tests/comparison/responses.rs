@@ -98,7 +98,7 @@ fn failures_are_blamed_only_on_a_candidate_that_fails_alone() {
     let describe = |sides| Session::new().describe("GET /a", sides);
     let (ok, timeout) = (|| respond_ok("{}"), || fail(Failure::Timeout));
     assert_eq!(describe([ok(), ok(), timeout()]), "mismatch; status failed");
-    assert_eq!(describe([ok(), ok(), respond(500, "oops")]), "mismatch; status changed");
+    assert_eq!(describe([ok(), ok(), respond(500, "{}")]), "mismatch; status changed");
     assert_eq!(
         describe([ok(), timeout(), timeout()]),
         "control_failed; status failed (unattributed)"
@@ -257,4 +257,61 @@ fn an_unequal_caveat_excuses_what_the_control_confirms_and_keeps_the_difference(
         assert_eq!(describe([200, 200, 500]), format!("{reason}; status changed (unattributed)"));
         assert_eq!(describe([200; 3]), "match");
     }
+}
+
+#[test]
+fn another_status_does_not_hide_the_body() {
+    let sides = || {
+        [(200, 1014), (200, 1014), (201, 1)]
+            .map(|(status, total)| respond(status, &format!(r#"{{"total":{total}}}"#)))
+    };
+    for (rule, expected) in [
+        (
+            "action = 'accept'\nreason = 'New'",
+            "mismatch; body.total changed; status changed (accepted)",
+        ),
+        ("action = 'ignore'", "mismatch; body.total changed"),
+    ] {
+        let mut session = Session::with_rules(&format!("[[rule]]\nfield = 'status'\n{rule}"));
+        assert_eq!(session.describe("GET /a", sides()), expected);
+    }
+}
+
+#[test]
+fn headers_that_carry_the_meaning_of_a_response_are_compared() {
+    for (line, name) in [("HEAD /a", "content-length"), ("GET /a", "x-ratelimit-limit")] {
+        let sides = ["100", "100", "0"].map(|value| respond_ok("").with_header(name, value));
+        assert_eq!(
+            Session::new().describe(line, sides),
+            format!("mismatch; headers.{name} changed")
+        );
+    }
+    for (media_type, expected) in
+        [("text/html", "mismatch; headers.content-type changed"), ("application/json", "match")]
+    {
+        let sides = ["; charset=utf-8", "; charset=utf-8", ""]
+            .map(|charset| respond_with_type(&format!("{media_type}{charset}"), "[]"));
+        assert_eq!(Session::new().describe("GET /a", sides), expected);
+    }
+}
+
+#[test]
+fn a_multipart_body_needs_the_boundary_that_its_header_declares() {
+    let body = "--a1\r\nContent-Disposition: form-data; name=\"n\"\r\n\r\n5\r\n--a1--\r\n";
+    for (parameter, expected) in [
+        ("; Boundary=\"a1\"", "match"),
+        ("; boundary=b2", "mismatch; body type_changed"),
+        ("", "mismatch; body type_changed"),
+    ] {
+        let sides = ["; boundary=a1", "; boundary=a1", parameter]
+            .map(|parameter| respond_with_type(&format!("multipart/form-data{parameter}"), body));
+        assert_eq!(Session::new().describe("GET /a", sides), expected);
+    }
+}
+
+#[test]
+fn repeated_fields_equal_their_joined_value() {
+    let repeated = || respond_ok("{}").with_header("vary", "Accept").with_header("vary", "Origin");
+    let joined = respond_ok("{}").with_header("vary", "Accept,Origin");
+    assert_eq!(Session::new().describe("GET /a", [joined, repeated(), repeated()]), "match");
 }
