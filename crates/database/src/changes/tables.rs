@@ -98,7 +98,13 @@ impl Tables {
     ) -> Result<Vec<RowChange>> {
         let mut changes = Vec::new();
         for name in names {
-            let table = Table::read(client, name).await?.schema;
+            let mut table = Table::read(client, name).await?.schema;
+            if !names.iter().any(|other| other.schema == table.schema && other.name == table.name) {
+                // Only this partition of the table was emptied.
+                let partition = Arc::make_mut(&mut table);
+                (partition.schema, partition.name) =
+                    (name.schema.to_string(), name.name.to_string());
+            }
             changes.push(RowChange::without_values(table, RowOperation::Truncate));
         }
         // A partitioned table is listed together with its partitions.

@@ -73,6 +73,7 @@ async fn check_decoding(programs: &Programs) {
             "SET LOCAL synchronous_commit = off; INSERT INTO parts VALUES (5); TRUNCATE parts",
             &["Insert parts () (5); Truncate parts () ()"],
         ),
+        ("TRUNCATE parts_low", &["Truncate parts_low () ()"]),
         (
             "CREATE TABLE added (a int); INSERT INTO added VALUES (NULL); UPDATE added SET a = 1;
              ALTER TABLE added ADD b text DEFAULT 'null'; UPDATE added SET a = 2",
