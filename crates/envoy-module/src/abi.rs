@@ -66,6 +66,10 @@ unsafe extern "C" {
         label_count: usize,
         value: u64,
     ) -> u32;
+    fn envoy_dynamic_module_callback_http_get_cluster_name(
+        stream: *mut c_void,
+        output: *mut Buffer,
+    ) -> bool;
     fn envoy_dynamic_module_callback_http_get_headers_size(
         stream: *mut c_void,
         kind: HeaderType,
@@ -141,6 +145,13 @@ impl EnvoyStream {
                 1,
             )
         };
+    }
+
+    /// Whether the request's route, as far as it is known, leads to a cluster.
+    pub fn has_cluster(&self) -> bool {
+        let mut name = Buffer::NULL;
+        // SAFETY: the hook that received `self` is running, and Envoy writes one buffer.
+        unsafe { envoy_dynamic_module_callback_http_get_cluster_name(self.0, &mut name) }
     }
 
     /// Returns the fields, pseudo-headers included.

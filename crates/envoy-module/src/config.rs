@@ -72,6 +72,11 @@ fn get_tee(options: TeeOptions) -> Option<Tee> {
     tees.get(&agent_socket).cloned()
 }
 
+/// The process exits without dropping `TEES`.
+pub extern "C" fn record_exit() {
+    TEES.lock().unwrap_or_else(PoisonError::into_inner).values().for_each(Tee::record_exit);
+}
+
 fn define_counters(envoy: &EnvoyConfig, filter_name: &str) -> Vec<(CopyOutcome, usize)> {
     let dropped = DropReason::ALL.iter().copied().map(CopyOutcome::Dropped);
     let ineligible = IneligibleReason::ALL.iter().copied().map(CopyOutcome::Ineligible);

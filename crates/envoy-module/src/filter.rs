@@ -22,6 +22,8 @@ pub struct Filter {
     config: Arc<FilterConfig>,
     pub copy: ExchangeCopy,
     has_response_head: bool,
+    /// What the request's `content-length` still promises.
+    remaining_body_bytes: Option<u64>,
     /// Whether `copy` already has the request, as the caller sent it before an internal redirect.
     is_redirected: bool,
 }
@@ -50,7 +52,13 @@ impl Filter {
         let copy =
             (config.direction == Direction::Outbound).then(|| REDIRECTED_COPY.take()).flatten();
         let is_redirected = copy.is_some();
-        Self { config, copy: copy.unwrap_or_default(), has_response_head: false, is_redirected }
+        Self {
+            config,
+            copy: copy.unwrap_or_default(),
+            has_response_head: false,
+            remaining_body_bytes: None,
+            is_redirected,
+        }
     }
 
     pub fn handle_request_headers(&mut self, stream: &mut EnvoyStream, has_ended: bool) {
@@ -61,7 +69,12 @@ impl Filter {
         self.is_redirected = false;
         if let Some(tee) = &self.config.tee {
             let head = build_request_head(&fields);
+            let length = find_field(&fields, "content-length");
+            let length = length.and_then(|text| str::from_utf8(text).ok()?.parse().ok());
+            // Envoy never ends a request that offers an upgrade.
+            self.remaining_body_bytes = length.or(head.is_upgrade.then_some(0));
             self.copy = match self.config.direction {
+                Direction::Inbound if !stream.has_cluster() => tee.start_unrouted_copy(&head),
                 Direction::Inbound => tee.start_copy_without_head(Direction::Inbound, &head),
                 Direction::Outbound => tee.start_copy(Direction::Outbound, head),
             };
@@ -75,16 +88,24 @@ impl Filter {
             drop(fields);
             stream.set_request_header(BAGGAGE_HEADER, &baggage);
         }
-        if has_ended {
-            self.copy.end_request();
-        }
+        self.end_request_if_complete(has_ended);
     }
 
     pub fn handle_request_body(&mut self, stream: &EnvoyStream, has_ended: bool) {
         if self.copy.is_active() && !self.is_redirected {
-            stream.visit_body(BodyType::Request, |bytes| self.copy.push_request_body(bytes));
+            stream.visit_body(BodyType::Request, |bytes| {
+                self.copy.push_request_body(bytes);
+                let remaining = self.remaining_body_bytes;
+                self.remaining_body_bytes =
+                    remaining.map(|count| count.saturating_sub(bytes.len() as u64));
+            });
         }
-        if has_ended {
+        self.end_request_if_complete(has_ended);
+    }
+
+    /// A service may respond, and so end the stream, between the last byte and END_STREAM.
+    fn end_request_if_complete(&mut self, has_ended: bool) {
+        if has_ended || self.remaining_body_bytes == Some(0) {
             self.copy.end_request();
         }
     }
@@ -139,6 +160,9 @@ impl Filter {
     /// Envoy answers in the upstream's place. A calling service really gets that answer, so it is
     /// recorded. For a user's request it is not production's answer, so it must not be compared.
     pub fn handle_local_reply(&mut self, stream: &EnvoyStream, details: &str, is_reset: bool) {
+        if matches!(details, "direct_response" | "route_not_found") {
+            self.copy.exclude_unrouted();
+        }
         // After the upstream's head, Envoy can only reset the stream.
         let is_reset = is_reset || self.has_response_head;
         if self.config.direction == Direction::Outbound && !is_reset {

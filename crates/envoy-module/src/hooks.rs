@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::abi::{Buffer, EnvoyConfig, EnvoyStream};
-use crate::config::FilterConfig;
+use crate::config::{FilterConfig, record_exit};
 use crate::filter::Filter;
 
 /// The ABI version of Envoy 1.40.
@@ -20,6 +20,8 @@ struct ConfigHandle(Arc<FilterConfig>);
 extern "C" fn envoy_dynamic_module_on_program_init() -> *const c_char {
     shadowtee_logging::enable_background_writes();
     shadowtee_logging::initialize_log(shadowtee_logging::LogFormat::Text);
+    // SAFETY: the C library runs the function before it unloads the module.
+    unsafe { libc::atexit(record_exit) };
     ABI_VERSION.as_ptr()
 }
 

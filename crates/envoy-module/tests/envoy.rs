@@ -31,7 +31,7 @@ struct Envoy {
     admin: SocketAddr,
     service: Upstream,
     provider: Upstream,
-    _process: ChildGuard,
+    process: ChildGuard,
 }
 
 fn find_envoy() -> PathBuf {
@@ -98,7 +98,7 @@ impl Envoy {
         let mut command = build_command(&config);
         let process = ChildGuard(configure(&mut command).spawn().unwrap());
         wait_until("Envoy", || TcpStream::connect(users).and(TcpStream::connect(calls)).ok());
-        Self { users, calls, admin, service, provider, _process: process }
+        Self { users, calls, admin, service, provider, process }
     }
 
     fn wait_for_counter(&self, name: &str, expected: u64) {
@@ -486,4 +486,49 @@ fn a_request_that_envoy_redirects_leaves_a_gap_in_its_session() {
     assert_eq!([&request.method, &request.target], ["GET", "/orders/1"]);
     let session = reader.get_dropped_request(0).unwrap().session;
     assert!(session == shadowtee_capture::SessionHash::from_key(b"7"));
+}
+
+#[test]
+fn a_normal_exit_without_an_agent_leaves_exact_counters() {
+    let directory = tempfile::tempdir().unwrap();
+    let socket = directory.path().join("tee.sock");
+    let mut envoy = Envoy::start(&socket);
+    // Envoy answers only once its main loop, which handles signals, is running.
+    envoy.wait_for_counter("inbound.published", 0);
+    let process_id = rustix::process::Pid::from_child(&envoy.process.0);
+    rustix::process::kill_process(process_id, rustix::process::Signal::TERM).unwrap();
+    assert!(wait_until("the exit", || envoy.process.0.try_wait().unwrap()).success());
+    let files = shadowtee_tee::CounterFile::list(&socket);
+    assert_eq!(Vec::from_iter(files.iter().map(|file| file.record.is_final)), [true]);
+}
+
+#[test]
+fn a_direct_response_is_ineligible_and_leaves_no_gap() {
+    let mut agent = TestAgent::start();
+    let config = EXAMPLE_CONFIG.replace(SERVICE_ROUTE, "direct_response: {status: 204}");
+    let envoy = Envoy::start_with(&agent.socket, &config, &[]);
+    let reader = agent.accept(&build_config());
+    let request = "GET /robots.txt HTTP/1.1\r\nhost: a\r\nx-customer: 7\r\n\r\n";
+    assert_contains(&Wire::connect(envoy.users).send(request).read_head(), "HTTP/1.1 204");
+    envoy.wait_for_counter("inbound.ineligible.route_filter", 1);
+    assert_eq!((reader.read_counters().inbound.copied, reader.count_untraced_drops()), (0, 0));
+    assert!(reader.get_dropped_request(0).is_none());
+}
+
+#[test]
+fn a_request_with_its_whole_length_is_complete_without_end_stream() {
+    let (data, headers, settings, end_headers) = (0, 1, 4, 4);
+    let mut agent = TestAgent::start();
+    let envoy = Envoy::start(&agent.socket);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    send_http2_frame(&mut user, settings, 0, 0, b"");
+    // HPACK for `POST http://a/` and `content-length: 4`.
+    send_http2_frame(&mut user, headers, end_headers, 1, b"\x83\x86\x84\x01\x01a\x0f\x0d\x014");
+    send_http2_frame(&mut user, data, 0, 1, b"ping");
+    let mut service = envoy.service.accept();
+    service.read_until("ping");
+    service.send(RESPONSE);
+    assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, HOST, UPGRADE};
+use http::header::{CONTENT_LENGTH, HOST, TRAILER, UPGRADE};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, request};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
@@ -109,8 +109,10 @@ where
         let copy = SharedCopy(copy.needs_response_head().then(|| Arc::new(Mutex::new(copy))));
         let is_head = head.method == Method::HEAD;
         let remaining = get_content_length(&head.headers);
-        let body =
-            TeeBody::new(body, Observer { copy: copy.clone(), is_response: false, remaining });
+        let body = TeeBody::new(
+            body,
+            Observer { copy: copy.clone(), is_response: false, remaining, expects_trailers: false },
+        );
         let inner = self.inner.call(Request::from_parts(head, body));
         ResponseFuture { inner, guard: CancelOnDrop(copy), is_head }
     }
@@ -167,7 +169,8 @@ where
         });
         let is_bodiless = *this.is_head || matches!(status, 204 | 304);
         let remaining = if is_bodiless { Some(0) } else { get_content_length(response.headers()) };
-        let observer = Observer { copy, is_response: true, remaining };
+        let expects_trailers = response.headers().contains_key(TRAILER);
+        let observer = Observer { copy, is_response: true, remaining, expects_trailers };
         Poll::Ready(Ok(response.map(|body| TeeBody::new(body, observer))))
     }
 }
@@ -177,6 +180,8 @@ struct Observer {
     is_response: bool,
     /// What `Content-Length` still promises. hyper stops polling a body when it reaches zero.
     remaining: Option<u64>,
+    /// Whether the head announced trailers, which HTTP/2 can send after such a body.
+    expects_trailers: bool,
 }
 
 impl Observer {
@@ -194,7 +199,7 @@ impl Observer {
     }
 
     fn end_if(&mut self, has_ended: bool) {
-        if has_ended || self.remaining == Some(0) {
+        if has_ended || (self.remaining == Some(0) && !self.expects_trailers) {
             let end = if self.is_response {
                 ExchangeCopy::end_response
             } else {
@@ -209,6 +214,7 @@ impl Observer {
 impl Drop for Observer {
     fn drop(&mut self) {
         if self.is_response {
+            self.end_if(self.remaining == Some(0));
             self.copy.update(ExchangeCopy::cancel);
         }
     }

@@ -68,7 +68,9 @@ fn route_filters_and_the_kill_switch_change_without_a_restart() {
         ["/health", "/carts/1/events", "/carts/1"].map(|target| send_request(&tee, target));
     assert_eq!(outcomes, [filtered, filtered, Published]);
     apply_config(&reader, &CaptureConfig { enabled: false, ..config });
+    assert_eq!(reader.count_untraced_drops(), 0);
     assert_eq!(send_request(&tee, "/carts/1"), Ineligible(IneligibleReason::KillSwitch));
+    assert_eq!(reader.count_untraced_drops(), 1, "the request's session has a gap");
     let counters = reader.read_counters().inbound;
     assert_eq!((counters.copied, counters.ineligible.values().sum()), (2, 3));
 }

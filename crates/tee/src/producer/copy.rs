@@ -66,8 +66,8 @@ struct Writer {
     summary: Summary,
     /// The response may still create the session, so the exchange is neither sampled nor counted.
     is_provisional: bool,
-    /// The response may still switch protocols, so the exchange is not counted.
-    awaits_upgrade: bool,
+    /// The response may still switch protocols, or be the host's own, so the exchange is not counted.
+    is_undecided: bool,
     /// Whether the session key is a cookie, which a response can set.
     has_cookie_key: bool,
     /// Whether the session is sampled and not shed.
@@ -99,19 +99,29 @@ impl ExchangeCopy {
         shared: &Arc<Shared>,
         direction: Direction,
         head: &RequestHead<'a, H>,
+        is_unrouted: bool,
     ) -> Self
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     {
         let mut cookie = None;
-        let create_writer = || Writer::create(shared, direction, head, &mut cookie);
+        let create_writer = || {
+            let mut writer = Writer::create(shared, direction, head, &mut cookie)?;
+            writer.is_undecided = (head.is_upgrade || is_unrouted) && writer.admission.is_ok();
+            Ok(writer)
+        };
         let admission = catch_unwind(AssertUnwindSafe(create_writer))
             .unwrap_or(Err(Skip::Dropped(DropReason::TeePanic)));
         let decision = match &admission {
             Ok(writer) if !writer.is_counted() => Ok(()),
             Ok(writer) => writer.admit(),
             Err(skip) => {
-                if direction == Direction::Inbound && matches!(skip, Skip::Dropped(_)) {
+                // Other requests of the session may be copied, and the shadow would lack this one.
+                let is_gap = matches!(
+                    skip,
+                    Skip::Dropped(_) | Skip::Ineligible(IneligibleReason::KillSwitch)
+                );
+                if direction == Direction::Inbound && is_gap {
                     shared.ring.segment.header().drops.count_untraced();
                 }
                 shared.count_decision(direction, Err(*skip))
@@ -210,8 +220,8 @@ impl ExchangeCopy {
         };
         let continued_session = catch_unwind(AssertUnwindSafe(record_rotation)).ok().flatten();
         self.update(|writer| {
-            if writer.awaits_upgrade && status == SWITCHING_PROTOCOLS {
-                return Err(writer.skip_upgrade());
+            if writer.is_undecided && status == SWITCHING_PROTOCOLS {
+                return Err(writer.skip(IneligibleReason::Upgrade));
             }
             writer.summary.responded_at = read_monotonic_clock().0;
             writer.summary.status = Ok(status);
@@ -282,6 +292,17 @@ impl ExchangeCopy {
                 Err(Stop::Dropped(DropReason::Aborted))
             }),
         }
+    }
+
+    /// Makes a copy from [`Tee::start_unrouted_copy`] ineligible, because the host has answered the
+    /// request itself. It does nothing to any other copy.
+    ///
+    /// [`Tee::start_unrouted_copy`]: crate::Tee::start_unrouted_copy
+    pub fn exclude_unrouted(&mut self) {
+        self.update(|writer| match writer.is_undecided {
+            true => Err(writer.skip(IneligibleReason::RouteFilter)),
+            false => Ok(()),
+        });
     }
 
     /// Drops the copy as `TeePanic`. For a host that caught a panic in its own glue code.
@@ -424,7 +445,7 @@ impl Writer {
                 is_oversized: false,
             },
             is_provisional,
-            awaits_upgrade: head.is_upgrade && admission.is_ok(),
+            is_undecided: false,
             has_cookie_key,
             admission,
             body_budgets: [rules.max_body_bytes; 2],
@@ -459,7 +480,7 @@ impl Writer {
 
     #[inline]
     fn is_counted(&self) -> bool {
-        !self.is_provisional && !self.awaits_upgrade
+        !self.is_provisional && !self.is_undecided
     }
 
     /// Counts an exchange that is not counted yet. A provisional one is sampled by the session that
@@ -468,7 +489,7 @@ impl Writer {
         if self.is_counted() {
             return Ok(());
         }
-        self.awaits_upgrade = false;
+        self.is_undecided = false;
         if std::mem::take(&mut self.is_provisional)
             && let Origin::Inbound { session, .. } = self.summary.origin
         {
@@ -479,10 +500,10 @@ impl Writer {
         self.admit().map_err(Stop::Skipped)
     }
 
-    /// Counts an exchange that has switched protocols.
-    fn skip_upgrade(&mut self) -> Stop {
-        let skip = Skip::Ineligible(IneligibleReason::Upgrade);
-        (self.is_provisional, self.awaits_upgrade) = (false, false);
+    /// Counts an undecided exchange as ineligible.
+    fn skip(&mut self, reason: IneligibleReason) -> Stop {
+        let skip = Skip::Ineligible(reason);
+        (self.is_provisional, self.is_undecided) = (false, false);
         let _ = self.shared.count_decision(self.direction, Err(skip));
         Stop::Skipped(skip)
     }

@@ -139,7 +139,21 @@ impl Tee {
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     {
-        ExchangeCopy::start(&self.0, direction, head)
+        ExchangeCopy::start(&self.0, direction, head, false)
+    }
+
+    /// Like [`Tee::start_copy_without_head`], for a user's request that has no upstream so far. It is
+    /// counted only at its response, so that [`ExchangeCopy::exclude_unrouted`] can precede that.
+    pub fn start_unrouted_copy<'a, H>(&self, head: &RequestHead<'a, H>) -> ExchangeCopy
+    where
+        H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    {
+        ExchangeCopy::start(&self.0, Direction::Inbound, head, true)
+    }
+
+    /// Marks the counters as exact, as dropping the tee does. For a host that exits without that.
+    pub fn record_exit(&self) {
+        self.0.write_counter_file(true);
     }
 
     /// Returns the cumulative counters.
