@@ -1,7 +1,8 @@
-.PHONY: deploy-test cgroup-test baseline deb soak accuracy fault-test format-test upgrade-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
+.PHONY: case-test latency-check deploy-test cgroup-test baseline deb soak accuracy fault-test format-test upgrade-test promise-check bench bench-build bench-gateway build demo test lint test-dependencies
 
 FAULT_TEST = PYTHONPATH=tests .tools/python/bin/python -B -m faults
 FORMAT_TEST = SHADOWTEE_LOG=error PYTHONPATH=tests unshare --net python3 -B -m formats
+CASE_TEST = python3 -B tests/cases/run.py
 BENCH_BUILD = cargo build --release --locked --workspace --lib --bins --example http_load \
 	--bench copy --bench shedding --bench capture_path --bench replay
 
@@ -29,6 +30,12 @@ test: build test-dependencies
 	$(FORMAT_TEST)
 	$(FAULT_TEST) --size short
 	PYTHONPATH=tests .tools/python/bin/python -B tests/accuracy/run.py --short
+	$(CASE_TEST)
+
+case-test: build test-dependencies
+	@scripts/build-previous-release
+	@scripts/build-previous-release 1932c43 release-1932c43
+	@$(CASE_TEST) --extended $(ARGUMENTS)
 
 format-test: build
 	@$(FORMAT_TEST) $(ARGUMENTS)
@@ -59,6 +66,9 @@ fault-test: build test-dependencies
 
 promise-check: build test-dependencies
 	@PYTHONPATH=tests .tools/python/bin/python -B -m promises $(ARGUMENTS)
+
+latency-check: build
+	@PYTHONPATH=tests unshare --net sh -c 'ip link set lo up && python3 -B -m promises.latency'
 
 deploy-test: build
 	@scripts/install-dependencies deploy

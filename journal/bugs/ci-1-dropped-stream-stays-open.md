@@ -12,5 +12,5 @@ connection, and is truly idle.
 **Fix.** The test calls `shutdown`, which ends the connection whoever else holds it. Its assertion is unchanged. In the
 tester's loop, that took 272 false idles in 103,344 to 0 in 104,912.
 
-**Elsewhere.** No other process test waits for the peer of a dropped socket and then asserts at once. The worker forks too, but
+**Elsewhere.** A search for dropped streams and connections in the other process tests found no such assertion. The worker forks too, but
 there the effect is only that a peer sees a close a few milliseconds later.

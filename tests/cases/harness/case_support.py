@@ -1,0 +1,20 @@
+"""What every harness shares."""
+
+import shutil
+import sys
+from pathlib import Path
+
+# Python exits with 1 after an uncaught exception, so a crash never counts as the bug.
+BUG_EXIT_STATUS = 10
+
+
+def exit_with_summary(is_correct, summary):
+    """Print `summary`, and exit with 0 if the product was correct, or else BUG_EXIT_STATUS."""
+    print(summary)
+    sys.exit(0 if is_correct else BUG_EXIT_STATUS)
+
+
+def copy_harness(directory):
+    """Copy the harness modules to `directory`, where a sandboxed service imports them."""
+    for path in Path(__file__).parent.glob("*.py"):
+        shutil.copy(path, directory)

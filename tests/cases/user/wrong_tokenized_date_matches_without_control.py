@@ -1,0 +1,49 @@
+"""USER-21: in a run without a control, every date or time equals a tokenized one.
+
+Trigger: the response and the call have a `date_of_birth`, which the policy tokenizes, as every
+draft does. The candidate moves it back by one day (a time zone bug).
+Expected: mismatches. docs/comparison.md admits only a chance of 1 in 9,000 for a tokenized
+number, and the candidate's date is neither production's token nor masks to it.
+Actual: every request is a match, and `report --check` exits with 0.
+Cause: `is_tolerated_time` (crates/diff/src/pair.rs:336-339) accepts any time against production
+if the field is not kept.
+--control: the run has a control.
+"""
+
+import datetime
+
+from cluster import IS_CONTROL
+from user_cluster import Case
+
+case = Case(
+    has_control=IS_CONTROL,
+    policy="""
+[inbound."POST /applicants"]
+[outbound."POST /checks"]
+""",
+)
+
+
+@case.add_provider_route("POST /checks")
+def check_identity(request):
+    return {}
+
+
+@case.add_route("POST /applicants")
+def create_applicant(request):
+    date_of_birth = datetime.date.fromisoformat(
+        request.parse_json()["date_of_birth"]
+    ) - datetime.timedelta(days=request.is_regressed)
+    request.call_provider("POST", "/checks", {"date_of_birth": date_of_birth.isoformat()})
+    return {"date_of_birth": date_of_birth.isoformat()}
+
+
+def test_case(cluster):
+    for month in range(1, 13):
+        cluster.send_request(
+            "applicant", "POST", "/applicants", {"date_of_birth": f"{1970 + month}-{month:02}-21"}
+        )
+    cluster.check_regression()
+
+
+case.run_test(test_case)
