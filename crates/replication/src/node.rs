@@ -168,6 +168,8 @@ impl Node {
             is_installing_snapshot: Default::default(),
             election_pause_end: Mutex::new(Instant::now()),
             follower_conditions: Default::default(),
+            first_commit_end_index: Default::default(),
+            is_complete: false.into(),
             fetch_peer_id: Default::default(),
         });
         let span = tracing::info_span!("replica", group = name);

@@ -97,7 +97,7 @@ pub(crate) struct AppendResponse {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct FollowerCondition {
     pub is_disk_full: bool,
-    /// False while it catches up after a rejoin.
+    /// False while it catches up after a rejoin, or lacks retained entries.
     pub may_campaign: bool,
     /// Each node speaks only for itself, so differing configurations cannot pass the leadership back
     /// and forth.

@@ -57,6 +57,10 @@ pub(crate) struct Replica {
     pub election_pause_end: Mutex<Instant>,
     /// By node ID: what each follower's last response said.
     pub follower_conditions: Mutex<BTreeMap<u64, FollowerCondition>>,
+    /// The end of the committed entries when this replica first heard from a leader.
+    pub first_commit_end_index: OnceLock<u64>,
+    /// Whether [`Replica::count_missing_entries`] was 0 when the supervisor last called it.
+    pub is_complete: AtomicBool,
     /// The peer that is asked first for entries.
     pub fetch_peer_id: AtomicU64,
 }
@@ -215,12 +219,17 @@ impl Replica {
         }
     }
 
-    /// Counts the entries in gaps, in damaged segments, and missing from the external storage.
+    /// Counts the entries in gaps, in damaged segments, missing from the external storage, and
+    /// committed while this replica was down. Readiness, status, leadership and member changes all
+    /// take a replica for complete only if this is 0.
     pub fn count_missing_entries(&self) -> u64 {
+        // Read first: applying an entry or a checkpoint can add to the other terms.
+        let unapplied_count = (self.first_commit_end_index.get())
+            .map_or(0, |end_index| end_index.saturating_sub(self.get_applied_end_index()));
         let ranges =
             self.store.list_gaps().into_iter().chain(self.store.archive.list_damaged_segments());
         let external_count = self.get_external_storage().map_or(0, |it| it.count_missing_entries());
-        ranges.map(|range| range.end - range.start).sum::<u64>() + external_count
+        ranges.map(|range| range.end - range.start).sum::<u64>() + external_count + unapplied_count
     }
 
     fn get_external_storage(&self) -> Option<Arc<dyn ExternalStorage>> {

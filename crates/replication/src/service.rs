@@ -35,7 +35,8 @@ pub(crate) fn handle_append(
         let outcome = append_entries(&replica, request, payloads).await?;
         let condition = FollowerCondition {
             is_disk_full: replica.store.is_disk_full(),
-            may_campaign: replica.floor.lock().is_none(),
+            may_campaign: replica.floor.lock().is_none()
+                && replica.is_complete.load(Ordering::Relaxed),
             is_preferred_leader: replica.is_preferred_leader,
         };
         Ok(AppendResponse { outcome, condition })
@@ -54,6 +55,9 @@ async fn append_entries(
 ) -> Result<AppendOutcome, Status> {
     let raft = replica.get_raft()?;
     let entries = request.entries.join_entries(get_end_index(request.previous_id), payloads)?;
+    if let Some(id) = request.committed_id {
+        replica.first_commit_end_index.get_or_init(|| id.index + 1);
+    }
     let store = &replica.store;
     let is_installing = replica.is_installing_snapshot.load(Ordering::SeqCst);
     if !entries.is_empty() && (is_installing || store.is_stalled() || store.has_backlog()) {

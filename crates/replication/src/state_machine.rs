@@ -25,10 +25,10 @@ pub trait StateMachine: Send + Sync + 'static {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError>;
 }
 
-/// Files in which the user of a replica keeps the content of purged entries.
+/// Files that the user of a replica derives from its entries, which may have been purged since.
 pub trait ExternalStorage: Send + Sync {
-    /// Counts the entries whose files this replica has yet to copy. They delay a change of members
-    /// as missing segments do.
+    /// Counts the entries whose files this replica has yet to copy or build. They count as
+    /// missing segments do.
     fn count_missing_entries(&self) -> u64;
 
     /// The size of the files.

@@ -71,7 +71,8 @@ pub struct GroupStatus {
     pub stored_bytes: u64,
     /// The size of the entries in memory.
     pub cached_bytes: u64,
-    /// Retained entries that this replica has yet to copy from a peer.
+    /// Retained entries that this replica has yet to copy from a peer, to apply after an absence, or
+    /// to add to its external storage.
     pub missing_entry_count: u64,
     /// Corrupt segments and files found since the process started.
     pub corruption_count: u64,

@@ -103,14 +103,16 @@ impl Replica {
                 let _ = raft.trigger().elect(true).await;
             }
             let successor_ids = if is_leader { self.list_successors(raft) } else { Vec::new() };
-            let successor_id = match self.store.is_disk_full() {
+            // Only the leader serves reads, so it should not need its peers for them.
+            let is_unfit = self.store.is_disk_full() || !self.is_complete.load(Ordering::Relaxed);
+            let successor_id = match is_unfit {
                 true => successor_ids.first().copied(),
                 false if self.is_preferred_leader => None,
                 false => successor_ids
                     .into_iter()
                     .find(|id| self.get_follower_condition(*id).is_preferred_leader),
             };
-            let delay = if self.store.is_disk_full() { BALANCE_DELAY / 5 } else { BALANCE_DELAY };
+            let delay = if is_unfit { BALANCE_DELAY / 5 } else { BALANCE_DELAY };
             match successor_id {
                 Some(id) if unready_time.elapsed() >= delay => {
                     let _ = raft.trigger().transfer_leader(id).await;
@@ -133,6 +135,7 @@ impl Replica {
             while let Some((_, end_index)) = expiries.pop_front_if(|(time, _)| *time <= now) {
                 self.store.tail.lock().evict_before(end_index);
             }
+            self.is_complete.store(self.count_missing_entries() == 0, Ordering::Relaxed);
             self.store.refresh_free_space().await;
             let purge_index = self.purge_index.load(Ordering::Relaxed);
             if let Some(raft) = self.raft.get() {

@@ -19,6 +19,8 @@ const READ_BYTES: usize = 1 << 20;
 const MAX_SPAN_ROW_COUNT: usize = 1 << 18;
 const MAX_SPAN_ENTRY_BYTES: u64 = 256 << 20;
 const MAX_SPAN_DURATION: Duration = Duration::from_hours(1);
+/// An index that trails the applied entries by more than this is being rebuilt.
+const MAX_INDEX_LAG: u64 = 4096;
 /// A request waits at most this long for the index, so that it ends before the client's attempt.
 pub(super) const INDEX_WAIT: Duration = Duration::from_secs(1);
 
@@ -95,6 +97,14 @@ impl Shard {
             }
         }
         Ok(write_result?)
+    }
+
+    /// Counts the applied entries that the index lacks, beyond its usual lag.
+    pub fn count_index_backlog(&self) -> u64 {
+        let (first_index, end_index) =
+            self.group.read_state(|state| (state.first_retained_index, state.applied_index + 1));
+        let next_index = self.index_progress.borrow().next_index.max(first_index);
+        end_index.saturating_sub(next_index + MAX_INDEX_LAG)
     }
 
     fn publish_progress(&self, index: &Index) {

@@ -1,11 +1,12 @@
 //! Repairs, verifies and deletes objects in the background.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use shadowtee_capture::Timestamp;
-use shadowtee_replication::{ExternalStorage, ReplicaPhase};
+use shadowtee_replication::ReplicaPhase;
 use shadowtee_rpc::Status;
 use tokio::time::{Instant, sleep};
 
@@ -58,10 +59,15 @@ impl Shard {
         }
         self.delete_copies(self.select_garbage(ids)).await?;
         // An object that nobody can supply must not block the others.
-        let mut result = Ok(());
+        let (mut result, mut lost_ids) = (Ok(()), BTreeSet::new());
         for object in self.objects.list_missing_objects() {
-            result = result.and(self.objects.acquire_object(&object).await);
+            let acquired = self.objects.acquire_object(&object).await;
+            if let Err(TierError::Damaged { .. }) = acquired {
+                lost_ids.insert(object.id());
+            }
+            result = result.and(acquired);
         }
+        *self.objects.lost_ids.lock() = lost_ids;
         result
     }
 
@@ -133,7 +139,7 @@ impl Shard {
     /// Fails unless this replica has every object through `through`.
     pub async fn check_copies(self: Arc<Self>, through: Timestamp) -> Result<(), Status> {
         let is_current = self.group.read_state(|state| state.catalog.through >= through);
-        let is_complete = is_current && self.objects.count_missing_entries() == 0;
+        let is_complete = is_current && self.objects.list_missing_objects().is_empty();
         is_complete
             .then_some(())
             .ok_or(Status::Rejected(format!("objects through {through} are missing")))

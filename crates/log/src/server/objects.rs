@@ -3,7 +3,7 @@
 //! Without `[storage.object_store]`, every replica has a copy of each object in a directory, and
 //! repairs it from its peers as it does its segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use shadowtee_rpc::{CallError, Client, Role, Status, Transport};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::shard::Shard;
 use crate::protocol;
 use crate::state::ShardState;
 use crate::tier::{
@@ -51,6 +52,8 @@ pub(super) struct ShardObjects {
     pub directory: SpanStore,
     /// The length of each object in `directory`, or 0 if it may be damaged.
     pub copies: Mutex<BTreeMap<ObjectId, u64>>,
+    /// The objects that every member lacked when this replica last tried to copy them.
+    pub lost_ids: Mutex<BTreeSet<ObjectId>>,
     read_problem: Mutex<Option<(SectionKey, Instant, TierError)>>,
 }
 
@@ -64,7 +67,8 @@ impl ShardObjects {
         copies: Vec<(ObjectId, u64)>,
     ) -> Self {
         let copies = Mutex::new(copies.into_iter().collect());
-        Self { shard, group, node, directory, copies, read_problem: Mutex::default() }
+        let (lost_ids, read_problem) = Default::default();
+        Self { shard, group, node, directory, copies, lost_ids, read_problem }
     }
 
     fn get_prefix(&self) -> Option<String> {
@@ -261,14 +265,17 @@ impl ObjectSource for ShardObjects {
     }
 }
 
-impl ExternalStorage for ShardObjects {
+impl ExternalStorage for Shard {
     fn count_missing_entries(&self) -> u64 {
         let count_entries =
-            |object: &ObjectInfo| object.entry_indexes.end - object.entry_indexes.start;
-        self.list_missing_objects().iter().map(|object| count_entries(object).max(1)).sum()
+            |object: &ObjectInfo| (object.entry_indexes.end - object.entry_indexes.start).max(1);
+        let mut objects = self.objects.list_missing_objects();
+        // Waiting for a lost object would block every restart and member change until it expires.
+        objects.retain(|object| !self.objects.lost_ids.lock().contains(&object.id()));
+        objects.iter().map(count_entries).sum::<u64>() + self.count_index_backlog()
     }
 
     fn get_stored_bytes(&self) -> u64 {
-        self.copies.lock().values().sum()
+        self.objects.copies.lock().values().sum()
     }
 }

@@ -101,10 +101,10 @@ impl ShardStarter {
         let group = self.node.start_group(options, ShardState::new(id)).await?;
         let objects =
             Arc::new(ShardObjects::new(id, group.clone(), self.context.clone(), directory, copies));
-        group.set_external_storage(Arc::downgrade(&objects) as _);
         let (clock, peer_versions) = (self.clock.clone(), self.peer_versions.clone());
         let shard =
             Arc::new(Shard::new(id, &self.config, group, index, clock, peer_versions, objects));
+        shard.group.set_external_storage(Arc::downgrade(&shard) as _);
         self.tasks.spawn(shard.clone().run_indexer());
         self.tasks.spawn(shard.clone().run_ticks());
         self.tasks.spawn(shard.clone().run_retention());

@@ -7,10 +7,11 @@ mod sole_replica;
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use shadowtee_replication::{
-    MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
+    ExternalStorage, MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
 };
 use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
 use shadowtee_testing::wait_until_ok;
@@ -275,6 +276,34 @@ async fn leadership_returns_to_the_preferred_leader() {
     cluster.write_commands(10).await;
     cluster.start_node(2).await;
     wait_until("node 2 leads", async || (cluster.wait_for_leader().await == 2).then_some(())).await;
+}
+
+struct MissingFiles;
+
+impl ExternalStorage for MissingFiles {
+    fn count_missing_entries(&self) -> u64 {
+        1
+    }
+
+    fn get_stored_bytes(&self) -> u64 {
+        0
+    }
+}
+
+#[tokio::test]
+async fn preferred_leader_leads_only_while_it_has_every_entry() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.options.preferred_leader = Some(get_member(2).name);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    let is_leader = async || cluster.wait_for_leader().await == 2;
+    wait_until("node 2 leads", async || is_leader().await.then_some(())).await;
+    let storage = Arc::new(MissingFiles);
+    cluster.get_group(2).set_external_storage(Arc::downgrade(&storage) as _);
+    wait_until("another node leads", async || (!is_leader().await).then_some(())).await;
+    drop(storage);
+    wait_until("node 2 leads again", async || is_leader().await.then_some(())).await;
 }
 
 #[tokio::test]

@@ -13,7 +13,8 @@ use super::options::ConfigOption;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Exits with 0 if a log node or controller counts toward all its quorums, and otherwise with 1.
+/// Exits with 0 if a log node or controller counts toward all its quorums and has every retained
+/// entry, and otherwise with 1.
 ///
 /// Stop the next node only once the previous one is ready. It needs only that role's credentials.
 #[derive(clap::Args)]
@@ -48,7 +49,8 @@ pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<
     let client = transport.get_client(role, &node.address);
     let obstacle = match client.call(admin::LIST_GROUPS, &(), STATUS_TIMEOUT).await {
         Ok(statuses) => statuses.iter().find(|status| !is_ready(status)).map(|status| {
-            format!("{}: {}", status.group, Replica { node_name: &name, status }.describe_state())
+            let state = Replica { node_name: &name, status }.describe_state();
+            format!("{}: {state}, {} entries to backfill", status.group, status.missing_entry_count)
         }),
         Err(error) => Some(error.to_string()),
     };
@@ -60,7 +62,26 @@ pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<
 fn is_ready(status: &GroupStatus) -> bool {
     match status.phase {
         ReplicaPhase::Idle => true,
-        ReplicaPhase::Active => status.leadership.leader.is_some() && !status.is_disk_full,
+        ReplicaPhase::Active => {
+            status.leadership.leader.is_some()
+                && !status.is_disk_full
+                && status.missing_entry_count == 0
+        }
         ReplicaPhase::Consulting | ReplicaPhase::CatchingUp => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_replication::{Leadership, Member};
+
+    use super::*;
+
+    #[test]
+    fn a_voter_is_not_ready_until_it_has_every_retained_entry() {
+        let leadership = Leadership { term: 1, leader: Some(Member::default()), is_leader: false };
+        let status = GroupStatus { phase: ReplicaPhase::Active, leadership, ..Default::default() };
+        assert!(is_ready(&status));
+        assert!(!is_ready(&GroupStatus { missing_entry_count: 1, ..status }));
     }
 }
