@@ -26,6 +26,7 @@ pub(crate) trait ErasedStateMachine: Send + Sync + 'static {
     fn apply(&self, index: u64, command: Bytes) -> Box<dyn Any + Send + Sync>;
     fn snapshot(&self) -> Bytes;
     fn restore(&self, snapshot: Bytes) -> Result<(), RestoreError>;
+    fn get_incarnation(&self) -> Option<u64>;
 }
 
 impl<S: StateMachine> ErasedStateMachine for RwLock<S> {
@@ -39,6 +40,10 @@ impl<S: StateMachine> ErasedStateMachine for RwLock<S> {
 
     fn restore(&self, snapshot: Bytes) -> Result<(), RestoreError> {
         self.write().restore(snapshot)
+    }
+
+    fn get_incarnation(&self) -> Option<u64> {
+        self.read().get_incarnation()
     }
 }
 
@@ -59,6 +64,10 @@ impl Machine {
             applied_end_index,
             bytes_since_checkpoint: 0.into(),
         }
+    }
+
+    pub fn get_incarnation(&self) -> Option<u64> {
+        self.state.get_incarnation()
     }
 
     pub fn restore_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), RestoreError> {

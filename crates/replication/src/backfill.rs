@@ -9,13 +9,23 @@ use tokio::time::{Instant, sleep};
 
 use crate::ReadError;
 use crate::replica::Replica;
+use crate::types::Entry;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const COPY_BATCH_BYTES: usize = 1 << 20;
+pub(crate) const COPY_BATCH_BYTES: usize = 1 << 20;
+
+/// Where the entries come from that this replica lacks.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    /// The entries that the members have applied.
+    Committed,
+    /// The logs that have entries in common with this one, while Raft does not run.
+    CommonLog,
+}
 
 #[derive(Debug, thiserror::Error)]
-enum CopyError {
+pub(crate) enum CopyError {
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
@@ -24,6 +34,7 @@ enum CopyError {
 
 impl Replica {
     pub async fn repair_segments(self: Arc<Self>) {
+        self.repair_log_end().await;
         let (mut scrub_time, mut scrub_index) = (Instant::now() + self.options.scrub_interval, 0);
         let mut attempt_count = 0;
         loop {
@@ -45,7 +56,7 @@ impl Replica {
             // Rotating keeps one range that nobody can supply from blocking the others.
             if let Some((range, max_bytes)) = tasks.get(attempt_count % tasks.len().max(1)).cloned()
             {
-                match self.copy_segment(range.clone(), max_bytes).await {
+                match self.copy_segment(range.clone(), max_bytes, Source::Committed).await {
                     Ok(()) => continue,
                     Err(CopyError::Read(ReadError::Purged { .. })) => {
                         self.discard_if_damaged(range).await
@@ -77,15 +88,53 @@ impl Replica {
         }
     }
 
+    /// Reads the start of `range`. Only [`Source::CommonLog`] can return nothing.
+    async fn read_from_source(
+        &self,
+        range: Range<u64>,
+        source: Source,
+    ) -> Result<Vec<Entry>, ReadError> {
+        if let Source::CommonLog = source {
+            let entries = self.store.read_entries(range.clone(), COPY_BATCH_BYTES).await;
+            return Ok(if entries.is_empty() {
+                self.fetch_common_entries(range).await
+            } else {
+                entries
+            });
+        }
+        match self.read_entries(range, COPY_BATCH_BYTES).await {
+            // Neither Raft nor recovery reads a purgeable entry again.
+            Err(ReadError::Lost { index })
+                if self.options.should_trust_disk
+                    && index < self.store.get_purgeable_end_index() =>
+            {
+                tracing::error!(index, "no replica has this entry; accepting its loss");
+                let id = self.store.tail.lock().outline.get_id(index);
+                Ok(vec![Entry::from_lost_id(id.ok_or(ReadError::Lost { index })?)])
+            }
+            result => result,
+        }
+    }
+
     /// Writes one segment with the entries of `range`, or its first `max_bytes`.
-    async fn copy_segment(&self, mut range: Range<u64>, max_bytes: u64) -> Result<(), CopyError> {
+    pub async fn copy_segment(
+        &self,
+        mut range: Range<u64>,
+        max_bytes: u64,
+        source: Source,
+    ) -> Result<(), CopyError> {
         let first_index = range.start;
-        let mut entries = self.read_entries(range.clone(), COPY_BATCH_BYTES).await?;
+        let mut entries = self.read_from_source(range.clone(), source).await?;
         let mut builder = self
             .store
             .run_job(move |store| store.archive.create_temporary_segment(first_index))
             .await?;
         loop {
+            if entries.is_empty() {
+                // After the end of the log, nothing that follows a missing entry is kept.
+                let is_in_log = range.start < self.store.tail.lock().outline.end_index();
+                builder.skip_to(if is_in_log { range.start + 1 } else { range.end });
+            }
             builder = self
                 .store
                 .run_job(move |_| builder.append_entries(&entries).map(|()| builder))
@@ -94,7 +143,7 @@ impl Replica {
             if range.is_empty() || builder.length() >= max_bytes {
                 break;
             }
-            entries = self.read_entries(range.clone(), COPY_BATCH_BYTES).await?;
+            entries = self.read_from_source(range.clone(), source).await?;
         }
         tracing::debug!(range = ?builder.range(), "copied a segment");
         let seal = move |store: &crate::store::Store| {

@@ -24,6 +24,13 @@ pub trait Disk: Send + Sync + 'static {
     /// the disk. Without one, every restart consults the peers.
     fn open_volatile_directory(&self) -> Option<Arc<dyn Directory>>;
 
+    /// Declares that the volatile file `name` describes the replica `owner`. If this directory had
+    /// it for another owner, it is removed. So is that of every other data directory with this owner,
+    /// which is a former copy of the replica.
+    fn claim_volatile_file(&self, _name: &str, _owner: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Runs `job`, which blocks on I/O, off the async runtime.
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>);
 
@@ -141,6 +148,23 @@ impl Disk for SystemDisk {
             tracing::warn!(%error, "no restart marker; every restart will wait for all peers");
         });
         Some(Arc::new(SystemDirectory(result.ok()?)))
+    }
+
+    fn claim_volatile_file(&self, name: &str, owner: &str) -> io::Result<()> {
+        // Without the directory, no marker is read either.
+        let Ok(own_path) = self.create_marker_directory() else { return Ok(()) };
+        let owner_name = format!("{name}.owner");
+        for entry in fs::read_dir(own_path.join(".."))? {
+            let path = own_path.with_file_name(entry?.file_name());
+            let Ok(stored_owner) = fs::read_to_string(path.join(&owner_name)) else { continue };
+            if (stored_owner == owner) != (path == own_path) {
+                match fs::remove_file(path.join(name)) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        fs::write(own_path.join(owner_name), owner)
     }
 
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>) {

@@ -86,13 +86,24 @@ pub enum ReadError {
         /// The first index that could not be read.
         index: u64,
     },
+    /// Every member has answered that it lacks the entry.
+    #[error(
+        "no replica has an intact copy of the entry at index {index}; restore a backup, or accept \
+         the loss by starting one of them with --trust-disk"
+    )]
+    Lost {
+        /// The first index that could not be read.
+        index: u64,
+    },
 }
 
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Purged { .. } => Self::Rejected(error.to_string()),
-            ReadError::Unavailable { .. } => Self::Unavailable(error.to_string()),
+            ReadError::Unavailable { .. } | ReadError::Lost { .. } => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

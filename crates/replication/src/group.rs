@@ -13,7 +13,7 @@ use shadowtee_rpc::Schedule;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::proposals::Outcome;
+use crate::proposals::{Outcome, Priority};
 use crate::replica::Replica;
 use crate::types::EntryKind;
 use crate::{
@@ -32,7 +32,8 @@ pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 pub struct LogEntry {
     /// The index that [`StateMachine::apply`] received.
     pub index: u64,
-    /// The command.
+    /// The command, or nothing if [`GroupOptions::should_trust_disk`](crate::GroupOptions) has
+    /// accepted the loss of the entry.
     pub command: Bytes,
 }
 
@@ -89,13 +90,18 @@ impl<S: StateMachine> Group<S> {
 
     /// Queues `command` without waiting. Commands enter the log in the order of these calls.
     pub fn start_proposal(&self, command: Bytes) -> Result<Proposal<S>, ProposeError> {
-        self.queue_command(command, false)
+        self.queue_command(command, Priority::Ordinary)
     }
 
-    /// Like [`Group::propose`], but may use the reserved disk space. It is for the few small commands
-    /// that must go on when the disk is full, such as those that lead to a purge.
+    /// Like [`Group::propose`], but may use half of the reserved disk space. It is for the few small
+    /// commands that should go on when the disk is full.
     pub async fn propose_from_reserve(&self, command: Bytes) -> Result<S::Reply, ProposeError> {
-        self.queue_command(command, true)?.wait_for_reply().await
+        self.queue_command(command, Priority::Reserve)?.wait_for_reply().await
+    }
+
+    /// Like [`Group::propose`], but may use all disk space. `command` must lead to a purge.
+    pub async fn propose_purge(&self, command: Bytes) -> Result<S::Reply, ProposeError> {
+        self.queue_command(command, Priority::Purge)?.wait_for_reply().await
     }
 
     /// Returns false if this replica or, as far as a leader knows, a quorum is down to its reserved
@@ -107,9 +113,9 @@ impl<S: StateMachine> Group<S> {
     fn queue_command(
         &self,
         command: Bytes,
-        may_use_reserve: bool,
+        priority: Priority,
     ) -> Result<Proposal<S>, ProposeError> {
-        let receiver = self.replica.start_proposal(command, may_use_reserve)?;
+        let receiver = self.replica.start_proposal(command, priority)?;
         Ok(Proposal { replica: self.replica.clone(), receiver, state_type: PhantomData })
     }
 
@@ -148,10 +154,13 @@ impl<S: StateMachine> Group<S> {
         while commands.is_empty() && !range.is_empty() {
             let entries = self.replica.read_entries(range.clone(), max_bytes).await?;
             range.start += entries.len() as u64;
-            let entries = entries.into_iter().filter(|entry| entry.kind == EntryKind::Command);
-            commands.extend(
-                entries.map(|entry| LogEntry { index: entry.id.index, command: entry.payload }),
-            );
+            commands.extend(entries.into_iter().filter_map(|entry| {
+                let command = match entry.kind {
+                    EntryKind::Command => entry.payload,
+                    _ => entry.is_lost().then(Bytes::new)?,
+                };
+                Some(LogEntry { index: entry.id.index, command })
+            }));
         }
         Ok(commands)
     }
@@ -161,6 +170,13 @@ impl<S: StateMachine> Group<S> {
     pub fn purge_before(&self, index: u64) {
         let index = index.min(self.replica.get_applied_end_index());
         self.replica.purge_index.fetch_max(index, Ordering::Relaxed);
+    }
+
+    /// Returns the lowest end that the log has had since the previous call, if it was cut or has just
+    /// been opened. What the user derived from later entries, in any earlier process, is invalid.
+    pub fn take_truncation_index(&self) -> Option<u64> {
+        let index = self.replica.store.truncation_index.swap(u64::MAX, Ordering::Relaxed);
+        (index < u64::MAX).then_some(index)
     }
 
     /// Includes `storage` in this replica's status. Call it once, before the node serves requests.

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::ReadError;
 use crate::applier::upgrade_replica;
 use crate::replica::Replica;
-use crate::types::{Entry, RaftEntry, RaftLogId, RaftVote, Types};
+use crate::types::{Entry, RaftEntry, RaftLogId, RaftVote, Types, take_until_lost};
 
 /// The size of an append request, and of a read for the state machine.
 pub(crate) const READ_BATCH_BYTES: usize = 1 << 20;
@@ -30,7 +30,11 @@ const VOTE_WRITES_PER_ELECTION: u32 = 4;
 /// from a peer. It may be the only copy, or purged elsewhere, and only recovery can take it back.
 async fn read_or_abort(replica: &Replica, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
     let (index, store) = (range.start, &replica.store);
-    replica.read_entries(range, READ_BATCH_BYTES).await.inspect_err(|_| {
+    let result = replica.read_entries(range, READ_BATCH_BYTES).await.map(take_until_lost);
+    if result.as_ref().is_ok_and(Vec::is_empty) {
+        return Err(ReadError::Lost { index });
+    }
+    result.inspect_err(|_| {
         let is_damaged = store.archive.list_damaged_segments().iter().any(|it| it.contains(&index));
         if is_damaged && index >= replica.get_applied_end_index() {
             store.disk.abort_node(&format!("the unapplied entry {index} is corrupt"));

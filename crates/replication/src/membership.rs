@@ -14,11 +14,14 @@ use tokio::time::timeout;
 
 use crate::replica::Replica;
 use crate::types::{Membership, Raft};
-use crate::{Member, MembershipError, ProposeError};
+use crate::{GroupIdentity, Member, MembershipError, ProposeError};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// No change leaves a group with fewer voters than this, unless it already has fewer.
+const MIN_VOTER_COUNT: usize = 3;
 
 /// A follower is in sync if it answered this recently and lags by at most this many entries.
 const MAX_SILENCE: Duration = Duration::from_millis(500);
@@ -80,6 +83,20 @@ impl Replica {
         }
         let raft = self.wait_for_read_barrier().await?;
         let current = self.get_membership();
+        let required_count =
+            current.voter_sets.iter().map(BTreeSet::len).fold(MIN_VOTER_COUNT, usize::min);
+        if voters.len() < required_count {
+            let names: Vec<_> = current.members.values().map(|it| it.name.as_str()).collect();
+            return Err(MembershipError::Invalid(format!(
+                "only {} of {required_count} replicas would remain; the configuration must list all \
+                 nodes, and the current members are {}",
+                voters.len(),
+                names.join(", ")
+            )));
+        }
+        for (_, member) in target.members.iter().filter(|(id, _)| !current.is_voter(**id)) {
+            self.check_identity(member).await?;
+        }
         if target.members.iter().any(|(id, member)| current.members.get(id) != Some(member)) {
             self.commit_change(raft, ChangeMembers::SetNodes(target.members.clone())).await?;
         }
@@ -99,6 +116,17 @@ impl Replica {
             self.commit_change(raft, ChangeMembers::RemoveNodes(leaving_ids)).await?;
         }
         Ok(())
+    }
+
+    /// Fails unless `member` is empty, or holds a replica of this group.
+    async fn check_identity(&self, member: &Member) -> Result<(), MembershipError> {
+        let name = member.name.as_str();
+        let identity = (self.fetch_identity(member).await).map_err(|error| {
+            MembershipError::Pending(format!("{name} does not answer: {error}"))
+        })?;
+        let replicas = [("the leader", &self.get_identity()), (name, &identity)];
+        let conflict = GroupIdentity::describe_conflict(&self.options.name, &replicas);
+        conflict.map_or(Ok(()), |conflict| Err(MembershipError::Invalid(conflict)))
     }
 
     /// Fails unless every member of `target` is in sync and holds every retained entry.

@@ -21,7 +21,9 @@ use crate::protocol::{Addressed, Methods, Request};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::types::get_node_id;
-use crate::{Group, GroupOptions, MembershipError, StartError, StateMachine, admin, service};
+use crate::{
+    Group, GroupOptions, MembershipError, StartError, StateMachine, admin, log_repair, service,
+};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -85,8 +87,21 @@ impl Node {
         self.add_peer_method(router, methods.count_missing, |it, (), _| {
             ready(Ok(it.count_missing_entries()))
         });
+        self.add_peer_method(router, methods.fetch_common, |it, body, _| {
+            log_repair::handle_fetch_common(it, body)
+        });
+        self.add_peer_method(router, methods.has_reserve, |it, (), _| {
+            ready(Ok(it.has_own_reserve_space()))
+        });
+        self.add_peer_method(router, methods.can_connect, |it, id, _| async move {
+            Ok(it.can_connect(id).await)
+        });
 
         let node = Arc::downgrade(&self.0);
+        router.add_with_state(admin::LIST_IDENTITIES, &node, |node, ()| async move {
+            let replicas = upgrade_node(&node)?.replicas.read().clone();
+            Ok(replicas.into_iter().map(|(name, replica)| (name, replica.get_identity())).collect())
+        });
         router.add_with_state(admin::LIST_GROUPS, &node, |node, ()| async move {
             let node = upgrade_node(&node)?;
             Ok(node.replicas.read().values().map(|replica| replica.get_status()).collect())
@@ -139,9 +154,10 @@ impl Node {
         if node.replicas.read().contains_key(&name) {
             return Err(to_invalid("it is already running".into()));
         }
-        let (store, is_current, writer) = Store::open(node.disk.clone(), options.clone())
-            .await
-            .map_err(|source| StartError::Storage { path: node.directory.join(&name), source })?;
+        let (store, is_current, writer) =
+            Store::open(node.disk.clone(), options.clone(), node.node_id).await.map_err(
+                |source| StartError::Storage { path: node.directory.join(&name), source },
+            )?;
         let state = Arc::new(RwLock::new(state_machine));
         let machine = Machine::new(state.clone());
         machine
@@ -170,6 +186,8 @@ impl Node {
             follower_conditions: Default::default(),
             first_commit_end_index: Default::default(),
             is_complete: false.into(),
+            last_commit: Mutex::new((0, Instant::now())),
+            is_quorum_exhausted: false.into(),
             fetch_peer_id: Default::default(),
         });
         let span = tracing::info_span!("replica", group = name);

@@ -28,6 +28,11 @@ pub struct GroupOptions {
     pub commit_interval: Duration,
     /// A segment is sealed at this size. Disk space is freed in whole segments.
     pub segment_bytes: u64,
+    /// A segment is also sealed at this age, so that its entries do not outlast a purge for long.
+    pub segment_duration: Duration,
+    /// Returns the release version that can read a command or a snapshot. A follower of an earlier
+    /// release gets neither.
+    pub get_format_version: fn(&[u8]) -> u16,
     /// The most that is kept in memory of the entries that are on disk.
     pub cache_bytes: usize,
     /// An entry leaves memory this long after it was applied, so that the cache follows the rate of
@@ -43,7 +48,7 @@ pub struct GroupOptions {
     /// Skips waiting for unreachable voters after a reboot. It restores service when one replica is
     /// lost for good and another has rebooted. It is off because it loses acknowledged entries if
     /// this disk is old or damaged; see `journal/rejoin.md`. It also lets a group's only voter start
-    /// without the entries that it has lost.
+    /// without the entries that it has lost, and gives up the entries that no member has.
     pub should_trust_disk: bool,
 }
 
@@ -57,6 +62,8 @@ impl GroupOptions {
             preferred_leader: None,
             commit_interval: Duration::ZERO,
             segment_bytes: 64 << 20,
+            segment_duration: Duration::MAX,
+            get_format_version: |_| 1,
             cache_bytes: 32 << 20,
             cache_duration: Duration::from_secs(1),
             checkpoint_interval_bytes: 256 << 20,

@@ -1,8 +1,10 @@
 //! Sends openraft's requests to one peer.
 
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
@@ -14,7 +16,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
-use shadowtee_rpc::{Client, PendingCall};
+use shadowtee_rpc::{CallError, Client, PendingCall};
 use tokio::time::Instant;
 
 use crate::Member;
@@ -24,7 +26,7 @@ use crate::protocol::{
 };
 use crate::replica::Replica;
 use crate::store::Checkpoint;
-use crate::types::{RaftVote, Types};
+use crate::types::{Entry, EntryKind, RaftVote, Types};
 
 /// The append requests in flight to one follower. Entries that arrive while the window is full
 /// share the next request.
@@ -32,6 +34,14 @@ const APPEND_WINDOW: usize = 8;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// While a peer sends keepalives, a request gets additional time for its payloads at this rate. Sending
+/// it again would never succeed on a slow link.
+const MIN_BYTES_PER_SECOND: f64 = (16 << 10) as f64;
+
+fn get_transfer_time(payloads: &[Bytes]) -> Duration {
+    let byte_count: usize = payloads.iter().map(Bytes::len).sum();
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
 
 pub(crate) struct PeerFactory(pub Weak<Replica>);
 
@@ -44,7 +54,7 @@ impl PeerFactory {
                 false => transport.get_client(transport.role(), &address),
             }
         });
-        Peer { replica: self.0.clone(), node_id, client }
+        Peer { replica: self.0.clone(), node_id, client, release_version: 1.into() }
     }
 }
 
@@ -64,6 +74,8 @@ pub(crate) struct Peer {
     replica: Weak<Replica>,
     node_id: u64,
     client: Option<Client>,
+    /// What the peer has stated since the last failed call, after which it may be another process.
+    release_version: AtomicU16,
 }
 
 fn to_unreachable(reason: impl ToString) -> Unreachable<Types> {
@@ -84,13 +96,36 @@ impl Peer {
         Ok((replica, client))
     }
 
+    /// Fails if the peer's release would abort on one of `payloads`.
+    async fn check_release(&self, payloads: &[Bytes]) -> PeerResult<()> {
+        let (replica, client) = self.get_endpoints()?;
+        let min_version = payloads.iter().map(|it| (replica.options.get_format_version)(it)).max();
+        if min_version > Some(self.release_version.load(Ordering::Relaxed)) {
+            let version = client.fetch_version(CALL_TIMEOUT).await.map_err(to_unreachable)?;
+            self.release_version.store(version, Ordering::Relaxed);
+            if min_version > Some(version) {
+                return Err(to_unreachable("the follower must be upgraded"));
+            }
+        }
+        Ok(())
+    }
+
+    fn forget_release(&self, error: CallError) -> Unreachable<Types> {
+        self.release_version.store(1, Ordering::Relaxed);
+        to_unreachable(error)
+    }
+
+    /// Returns the call and its deadline.
     async fn start_append(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> PeerResult<PendingCall<AppendResponse>> {
+    ) -> PeerResult<(PendingCall<AppendResponse>, Instant)> {
         let (replica, client) = self.get_endpoints()?;
-        let (entries, payloads) =
-            EntryHeaders::split_entries(request.entries.into_iter().map(Into::into));
+        let entries: Vec<Entry> = request.entries.into_iter().map(Into::into).collect();
+        let commands = entries.iter().filter(|entry| entry.kind == EntryKind::Command);
+        self.check_release(&Vec::from_iter(commands.map(|entry| entry.payload.clone()))).await?;
+        let (entries, payloads) = EntryHeaders::split_entries(entries);
+        let deadline = Instant::now() + CALL_TIMEOUT + get_transfer_time(&payloads);
         let body = AppendRequest {
             vote: request.vote.into(),
             previous_id: request.prev_log_id.map(Into::into),
@@ -98,17 +133,17 @@ impl Peer {
             entries,
         };
         let request = replica.build_request(self.node_id, body, payloads);
-        client
-            .start_call(replica.methods.append, &request, CALL_TIMEOUT)
-            .await
-            .map_err(to_unreachable)
+        let call = client.start_call(replica.methods.append, &request, CALL_TIMEOUT).await;
+        Ok((call.map_err(|error| self.forget_release(error))?, deadline))
     }
 
     async fn finish_append(
         &self,
-        call: PeerResult<PendingCall<AppendResponse>>,
+        call: PeerResult<(PendingCall<AppendResponse>, Instant)>,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let response = call?.receive_response().await.map_err(to_unreachable)?;
+        let (call, deadline) = call?;
+        let response = call.receive_response_until(deadline).await;
+        let response = response.map_err(|error| self.forget_release(error))?;
         self.get_endpoints()?.0.follower_conditions.lock().insert(self.node_id, response.condition);
         match response.outcome {
             AppendOutcome::Durable(id) => Ok(Ok(id.map(Into::into))),
@@ -220,11 +255,14 @@ impl RaftNetworkV2<Types> for Peer {
         let Checkpoint { outline, state } = snapshot.snapshot;
         let body = InstallRequest { vote: vote.into(), outline };
         let request = replica.build_request(self.node_id, body, vec![state]);
+        self.check_release(&request.payloads).await?;
+        let timeout = INSTALL_TIMEOUT + get_transfer_time(&request.payloads);
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
-            result = client.call(replica.methods.install, &request, INSTALL_TIMEOUT) => {
-                Ok(SnapshotResponse::new(result.map_err(to_unreachable)?.into()))
+            result = client.call(replica.methods.install, &request, timeout) => {
+                let vote = result.map_err(|error| self.forget_release(error))?;
+                Ok(SnapshotResponse::new(vote.into()))
             }
         }
     }

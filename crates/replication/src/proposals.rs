@@ -32,6 +32,14 @@ impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Respo
     }
 }
 
+/// How much of the reserved disk space a command may use.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    Ordinary,
+    Reserve,
+    Purge,
+}
+
 pub(crate) type Outcome = ClientWriteResult<Types>;
 
 pub(crate) struct ProposalQueue {
@@ -66,7 +74,7 @@ impl Replica {
     pub fn start_proposal(
         &self,
         command: Bytes,
-        may_use_reserve: bool,
+        priority: Priority,
     ) -> Result<oneshot::Receiver<Outcome>, ProposeError> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(ProposeError::TooLarge { length: command.len() });
@@ -74,7 +82,12 @@ impl Replica {
         if !self.leadership.borrow().is_leader {
             return Err(self.build_not_leader_error());
         }
-        if self.store.is_stalled() || (!may_use_reserve && !self.has_disk_space()) {
+        let has_space = match priority {
+            Priority::Ordinary => self.has_disk_space(),
+            Priority::Reserve => self.has_reserve_space(),
+            Priority::Purge => !self.store.is_stalled(),
+        };
+        if !has_space {
             return Err(ProposeError::DiskFull);
         }
         let queue = &self.proposals;
@@ -86,12 +99,5 @@ impl Replica {
         queue.writes.lock().push((Command(command), Some(Responder { sender, _permit: permit })));
         queue.write_queued.notify_one();
         Ok(receiver)
-    }
-
-    /// Whether this replica and a quorum have more than their reserved disk space.
-    pub fn has_disk_space(&self) -> bool {
-        let is_any_full = self.follower_conditions.lock().values().any(|it| it.is_disk_full);
-        let has_space = |id| id == self.node_id || !self.get_follower_condition(id).is_disk_full;
-        !self.store.is_disk_full() && (!is_any_full || self.get_membership().has_quorum(has_space))
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_rpc::{Method, Role, Status, WithPayloads};
 
+use crate::GroupIdentity;
 use crate::rejoin::PeerReport;
 use crate::types::{Entry, EntryKind, LogId, LogOutline, Vote};
 
@@ -32,6 +33,12 @@ pub(crate) struct Methods {
     pub fetch: Method<Request<FetchRequest>, WithPayloads<FetchResponse>>,
     /// Returns the number of retained entries that the replica lacks.
     pub count_missing: Method<Request<()>, u64>,
+    /// This and the following methods need release version 3.
+    pub fetch_common: Method<Request<CommonRequest>, WithPayloads<(PeerReport, EntryHeaders)>>,
+    /// Returns whether the replica has half of its reserved disk space.
+    pub has_reserve: Method<Request<()>, bool>,
+    /// Returns whether the replica's node can connect to the member with this ID.
+    pub can_connect: Method<Request<u64>, bool>,
 }
 
 impl Methods {
@@ -44,6 +51,9 @@ impl Methods {
             report: Method::new("raft.report", &[role]),
             fetch: Method::new("raft.fetch", &[role]),
             count_missing: Method::new("raft.count_missing", &[role]),
+            fetch_common: Method::new("raft.fetch_common", &[role]),
+            has_reserve: Method::new("raft.has_reserve", &[role]),
+            can_connect: Method::new("raft.can_connect", &[role]),
         }
     }
 }
@@ -156,4 +166,14 @@ pub(crate) struct FetchResponse {
     pub first_index: u64,
     /// Committed entries from the start of the requested range, if the peer has them.
     pub entries: EntryHeaders,
+}
+
+/// Asks for the entries from the start of `range` that the peer's log has in common with the sender's,
+/// committed or not.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommonRequest {
+    pub identity: GroupIdentity,
+    /// The last entry of each term in the sender's log.
+    pub term_ends: Vec<LogId>,
+    pub range: Range<u64>,
 }

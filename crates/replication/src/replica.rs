@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use shadowtee_rpc::{CallError, Message, Method, Schedule, Status, Transport, WithPayloads};
+use shadowtee_rpc::{
+    CallError, Client, Message, Method, Schedule, Status, Transport, WithPayloads,
+};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -25,7 +27,9 @@ use crate::{
 };
 
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(1);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A fetch ends when the peer has sent nothing for this long, or after `MAX_TRANSFER_DURATION`.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_TRANSFER_DURATION: Duration = Duration::from_mins(5);
 
 pub(crate) struct Replica {
     pub options: GroupOptions,
@@ -61,6 +65,10 @@ pub(crate) struct Replica {
     pub first_commit_end_index: OnceLock<u64>,
     /// Whether [`Replica::count_missing_entries`] was 0 when the supervisor last called it.
     pub is_complete: AtomicBool,
+    /// The end of the committed entries that a leader last stated, and when it first did.
+    pub last_commit: Mutex<(u64, Instant)>,
+    /// Whether this replica leads, and no quorum has half of its reserved disk space.
+    pub is_quorum_exhausted: AtomicBool,
     /// The peer that is asked first for entries.
     pub fetch_peer_id: AtomicU64,
 }
@@ -133,7 +141,11 @@ impl Replica {
         }
     }
 
-    /// Calls `peer` on the connection that all groups share for small messages.
+    /// Returns the client of the connection that all groups share for small messages.
+    pub fn get_peer_client(&self, peer: &Member) -> Client {
+        self.transport.get_client(self.transport.role(), &self.resolve_member(peer).address)
+    }
+
     pub async fn call_peer<T, Response: Message>(
         &self,
         peer: &Member,
@@ -144,24 +156,40 @@ impl Replica {
     where
         Request<T>: Message,
     {
-        let client =
-            self.transport.get_client(self.transport.role(), &self.resolve_member(peer).address);
-        client
-            .call(method, &self.build_request(get_node_id(&peer.name), body, Vec::new()), timeout)
-            .await
+        let request = self.build_request(get_node_id(&peer.name), body, Vec::new());
+        self.get_peer_client(peer).call(method, &request, timeout).await
+    }
+
+    /// Like [`Replica::call_peer`], for a response that may take long on a slow link.
+    pub async fn fetch_from_peer<T, Response: Message>(
+        &self,
+        peer: &Member,
+        method: Method<Request<T>, Response>,
+        body: T,
+    ) -> Result<Response, CallError>
+    where
+        Request<T>: Message,
+    {
+        let request = self.build_request(get_node_id(&peer.name), body, Vec::new());
+        let call = self.get_peer_client(peer).start_call(method, &request, FETCH_TIMEOUT).await?;
+        call.receive_response_until(Instant::now() + MAX_TRANSFER_DURATION).await
+    }
+
+    /// Describes the log as submitted so far, which may not be durable or repaired yet.
+    pub fn describe_log(&self) -> PeerReport {
+        let initial_membership = Membership::from_voters(&self.options.initial_members);
+        let tail = self.store.tail.lock();
+        let (last_id, membership) = (tail.outline.last_id, tail.outline.membership().cloned());
+        PeerReport { term: tail.vote.term, last_id, membership, initial_membership }
     }
 
     /// Describes the log as submitted so far, once that is durable. A leader replicates entries
     /// before its own fsync, so reporting only what is already durable would hide some.
     pub async fn build_report(&self) -> PeerReport {
-        let (last_id, membership) = {
-            let tail = self.store.tail.lock();
-            (tail.outline.last_id, tail.outline.membership().cloned())
-        };
+        let _ = self.store.detached_ids.subscribe().wait_for(Vec::is_empty).await.map(drop);
+        let report = self.describe_log();
         self.store.flush().await;
-        let term = self.store.tail.lock().vote.term;
-        let initial_membership = Membership::from_voters(&self.options.initial_members);
-        PeerReport { term, last_id, membership, initial_membership }
+        PeerReport { term: self.store.tail.lock().vote.term, ..report }
     }
 
     /// Reads about `max_bytes` from the start of `range`, from a peer if necessary. The first entry
@@ -196,7 +224,7 @@ impl Replica {
         for (id, peer) in &peers {
             let request = FetchRequest { range: range.clone(), max_bytes };
             let Ok(WithPayloads { header, payloads }) =
-                self.call_peer(peer, self.methods.fetch, request, FETCH_TIMEOUT).await
+                self.fetch_from_peer(peer, self.methods.fetch, request).await
             else {
                 continue;
             };
@@ -215,6 +243,7 @@ impl Replica {
                 self.purge_index.fetch_max(first_index, Ordering::Relaxed);
                 Err(ReadError::Purged { first_index })
             }
+            None if is_unanimous => Err(ReadError::Lost { index: range.start }),
             _ => Err(ReadError::Unavailable { index: range.start }),
         }
     }

@@ -60,7 +60,10 @@ async fn append_entries(
     }
     let store = &replica.store;
     let is_installing = replica.is_installing_snapshot.load(Ordering::SeqCst);
-    if !entries.is_empty() && (is_installing || store.is_stalled() || store.has_backlog()) {
+    let has_space = replica.can_store_entries(&entries, get_end_index(request.committed_id));
+    if !entries.is_empty()
+        && (is_installing || !has_space || store.is_stalled() || store.has_backlog())
+    {
         return Ok(AppendOutcome::Busy);
     }
     let request = AppendEntriesRequest {
@@ -157,6 +160,8 @@ pub(crate) async fn handle_fetch(
     replica: Arc<Replica>,
     request: FetchRequest,
 ) -> Result<WithPayloads<FetchResponse>, Status> {
+    // Until then, the disk may hold another group.
+    replica.get_raft()?;
     let range = request.range.start..request.range.end.min(replica.get_applied_end_index());
     let entries = replica.store.read_entries(range, request.max_bytes.min(MAX_FETCH_BYTES)).await;
     let (entries, payloads) = EntryHeaders::split_entries(entries);

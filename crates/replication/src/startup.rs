@@ -16,7 +16,7 @@ use crate::peer::PeerFactory;
 use crate::rejoin::{Decision, Floor, PeerReport, decide_rejoin, find_membership};
 use crate::replica::Replica;
 use crate::types::{Entry, LogId, Membership, Raft, Vote, get_node_id};
-use crate::{Member, ReplicaPhase};
+use crate::{GroupIdentity, Member, ReplicaPhase};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 
@@ -29,11 +29,12 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..600;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const CONFLICT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How long a replica that may trust its disk still waits for its peers.
-const TRUST_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const TRUST_DELAY: Duration = Duration::from_secs(1);
 
 /// The peer that defined the floor may lose its own disk, so an unreached floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3);
@@ -107,13 +108,34 @@ impl Replica {
 
     /// Collects reports until they settle the floor, and forms the group if it is new.
     async fn consult_peers(&self) -> Floor {
+        let mut error_time = Instant::now();
+        loop {
+            match self.collect_reports().await {
+                Ok(floor) => return floor,
+                Err(conflict) if Instant::now() >= error_time => {
+                    tracing::error!("cannot join the group: {conflict}");
+                    error_time = Instant::now() + WARNING_INTERVAL;
+                }
+                Err(_) => {}
+            }
+            sleep(CONFLICT_RETRY_DELAY).await;
+        }
+    }
+
+    /// Fails if the reports that it needs come from two groups.
+    async fn collect_reports(&self) -> Result<Floor, String> {
         let known_nodes: Vec<&Member> = self.options.list_known_nodes().collect();
         let known_ids: Vec<u64> = known_nodes.iter().map(|node| get_node_id(&node.name)).collect();
         let mut reports = BTreeMap::from([(self.node_id, self.build_report().await)]);
+        let own_identity = self.get_identity();
+        let mut identities = BTreeMap::from([("this node".to_owned(), own_identity.clone())]);
         let mut contacted_nodes = BTreeMap::new();
         let mut requests = FuturesUnordered::new();
         let may_trust_disk =
             self.options.should_trust_disk && reports[&self.node_id].last_id.is_some();
+        let has_lost_group = self.store.has_formed()
+            && reports[&self.node_id].last_id.is_none()
+            && !self.options.should_trust_disk;
         let start_time = Instant::now();
         let mut warning_time = start_time + WARNING_INTERVAL;
         loop {
@@ -132,8 +154,13 @@ impl Replica {
             };
             self.is_outsider.store(!is_voter, Ordering::Relaxed);
             let obstacle = match decide_rejoin(self.node_id, &known_ids, &reports) {
-                Decision::Join(floor) if is_voter || floor.term > 0 => return floor,
-                Decision::Form if is_voter => return self.form_group().await,
+                Decision::Join(floor) if is_voter || floor.term > 0 => return Ok(floor),
+                Decision::Form if is_voter && has_lost_group => {
+                    "this node has held the group, and no node has its entries any more; restore a \
+                     backup, or accept the loss by starting this node with --trust-disk"
+                        .into()
+                }
+                Decision::Form if is_voter => return Ok(self.form_group().await),
                 // A non-member stores a term as proof that the group exists.
                 Decision::Join(_) | Decision::Form => "the group has had no election yet".into(),
                 Decision::Orphaned(id) => format!(
@@ -142,7 +169,7 @@ impl Replica {
                 ),
                 Decision::Wait(_) if may_trust_disk && start_time.elapsed() >= TRUST_DELAY => {
                     tracing::warn!("trusting the local disk without consulting every replica");
-                    return Floor::from_reports(&reports);
+                    return Ok(Floor::from_reports(&reports));
                 }
                 Decision::Wait(ids) => {
                     format!("no answer from {:?}", ids.iter().map(get_name).collect::<Vec<_>>())
@@ -155,9 +182,21 @@ impl Replica {
                 tracing::warn!("cannot confirm that the local disk is current: {obstacle}");
                 warning_time = Instant::now() + WARNING_INTERVAL;
             }
-            let (node, report) = tokio::select! { biased;
+            let (node, response) = tokio::select! { biased;
             Some(response) = requests.next() => response,
             () = sleep(TRUST_DELAY) => continue, };
+            let (report, identity) = response.unzip();
+            let identity = identity.unwrap_or_default();
+            let is_member = find_membership(&reports)
+                .is_some_and(|it| it.members.contains_key(&get_node_id(&node.name)));
+            if own_identity.conflicts_with(&identity) && !is_member {
+                requests.push(self.request_report(node, CONFLICT_RETRY_DELAY));
+                continue;
+            }
+            identities.insert(node.name.clone(), identity);
+            let replicas: Vec<_> =
+                identities.iter().map(|(name, it)| (name.as_str(), it)).collect();
+            GroupIdentity::describe_conflict(&self.options.name, &replicas).map_or(Ok(()), Err)?;
             // An empty peer is asked again, because it may form the group or be reconfigured.
             if report.as_ref().is_none_or(|report| report.last_id.is_none() || report.term == 0) {
                 requests.push(self.request_report(node.clone(), REPORT_RETRY_DELAY));
@@ -166,11 +205,18 @@ impl Replica {
         }
     }
 
-    async fn request_report(&self, node: Member, delay: Duration) -> (Member, Option<PeerReport>) {
+    async fn request_report(
+        &self,
+        node: Member,
+        delay: Duration,
+    ) -> (Member, Option<(PeerReport, GroupIdentity)>) {
         sleep(delay).await;
-        let result = self.call_peer(&node, self.methods.report, (), REPORT_TIMEOUT).await;
-        let report = result.inspect_err(|error| tracing::debug!(%error, "no report")).ok();
-        (node, report)
+        let result = match self.call_peer(&node, self.methods.report, (), REPORT_TIMEOUT).await {
+            Ok(report) => self.fetch_identity(&node).await.map(|identity| (report, identity)),
+            Err(error) => Err(error),
+        };
+        let response = result.inspect_err(|error| tracing::debug!(%error, "no report")).ok();
+        (node, response)
     }
 
     /// Writes the group's first entry, which is the same on every initial member.

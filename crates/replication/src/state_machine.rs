@@ -23,6 +23,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Replaces the whole state with the result of [`StateMachine::snapshot`]. This happens at
     /// startup, and when a replica is too far behind to catch up entry by entry.
     fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError>;
+
+    /// Returns a value that an early command has set for good, and that differs between a group and
+    /// one that the same members form later.
+    fn get_incarnation(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Files that the user of a replica derives from its entries, which may have been purged since.

@@ -1,4 +1,4 @@
-//! A replica's periodic duties: publishing leadership, checkpoints, retention and leader placement.
+//! A replica's periodic duties: publishing leadership, checkpoints and retention.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,11 +10,11 @@ use openraft::async_runtime::WatchReceiver;
 use shadowtee_rpc::Schedule;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::Leadership;
 use crate::replica::Replica;
 use crate::types::Raft;
-use crate::{Leadership, ReplicaPhase};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const PANIC_CHECK_INTERVAL: Duration = Duration::from_millis(600);
 const STORAGE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -23,9 +23,6 @@ const LEADER_HINT_LIFETIME: Duration = Duration::from_millis(500);
 
 /// Checkpoints cost at most the inverse of this in write volume.
 const MIN_LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 32;
-
-/// How long the preferred leader must be healthy before it is given the leadership.
-const BALANCE_DELAY: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Runs the replica until Raft fails, and then aborts the node.
@@ -38,6 +35,7 @@ impl Replica {
                         self.catch_up(raft),
                         self.proposals.forward_writes(raft, self.schedule, self.options.commit_interval),
                         self.place_leader(raft), self.detect_removal(),
+                        self.check_reachability(raft), self.watch_full_disks(),
                     );
                     std::future::pending().await
                 };
@@ -91,44 +89,10 @@ impl Replica {
         }
     }
 
-    async fn place_leader(&self, raft: &Raft) {
-        let mut unready_time = Instant::now();
-        loop {
-            let Leadership { term, is_leader, .. } = *self.leadership.borrow();
-            if term == 0
-                && (self.is_preferred_leader || self.options.initial_members.len() == 1)
-                && self.get_phase() == ReplicaPhase::Active
-            {
-                // The first election need not wait for a timeout.
-                let _ = raft.trigger().elect(true).await;
-            }
-            let successor_ids = if is_leader { self.list_successors(raft) } else { Vec::new() };
-            // Only the leader serves reads, so it should not need its peers for them.
-            let is_unfit = self.store.is_disk_full() || !self.is_complete.load(Ordering::Relaxed);
-            let successor_id = match is_unfit {
-                true => successor_ids.first().copied(),
-                false if self.is_preferred_leader => None,
-                false => successor_ids
-                    .into_iter()
-                    .find(|id| self.get_follower_condition(*id).is_preferred_leader),
-            };
-            let delay = if is_unfit { BALANCE_DELAY / 5 } else { BALANCE_DELAY };
-            match successor_id {
-                Some(id) if unready_time.elapsed() >= delay => {
-                    let _ = raft.trigger().transfer_leader(id).await;
-                    unready_time = Instant::now();
-                }
-                Some(_) => {}
-                None => unready_time = Instant::now(),
-            }
-            self.schedule.create_timer(TICK_INTERVAL).await;
-        }
-    }
-
     /// Expires cached entries, watches free space, takes checkpoints and deletes what the user has
     /// purged.
     pub async fn maintain_storage(self: Arc<Self>) {
-        let mut expiries = VecDeque::new();
+        let (mut expiries, mut open_segment) = (VecDeque::new(), (None, Instant::now()));
         loop {
             let now = Instant::now();
             expiries.push_back((now + self.options.cache_duration, self.get_applied_end_index()));
@@ -139,8 +103,31 @@ impl Replica {
             self.store.refresh_free_space().await;
             let purge_index = self.purge_index.load(Ordering::Relaxed);
             if let Some(raft) = self.raft.get() {
+                if self.get_applied_end_index() > 0
+                    && let Err(error) = self.store.save_origin(self.machine.get_incarnation()).await
+                {
+                    tracing::debug!(%error, "cannot record the group's origin yet");
+                }
+                let open_index = self.store.archive.find_open_segment();
+                if open_segment.0 != open_index {
+                    open_segment = (open_index, now);
+                }
+                // Only sealed segments are deleted.
+                let is_old = now - open_segment.1 >= self.options.segment_duration;
+                if open_index.is_some_and(|index| is_old || index < purge_index)
+                    && !self.store.is_stalled()
+                {
+                    let _ = timeout(STORAGE_INTERVAL, self.store.seal_open_segment()).await;
+                }
                 let is_removed = self.is_removed.load(Ordering::Relaxed);
-                self.release_entries(raft, if is_removed { u64::MAX } else { purge_index }).await;
+                let release_index = match is_removed {
+                    true => self.get_applied_end_index(),
+                    false => self
+                        .store
+                        .archive
+                        .round_down_to_segment(purge_index.min(self.get_applied_end_index())),
+                };
+                self.release_entries(raft, release_index).await;
                 if is_removed && let Err(error) = self.store.evict_segments().await {
                     tracing::error!(%error, "cannot delete the segments of a removed replica");
                 }
@@ -152,10 +139,8 @@ impl Replica {
         }
     }
 
-    /// Takes a checkpoint if one is due or if it frees a segment before `purge_index`.
+    /// Takes a checkpoint if one is due or if it releases the entries before `purge_index`.
     async fn release_entries(&self, raft: &Raft, purge_index: u64) {
-        let purge_index = purge_index.min(self.get_applied_end_index());
-        let purge_index = self.store.archive.round_down_to_segment(purge_index);
         let state_bytes = self.store.get_checkpoint_state_bytes() as u64;
         let interval_bytes = self
             .options

@@ -162,7 +162,19 @@ pub(crate) struct Entry {
     pub payload: Bytes,
 }
 
+/// The payload of a blank entry that replaces one whose loss an operator has accepted.
+const LOST_PAYLOAD: &[u8] = b"lost";
+
 impl Entry {
+    pub fn from_lost_id(id: LogId) -> Self {
+        Self { id, kind: EntryKind::Blank, payload: Bytes::from_static(LOST_PAYLOAD) }
+    }
+
+    /// Such an entry must never be applied.
+    pub fn is_lost(&self) -> bool {
+        self.kind == EntryKind::Blank && self.payload == LOST_PAYLOAD
+    }
+
     pub fn from_membership(id: LogId, membership: &Membership) -> Self {
         let payload = postcard::to_stdvec(membership).expect("a membership is serializable");
         Self { id, kind: EntryKind::Membership, payload: payload.into() }
@@ -172,6 +184,12 @@ impl Entry {
         (self.kind == EntryKind::Membership)
             .then(|| postcard::from_bytes(&self.payload).expect("a checksummed entry is valid"))
     }
+}
+
+/// Returns the entries before the first lost one.
+pub(crate) fn take_until_lost(mut entries: Vec<Entry>) -> Vec<Entry> {
+    entries.truncate(entries.iter().position(Entry::is_lost).unwrap_or(entries.len()));
+    entries
 }
 
 impl From<RaftEntry> for Entry {
@@ -216,6 +234,17 @@ impl LogOutline {
 
     pub fn membership(&self) -> Option<&(LogId, Membership)> {
         self.memberships.last()
+    }
+
+    pub fn list_founder_names(&self) -> BTreeSet<String> {
+        let members = self.memberships.first().into_iter().flat_map(|(_, it)| it.members.values());
+        members.map(|member| member.name.clone()).collect()
+    }
+
+    /// Returns the last entry of each term.
+    pub fn list_term_ends(&self) -> Vec<LogId> {
+        let to_end = |pair: &[LogId]| LogId { term: pair[0].term, index: pair[1].index - 1 };
+        self.term_starts.windows(2).map(to_end).chain(self.last_id).collect()
     }
 
     pub fn push_entry(&mut self, entry: &Entry) {

@@ -164,7 +164,7 @@ impl<Response: Message> PendingCall<Response> {
 
     /// Also waits past the call's timeout, until `final_deadline`, unless the server has sent nothing
     /// at all for that timeout.
-    pub(crate) async fn receive_response_until(
+    pub async fn receive_response_until(
         mut self,
         final_deadline: Instant,
     ) -> Result<Response, CallError> {

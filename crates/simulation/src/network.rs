@@ -35,6 +35,7 @@ pub(crate) struct Links {
     /// The (sender, receiver) pairs between which nothing is delivered.
     pub blocked: BTreeSet<(String, String)>,
     pub max_delay_ms: u64,
+    pub bytes_per_second: Option<u64>,
     pipes: Vec<((String, String), SharedPipe)>,
     listeners: BTreeMap<String, mpsc::Sender<Box<dyn Stream>>>,
 }
@@ -47,7 +48,12 @@ impl Links {
         self.pipes.retain(|(link, shared)| {
             let pipe = &mut *shared.lock();
             for chunk in pipe.sent.drain(..) {
-                pipe.in_flight.push_back((now_ms + rng.random_range(0..=self.max_delay_ms), chunk));
+                let mut due_ms = now_ms + rng.random_range(0..=self.max_delay_ms);
+                if let Some(rate) = self.bytes_per_second {
+                    let start_ms = pipe.in_flight.back().map_or(0, |(due_ms, _)| *due_ms);
+                    due_ms = due_ms.max(start_ms) + chunk.len() as u64 * 1000 / rate;
+                }
+                pipe.in_flight.push_back((due_ms, chunk));
             }
             while pipe.in_flight.front().is_some_and(|(due_ms, _)| *due_ms <= now_ms)
                 && !self.blocked.contains(link)

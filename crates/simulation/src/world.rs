@@ -133,6 +133,26 @@ impl World {
         self.hosts[index].is_paused = is_paused;
     }
 
+    /// Makes each disk job of the host at `index` take a random time up to `max_latency`.
+    pub fn set_disk_latency(&mut self, index: usize, max_latency: Duration) {
+        self.hosts[index].max_disk_latency_ms = max_latency.as_millis() as u64;
+    }
+
+    /// Limits how much the files of the host at `index` may still grow. Its disk has 1 GiB.
+    pub fn set_free_bytes(&mut self, index: usize, free_bytes: u64) {
+        self.hosts[index].disk.0.lock().free_bytes = Some(free_bytes);
+    }
+
+    /// Returns what remains after [`World::set_free_bytes`].
+    pub fn get_free_bytes(&self, index: usize) -> Option<u64> {
+        self.hosts[index].disk.0.lock().free_bytes
+    }
+
+    /// Limits each direction of each connection to `bytes_per_second`.
+    pub fn set_link_rate(&mut self, bytes_per_second: u64) {
+        self.links.lock().bytes_per_second = Some(bytes_per_second);
+    }
+
     /// Blocks all links of the host at `index`, and unblocks all others.
     pub fn isolate_host(&mut self, index: usize) {
         let name = &self.hosts[index].name;

@@ -50,7 +50,7 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    /// Lists the segments. Open ones are cut at their first invalid record, and all but the last
+    /// Lists the segments. Open ones are cut after their last intact record, and all but the last
     /// are sealed. Returns the last for further appends, which needs no free disk space.
     pub(super) fn open(
         directory: Arc<dyn Directory>,
@@ -77,13 +77,16 @@ impl Archive {
     }
 
     fn recover_open_segment(&self, range: Range<u64>) -> io::Result<Option<SegmentBuilder>> {
-        let builder = SegmentBuilder::recover(&*self.directory, range)?;
+        let (builder, is_intact) = SegmentBuilder::recover(&*self.directory, range)?;
         if builder.range().is_empty() {
             self.directory.remove_file(builder.name())?;
             return Ok(None);
         }
         builder.file.sync()?;
         self.publish_open_segment(&builder);
+        if !is_intact {
+            self.mark_damaged(builder.range().start, None);
+        }
         Ok(Some(builder))
     }
 
@@ -130,8 +133,8 @@ impl Archive {
         self.directory.sync()
     }
 
-    /// Durably removes the entries from `end_index` on, and any that follow a corrupt record in the
-    /// segment that is cut. Returns that segment, open for appends.
+    /// Durably removes the entries from `end_index` on, and the corrupt ones just before it. Returns
+    /// the segment that is cut, open for appends.
     pub(super) fn truncate(
         &self,
         end_index: u64,
@@ -168,6 +171,26 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Deletes every record before `index`. The later ones of its segment, which must be sealed, move
+    /// to a new segment.
+    pub(super) fn cut_before(&self, index: u64) -> io::Result<()> {
+        self.delete_before(index)?;
+        let Some(range) = self.list_segments().into_iter().find(|range| range.start < index) else {
+            return Ok(());
+        };
+        let entries = self.read_entries(index..range.end, usize::MAX);
+        if entries.len() as u64 != range.end - index {
+            // The corrupt entry may be unapplied, and is needed if this replica is added again.
+            return Ok(());
+        }
+        let name = format!("cut{TEMPORARY_SUFFIX}");
+        let mut builder = SegmentBuilder::create(&*self.directory, name, index)?;
+        builder.append_entries(&entries)?;
+        self.seal_segment(&builder)?;
+        self.forget_segment(range.start);
+        self.directory.remove_file(&segment::get_sealed_name(&range))
     }
 
     fn forget_segment(&self, first_index: u64) {
@@ -238,6 +261,13 @@ impl Archive {
             index = index.max(segment.end);
         }
         gaps
+    }
+
+    /// Returns the first index of the segment that is being appended to.
+    pub fn find_open_segment(&self) -> Option<u64> {
+        let table = self.table.lock();
+        let (first_index, row) = table.segments.last_key_value()?;
+        row.open_state.is_some().then_some(*first_index)
     }
 
     pub fn is_sealed(&self, first_index: u64) -> bool {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::envelope::{read_value, write_value};
-use crate::disk::{Directory, File};
+use crate::disk::{Directory, Disk, File};
 use crate::types::LogId;
 
 /// What is durable on a replica's disk.
@@ -25,9 +25,22 @@ pub(super) struct Marker {
     file: Option<Arc<dyn File>>,
 }
 
+fn get_file_name(group: &str) -> String {
+    format!("{group}.marker")
+}
+
+/// Removes the markers of the other directories that this node has used for the group, and this
+/// directory's marker if it describes another node or incarnation.
+pub(super) fn claim_marker(disk: &dyn Disk, group: &str, node_id: u64, incarnation: u64) {
+    let owner = format!("{node_id:016x} {incarnation:016x}");
+    if let Err(error) = disk.claim_volatile_file(&get_file_name(group), &owner) {
+        tracing::warn!(%error, group, "cannot record the owner of the restart marker");
+    }
+}
+
 impl Marker {
     pub fn new(directory: Option<Arc<dyn Directory>>, group: &str) -> Self {
-        Self { directory, name: format!("{group}.marker"), file: None }
+        Self { directory, name: get_file_name(group), file: None }
     }
 
     pub fn read_position(&self) -> Option<Position> {

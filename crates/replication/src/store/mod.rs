@@ -4,6 +4,7 @@ mod archive;
 mod checkpoint;
 mod envelope;
 mod marker;
+mod origin;
 mod recovery;
 mod segment;
 mod sole_copy;
@@ -17,20 +18,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 
 use self::archive::Archive;
 pub(crate) use self::checkpoint::Checkpoint;
+use self::origin::{Origin, OriginFiles};
 pub(crate) use self::segment::get_record_bytes;
 use self::tail::Tail;
 use self::writer::{DISK_FULL_RETRY_DELAY, Operation, Request};
 use crate::GroupOptions;
 use crate::disk::{Directory, Disk, File, is_out_of_space, run_job};
+use crate::space::DiskSpace;
 use crate::types::{Entry, LogId, Vote, get_end_index};
-
-/// Proposals stop when less than this, or an eighth of the file system, is free. The rest is for
-/// checkpoints and for the commands that free space.
-const RESERVED_BYTES: u64 = 256 << 20;
 
 /// A replica accepts no entries while this much is waiting for its disk.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
@@ -46,6 +45,14 @@ pub(crate) struct Store {
     pub archive: Archive,
     pub tail: Mutex<Tail>,
     pub segment_bytes: u64,
+    pub space: DiskSpace,
+    /// The last ID of each term among the intact entries that a corrupt or missing one separates from
+    /// the log. Until [`Store::discard_detached_entries`], the end of the log is undecided.
+    pub detached_ids: watch::Sender<Vec<LogId>>,
+    /// The lowest end that the log has had since the user last asked.
+    pub truncation_index: AtomicU64,
+    node_id: u64,
+    origin_files: OriginFiles,
     directory: Arc<dyn Directory>,
     checkpoint: Mutex<Checkpoint>,
     checkpoint_lock: tokio::sync::Mutex<()>,
@@ -57,7 +64,6 @@ pub(crate) struct Store {
     requests: Mutex<Vec<Request>>,
     request_queued: Notify,
     is_stalled: AtomicBool,
-    is_low_on_space: AtomicBool,
     startup_corruption_count: u64,
 }
 
@@ -67,10 +73,11 @@ impl Store {
     pub async fn open(
         disk: Arc<dyn Disk>,
         options: GroupOptions,
+        node_id: u64,
     ) -> io::Result<(Arc<Self>, bool, impl Future<Output = ()>)> {
         let job_disk = disk.clone();
         let recovered =
-            run_job(&*disk, move || recovery::recover_store(job_disk, &options)).await?;
+            run_job(&*disk, move || recovery::recover_store(job_disk, &options, node_id)).await?;
         Ok((recovered.writer.store.clone(), recovered.is_current, recovered.writer.run()))
     }
 
@@ -117,6 +124,7 @@ impl Store {
         // Submitted under the lock, so that a barrier covers every entry that was seen in the tail.
         let mut tail = self.tail.lock();
         tail.push_entries(&entries);
+        self.space.consume(entries.iter().map(get_record_bytes).sum::<usize>() as u64);
         self.submit(Operation::Append(entries), on_durable);
     }
 
@@ -127,7 +135,47 @@ impl Store {
 
     pub async fn truncate_after(&self, last_id: Option<LogId>) {
         self.tail.lock().truncate_after(last_id);
+        self.truncation_index.fetch_min(get_end_index(last_id), Ordering::Relaxed);
         self.execute(Operation::TruncateAfter(last_id)).await;
+    }
+
+    /// Extends the log with the detached entries that now follow it, and returns its end.
+    pub async fn attach_entries(self: &Arc<Self>) -> u64 {
+        let outline = self.tail.lock().outline.clone();
+        let outline = self.run_job(|store| recovery::verify_entries(&store.archive, outline)).await;
+        let end_index = outline.end_index();
+        self.tail.lock().outline = outline;
+        end_index
+    }
+
+    pub async fn discard_detached_entries(&self) {
+        let last_id = self.tail.lock().outline.last_id;
+        self.truncate_after(last_id).await;
+        self.detached_ids.send_replace(Vec::new());
+    }
+
+    /// Returns the last ID of each term in the log and among the detached entries.
+    pub fn list_term_ends(&self) -> Vec<LogId> {
+        let detached_ids = self.detached_ids.borrow().clone();
+        [self.tail.lock().outline.list_term_ends(), detached_ids].concat()
+    }
+
+    /// Whether this node has ever applied an entry of the group.
+    pub fn has_formed(&self) -> bool {
+        self.origin_files.get_origin().has_formed
+    }
+
+    pub fn get_incarnation(&self) -> Option<u64> {
+        self.origin_files.get_origin().incarnation
+    }
+
+    /// Records that the group has formed, and its `incarnation` once that is known.
+    pub async fn save_origin(self: &Arc<Self>, incarnation: Option<u64>) -> io::Result<()> {
+        let incarnation = incarnation.or(self.get_incarnation());
+        if self.origin_files.get_origin() == (Origin { has_formed: true, incarnation }) {
+            return Ok(());
+        }
+        self.run_job(move |store| store.origin_files.save(incarnation)).await
     }
 
     /// Waits until everything submitted so far is durable.
@@ -225,15 +273,17 @@ impl Store {
         .await
     }
 
-    /// Deletes the purgeable segments without purging their entries, so that they are backfilled if
-    /// this replica becomes a member again.
+    /// Deletes the purgeable entries without purging them, so that they are backfilled if this
+    /// replica becomes a member again.
     pub async fn evict_segments(self: &Arc<Self>) -> io::Result<()> {
         let end_index = self.get_purgeable_end_index();
-        if self.archive.list_segments().first().is_none_or(|range| range.end > end_index) {
+        if self.archive.list_segments().first().is_none_or(|range| range.start >= end_index) {
             return Ok(());
         }
-        self.seal_open_segment().await;
-        self.run_job(move |store| store.archive.delete_before(end_index)).await
+        // This needs no disk space, unlike the cut.
+        self.run_job(move |store| store.archive.delete_before(end_index)).await?;
+        self.execute(Operation::CutBefore(end_index)).await;
+        Ok(())
     }
 
     /// Returns the retained ranges that this replica lacks.
@@ -245,8 +295,8 @@ impl Store {
         if let Ok((free_bytes, total_bytes)) =
             self.run_job(|store| store.directory.get_space()).await
         {
-            let is_low = free_bytes < RESERVED_BYTES.min(total_bytes / 8);
-            self.is_low_on_space.store(is_low, Ordering::Relaxed);
+            let unwritten_bytes = self.tail.lock().unwritten_bytes as u64;
+            self.space.update(free_bytes.saturating_sub(unwritten_bytes), total_bytes);
         }
     }
 
@@ -257,7 +307,7 @@ impl Store {
 
     /// Whether at most the reserved disk space is left.
     pub fn is_disk_full(&self) -> bool {
-        self.is_stalled() || self.is_low_on_space.load(Ordering::Relaxed)
+        self.is_stalled() || self.space.is_low()
     }
 
     pub fn has_backlog(&self) -> bool {

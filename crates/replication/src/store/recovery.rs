@@ -1,11 +1,13 @@
 //! Opens a store after any kind of shutdown.
 //!
-//! Recovery does not try to tell a torn write from corruption. It keeps the intact entries that
-//! follow the checkpoint without a gap; if that loses anything acknowledged, the marker disagrees
-//! or is absent, and the replica rejoins. A group's only voter cannot, and refuses to start.
+//! Recovery does not try to tell a torn write from corruption. The log consists of the intact entries
+//! that follow the checkpoint without a gap; if that lacks anything acknowledged, the marker disagrees
+//! or is absent, and the replica rejoins. The intact entries after a gap are *detached*, and stay on
+//! disk until the peers have been asked for the gap. A group's only voter refuses to start instead.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,13 +15,14 @@ use parking_lot::Mutex;
 use super::archive::Archive;
 use super::envelope::{Stored, read_value, write_value};
 use super::marker::{Marker, Position};
+use super::origin::OriginFiles;
 use super::sole_copy::{self, AcknowledgedEnd, find_lost_entry};
 use super::tail::Tail;
 use super::writer::Writer;
 use super::{Checkpoint, Store};
 use crate::GroupOptions;
 use crate::disk::{Directory, Disk, File};
-use crate::types::{LogOutline, Vote, get_end_index};
+use crate::types::{LogId, LogOutline, Vote, get_end_index, take_until_lost};
 
 const VOTE_FILE_NAME: &str = "vote";
 const RETENTION_FILE_NAME: &str = "first-index";
@@ -31,13 +34,19 @@ pub(super) struct Recovered {
     pub is_current: bool,
 }
 
-pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::Result<Recovered> {
+pub(super) fn recover_store(
+    disk: Arc<dyn Disk>,
+    options: &GroupOptions,
+    node_id: u64,
+) -> io::Result<Recovered> {
     let directory = disk.open_directory(&options.name)?;
     let (checkpoint, mut corruption_count) = Checkpoint::read(&*directory)?;
+    let origin_files = OriginFiles::open(disk.clone(), directory.clone(), &options.name, node_id)?;
     let mut marker = Marker::new(disk.open_volatile_directory(), &options.name);
     let marked_position = marker.read_position();
     if !options.should_trust_disk {
-        check_sole_copy(&*directory, options, &checkpoint, marked_position)?;
+        let has_formed = origin_files.get_origin().has_formed;
+        check_sole_copy(&*directory, options, &checkpoint, marked_position, has_formed)?;
     }
     let (file, end_index) =
         open_value_file(&*directory, sole_copy::FILE_NAME, &mut corruption_count)?;
@@ -46,7 +55,7 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
         open_value_file(&*directory, VOTE_FILE_NAME, &mut corruption_count)?;
     let (retention_file, first_index): (_, u64) =
         open_value_file(&*directory, RETENTION_FILE_NAME, &mut corruption_count)?;
-    let (archive, open_segment) = Archive::open(directory.clone())?;
+    let (archive, mut open_segment) = Archive::open(directory.clone())?;
 
     let outline = verify_entries(&archive, checkpoint.outline.clone());
     let position = Position { term: vote.term, last_id: outline.last_id };
@@ -65,17 +74,35 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
     }
 
     let end_index = outline.end_index();
-    if archive.list_segments().last().is_some_and(|range| range.end > end_index) {
-        if options.initial_members.len() == 1 && !options.should_trust_disk {
-            return Err(build_loss_error(end_index));
-        }
-        tracing::error!(end_index, "discarding the entries that follow a corrupt or missing one");
-        corruption_count += 1;
+    let is_sole_copy = acknowledged_end.end_index.is_some();
+    let detached_ids = match is_current || is_sole_copy {
+        true => Vec::new(),
+        false => list_detached_ids(&archive, end_index),
+    };
+    // A torn write can leave intact records after a corrupt one, but only in the open segment.
+    let has_corruption = archive.list_segments().last().is_some_and(|range| {
+        range.end > end_index && (range.start > end_index || archive.is_sealed(range.start))
+    });
+    if has_corruption && options.list_known_nodes().count() == 1 && !options.should_trust_disk {
+        return Err(build_loss_error(end_index));
     }
-    let open_segment = archive.truncate(end_index, open_segment)?;
+    if detached_ids.is_empty() {
+        if has_corruption {
+            tracing::error!(
+                end_index,
+                "discarding the entries that follow a corrupt or missing one"
+            );
+            corruption_count += 1;
+        }
+        open_segment = archive.truncate(end_index, open_segment)?;
+    }
     let first_index = first_index.min(checkpoint.outline.end_index());
     archive.delete_before(first_index)?;
-    if let Some(last_id) = outline.last_id.filter(|id| id.term > vote.term) {
+    if is_sole_copy && options.should_trust_disk {
+        mark_lost_entries(&*directory, &archive, first_index..checkpoint.outline.end_index())?;
+    }
+    let last_id = outline.last_id.max(detached_ids.last().copied());
+    if let Some(last_id) = last_id.filter(|id| id.term > vote.term) {
         vote = Vote { term: last_id.term, node_id: Vote::NOBODY, is_elected: false };
     }
 
@@ -94,7 +121,11 @@ pub(super) fn recover_store(disk: Arc<dyn Disk>, options: &GroupOptions) -> io::
         request_queued: Default::default(),
         segment_bytes: options.segment_bytes,
         is_stalled: false.into(),
-        is_low_on_space: false.into(),
+        space: Default::default(),
+        node_id,
+        origin_files,
+        detached_ids: tokio::sync::watch::Sender::new(detached_ids),
+        truncation_index: end_index.into(),
         startup_corruption_count: corruption_count,
     });
     let backlog = VecDeque::new();
@@ -110,10 +141,15 @@ fn check_sole_copy(
     options: &GroupOptions,
     checkpoint: &Checkpoint,
     marked_position: Option<Position>,
+    has_formed: bool,
 ) -> io::Result<()> {
     // A directory without `sole_copy::FILE_NAME` is empty, or comes from release 0.1.
-    let is_sole_member = options.initial_members.len() == 1 && !directory.list_files()?.is_empty();
+    let is_sole_member = match directory.list_files()?.is_empty() {
+        true => options.list_known_nodes().count() == 1 && has_formed,
+        false => options.initial_members.len() == 1,
+    };
     let marked_end_index = marked_position.map_or(0, |position| get_end_index(position.last_id));
+    let marked_end_index = marked_end_index.max(has_formed.into());
     let stored_end_index = AcknowledgedEnd::read(directory)?;
     let Some(end_index) = stored_end_index.unwrap_or(is_sole_member.then_some(marked_end_index))
     else {
@@ -133,10 +169,42 @@ fn build_loss_error(index: u64) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
+/// Marks the segments that would make [`check_sole_copy`] fail, so that they are rewritten.
+fn mark_lost_entries(
+    directory: &dyn Directory,
+    archive: &Archive,
+    mut range: Range<u64>,
+) -> io::Result<()> {
+    while let Some(index) = find_lost_entry(directory, range.clone())? {
+        archive.read_entries(index..index + 1, 0);
+        let mut starts = archive.list_segments().into_iter().map(|segment| segment.start);
+        range.start = starts.find(|start| *start > index).unwrap_or(range.end);
+    }
+    Ok(())
+}
+
+/// Returns the last ID of each term among the intact entries after `first_index`.
+fn list_detached_ids(archive: &Archive, first_index: u64) -> Vec<LogId> {
+    let mut ids = Vec::<LogId>::new();
+    for mut range in archive.list_segments() {
+        range.start = range.start.max(first_index);
+        while !range.is_empty() {
+            let entries = archive.read_entries(range.clone(), VERIFICATION_READ_BYTES);
+            range.start += entries.len().max(1) as u64;
+            for entry in entries {
+                ids.pop_if(|last| last.term == entry.id.term);
+                ids.push(entry.id);
+            }
+        }
+    }
+    ids
+}
+
 /// Extends `outline` with the intact entries that follow it.
-fn verify_entries(archive: &Archive, mut outline: LogOutline) -> LogOutline {
+pub(super) fn verify_entries(archive: &Archive, mut outline: LogOutline) -> LogOutline {
     loop {
         let entries = archive.read_entries(outline.end_index()..u64::MAX, VERIFICATION_READ_BYTES);
+        let entries = take_until_lost(entries);
         if entries.is_empty() {
             return outline;
         }

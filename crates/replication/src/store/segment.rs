@@ -12,6 +12,8 @@
 //! | 16..24 | term |
 //! | 24 | kind: 0 blank, 1 command, 2 membership |
 //! | 25.. | payload |
+//!
+//! A blank entry with the payload `lost` replaces an entry whose loss an operator has accepted.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -26,6 +28,9 @@ use crate::types::{Entry, EntryKind, LogId};
 const FILE_HEADER: &[u8; 8] = b"STSG\x01\0\0\0";
 const RECORD_HEADER_BYTES: usize = 25;
 const OFFSET_BYTES: u64 = 4;
+
+/// Limits the search for the next intact record, so that few positions need a checksum.
+const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 26;
 
 pub(super) const TEMPORARY_SUFFIX: &str = ".partial";
 
@@ -94,6 +99,17 @@ pub(super) fn scan_entries(file: &dyn File, range: Range<u64>) -> io::Result<Vec
     Ok(decode_records(bytes, range))
 }
 
+/// Returns the offset, index and length of the first intact record from `offset` on that is in `range`.
+fn find_record(bytes: &Bytes, offset: usize, range: Range<u64>) -> Option<(usize, u64, usize)> {
+    let range = range.start..range.end.min(range.start + MAX_SKIPPED_ENTRY_COUNT);
+    let headers = bytes.get(offset..)?.windows(RECORD_HEADER_BYTES);
+    (offset..).zip(headers).find_map(|(offset, header)| {
+        let index = Some((&header[8..]).get_u64_le()).filter(|index| range.contains(index))?;
+        let entry = decode_record(&mut bytes.slice(offset..), index)?;
+        Some((offset, index, get_record_bytes(&entry)))
+    })
+}
+
 /// Where the entries of one read are: the offsets of the first record, the second, and the end.
 pub(super) struct Extent(pub [u32; 3]);
 
@@ -155,15 +171,28 @@ impl SegmentBuilder {
         Ok(Self { name, file, first_index, offsets: vec![FILE_HEADER.len() as u32] })
     }
 
-    /// Opens the open segment at `range.start` and keeps its intact entries within `range`.
-    pub(super) fn recover(directory: &dyn Directory, range: Range<u64>) -> io::Result<Self> {
+    /// Opens the open segment at `range.start` and cuts it after its last intact entry within `range`.
+    /// Also returns whether every earlier entry is intact.
+    pub(super) fn recover(
+        directory: &dyn Directory,
+        range: Range<u64>,
+    ) -> io::Result<(Self, bool)> {
         let name = get_open_name(range.start);
         let file = directory.open_file(&name, false)?;
         let offsets = vec![FILE_HEADER.len() as u32];
         let mut builder = Self { name, file, first_index: range.start, offsets };
-        builder.record_offsets(&scan_entries(&*builder.file, range)?);
+        let bytes = builder.file.read_at(0, builder.file.get_length()? as usize)?;
+        let mut is_intact = true;
+        while let Some((offset, index, length)) =
+            find_record(&bytes, builder.length() as usize, builder.range().end..range.end)
+        {
+            is_intact &= index == builder.range().end;
+            // The first corrupt entry gets the bytes before this record, and further ones get none.
+            builder.offsets.resize((index - range.start) as usize + 1, offset as u32);
+            builder.offsets.push((offset + length) as u32);
+        }
         builder.file.set_length(builder.length())?;
-        Ok(builder)
+        Ok((builder, is_intact))
     }
 
     pub(super) fn name(&self) -> &str {
@@ -188,6 +217,11 @@ impl SegmentBuilder {
         self.file.write_at(self.length(), &mut slices)?;
         self.record_offsets(entries);
         Ok(())
+    }
+
+    /// Leaves the entries before `end_index` without a record, so that they read as corrupt.
+    pub fn skip_to(&mut self, end_index: u64) {
+        self.offsets.resize((end_index - self.first_index) as usize + 1, self.length() as u32);
     }
 
     /// Writes the offsets, syncs the file and returns its length.

@@ -25,6 +25,8 @@ pub(super) enum Operation {
     TruncateAfter(Option<LogId>),
     /// Seals the open segment, so that it can be repaired or deleted.
     Seal,
+    /// Deletes every record before this index.
+    CutBefore(u64),
     /// Notes that a durable checkpoint covers the log up to this entry.
     SkipTo(Option<LogId>),
     EnableMarker,
@@ -84,6 +86,10 @@ impl Writer {
                 }
                 Operation::TruncateAfter(last_id) => self.truncate_after(last_id)?,
                 Operation::Seal => self.seal_open_segment()?,
+                Operation::CutBefore(index) => {
+                    self.seal_open_segment()?;
+                    self.store.archive.cut_before(index)?;
+                }
                 Operation::SkipTo(id) => self.position.last_id = self.position.last_id.max(id),
                 Operation::EnableMarker => self.marker.enable(self.position),
                 Operation::Barrier => {}
@@ -97,7 +103,8 @@ impl Writer {
     fn publish_position(&mut self) -> io::Result<()> {
         self.marker.update(self.position);
         let is_sole_voter = (self.store.tail.lock().outline.membership())
-            .is_some_and(|(_, membership)| membership.has_one_voter());
+            .is_some_and(|(_, it)| it.has_one_voter() && it.is_voter(self.store.node_id))
+            && self.store.detached_ids.borrow().is_empty();
         self.acknowledged_end.update(is_sole_voter.then(|| get_end_index(self.position.last_id)))
     }
 

@@ -1,12 +1,15 @@
 //! Nodes in this process, on real sockets and files, with mutual TLS.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use shadowtee_replication::{Group, GroupOptions, Member, Node, ReplicaPhase, StartError};
+use shadowtee_replication::{
+    Group, GroupOptions, Member, MembershipError, Node, ReplicaPhase, StartError,
+};
 use shadowtee_rpc::{Credentials, Network, Role, Router, Server, Stream, TcpNetwork, Transport};
 use shadowtee_testing::{TIMEOUT, wait_until_ok};
 use tempfile::TempDir;
@@ -39,13 +42,15 @@ pub fn get_member(index: usize) -> Member {
 }
 
 pub struct Cluster {
-    nodes: BTreeMap<usize, (Node, Group<History>, Server)>,
+    nodes: BTreeMap<usize, (Node, Group<History>, Option<Server>)>,
     directory: TempDir,
     names: Arc<NameService>,
     pub options: GroupOptions,
     /// The serial number of every acknowledged command, by index.
     pub acknowledged: BTreeMap<u64, u64>,
-    next_serial: u64,
+    pub next_serial: u64,
+    /// Ends the name of the data directory of each node that starts.
+    pub directory_suffix: &'static str,
 }
 
 impl Cluster {
@@ -63,7 +68,15 @@ impl Cluster {
             ..GroupOptions::new("group", (0..member_count).map(get_member).collect())
         };
         let (nodes, names, acknowledged) = Default::default();
-        Self { nodes, directory, names, options, acknowledged, next_serial: 0 }
+        Self {
+            nodes,
+            directory,
+            names,
+            options,
+            acknowledged,
+            next_serial: 0,
+            directory_suffix: "",
+        }
     }
 
     pub async fn start(member_count: usize, node_count: usize) -> Self {
@@ -78,7 +91,7 @@ impl Cluster {
     }
 
     pub fn get_group_directory(&self, index: usize) -> PathBuf {
-        self.directory.path().join(get_member(index).name).join("group")
+        self.directory.path().join(get_member(index).name + self.directory_suffix).join("group")
     }
 
     pub fn create_transport(&self, role: Role) -> Transport {
@@ -94,7 +107,7 @@ impl Cluster {
     pub async fn try_start_node(&mut self, index: usize) -> Result<(), StartError> {
         let name = get_member(index).name;
         let transport = self.create_transport(Role::Log);
-        let directory = self.directory.path().join(&name);
+        let directory = self.directory.path().join(name.clone() + self.directory_suffix);
         let open_node = async || Node::open(&name, &directory, &transport).ok();
         let node = wait_until("the previous instance has released its lock", open_node).await;
         let group = node.start_group(self.options.clone(), History::default()).await?;
@@ -102,15 +115,33 @@ impl Cluster {
         node.add_methods(&mut router);
         let server = transport.bind("127.0.0.1:0").await.unwrap().serve(router);
         self.names.0.write().insert(name, server.local_address().to_string());
-        self.nodes.insert(index, (node, group, server));
+        self.nodes.insert(index, (node, group, Some(server)));
         Ok(())
     }
 
     pub async fn stop_node(&mut self, index: usize) {
-        let (node, _, server) = self.nodes.remove(&index).unwrap();
-        node.shutdown().await;
+        self.nodes[&index].0.shutdown().await;
+        self.stop_server(index).await;
+        self.nodes.remove(&index);
+    }
+
+    /// Leaves the node with only the connections that it opens itself.
+    pub async fn stop_server(&mut self, index: usize) {
         self.names.0.write().remove(&get_member(index).name);
-        server.shutdown().await;
+        self.nodes.get_mut(&index).unwrap().2.take().unwrap().shutdown().await;
+    }
+
+    /// Repeats a change of the voters to the nodes at `indexes` until it has succeeded or is refused.
+    pub async fn change_members(&self, indexes: Range<usize>) -> Result<(), String> {
+        let members: Vec<_> = indexes.map(get_member).collect();
+        wait_until("the change has ended", async || {
+            match self.get_group(self.wait_for_leader().await).change_members(&members).await {
+                Ok(()) => Some(Ok(())),
+                Err(MembershipError::Invalid(reason)) => Some(Err(reason)),
+                Err(_) => None,
+            }
+        })
+        .await
     }
 
     pub fn get_group(&self, index: usize) -> &Group<History> {

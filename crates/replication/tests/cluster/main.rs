@@ -3,6 +3,7 @@
 mod harness;
 #[path = "../support/history.rs"]
 mod history;
+mod identity;
 mod sole_replica;
 
 use std::fs;
@@ -13,10 +14,11 @@ use std::time::Duration;
 use shadowtee_replication::{
     ExternalStorage, MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
 };
-use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
+use shadowtee_rpc::{CallError, LeaderClient, RELEASE_VERSION, Role, Status};
 use shadowtee_testing::wait_until_ok;
 
 use crate::harness::{Cluster, get_member, wait_until};
+use crate::history::build_command;
 
 const CHILD_VARIABLE: &str = "SHADOWTEE_TEST_PANIC";
 
@@ -168,6 +170,98 @@ async fn corrupt_and_deleted_segments_are_repaired_from_a_peer() {
     wait_until("the scrubber has found and repaired all three", is_repaired).await;
     cluster.assert_complete(0).await;
     assert!(cluster.get_group(0).get_status().corruption_count >= 3);
+}
+
+#[tokio::test]
+async fn a_corrupt_entry_on_every_replica_loses_nothing() {
+    for segment_bytes in [1 << 20, 16 << 10] {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.options.checkpoint_interval_bytes = u64::MAX;
+        cluster.options.segment_bytes = segment_bytes;
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        cluster.write_commands(200).await;
+        for index in 0..3 {
+            cluster.assert_complete(index).await;
+        }
+        for index in 0..3 {
+            cluster.stop_node(index).await;
+            let path = &cluster.list_files(index, "")[0];
+            flip_byte(path, 2000 * (index + 1));
+            flip_byte(path, 2000 * index + 9000);
+        }
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        let expected = cluster.acknowledged.clone();
+        let group = cluster.get_group(cluster.wait_for_leader().await);
+        assert!(group.read_state(|history| expected.keys().all(|it| history.0.contains_key(it))));
+        cluster.write_commands(10).await;
+        for index in 0..3 {
+            cluster.assert_complete(index).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_purge_reaches_the_open_segment() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.options.segment_bytes = 1 << 20;
+    cluster.start_node(0).await;
+    cluster.write_commands(20).await;
+    cluster.get_group(0).purge_before(u64::MAX);
+    let is_empty = || cluster.get_group(0).get_status().stored_bytes == 0;
+    wait_until("the segment is deleted", async || is_empty().then_some(())).await;
+    cluster.stop_node(0).await;
+    cluster.start_node(0).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(0).await;
+}
+
+#[tokio::test]
+async fn a_removed_replica_deletes_its_open_segment_and_can_be_added_again() {
+    let mut cluster = Cluster::new(3, 4);
+    cluster.options.segment_bytes = 1 << 20;
+    for index in 0..4 {
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(100).await;
+    cluster.assert_complete(0).await;
+    cluster.change_members(1..4).await.unwrap();
+    let is_empty = || cluster.get_group(0).get_status().stored_bytes < 1000;
+    wait_until("the segment is deleted", async || is_empty().then_some(())).await;
+    cluster.change_members(0..4).await.unwrap();
+    cluster.assert_complete(0).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_accepts_no_connections_hands_over() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(10).await;
+    let old_index = cluster.wait_for_leader().await;
+    cluster.stop_server(old_index).await;
+    let has_changed = async || (cluster.wait_for_leader().await != old_index).then_some(());
+    wait_until("another node leads", has_changed).await;
+}
+
+#[tokio::test]
+async fn a_follower_gets_no_entry_that_its_release_cannot_read() {
+    let mut cluster = Cluster::new(3, 3);
+    // The command with serial number 0 has 8 bytes.
+    cluster.options.get_format_version = |bytes| RELEASE_VERSION + u16::from(bytes == [0; 8]);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.next_serial = 1;
+    cluster.write_commands(10).await;
+    let result = wait_until("a leader has taken the command", async || {
+        match cluster.get_group(cluster.wait_for_leader().await).propose(build_command(0)).await {
+            Err(ProposeError::NotLeader { .. }) => None,
+            result => Some(result),
+        }
+    });
+    assert_eq!(result.await, Err(ProposeError::OutcomeUnknown));
 }
 
 #[tokio::test]

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::flip_byte;
 use crate::harness::{Cluster, get_member, wait_until};
+use crate::history::build_command;
+use crate::{MissingFiles, flip_byte};
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
@@ -102,4 +104,63 @@ async fn loss_is_refused_before_configured_members_join_and_accepted_with_trust(
         cluster.assert_complete(0).await;
         cluster.stop_node(0).await;
     }
+}
+
+#[tokio::test]
+async fn the_loss_of_all_files_is_refused() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.write_commands(10).await;
+    let path = cluster.get_group_directory(0).with_file_name("groups.formed").join("group");
+    wait_until("the formation is recorded", async || path.exists().then_some(())).await;
+    cluster.stop_node(0).await;
+    restore_files(&cluster, &Files::new());
+    assert_start_is_refused(&mut cluster, "the removal of all files").await;
+    cluster.options.should_trust_disk = true;
+    cluster.acknowledged.clear();
+    cluster.start_node(0).await;
+    cluster.write_commands(10).await;
+}
+
+#[tokio::test]
+async fn trust_gives_up_only_the_corrupt_entry_before_the_checkpoint() {
+    let mut cluster = create_stopped_cluster().await;
+    flip_byte(&cluster.list_files(0, ".segment")[1], 5000);
+    for should_trust_disk in [true, false] {
+        cluster.options.should_trust_disk = should_trust_disk;
+        cluster.start_node(0).await;
+        cluster.write_commands(10).await;
+        let group = cluster.get_group(0);
+        let is_repaired = || group.get_status().missing_entry_count == 0;
+        wait_until("the segment is rewritten", async || is_repaired().then_some(())).await;
+        let mut lost_count = 0;
+        for (&index, &serial) in &cluster.acknowledged {
+            let command = group.read_entries(index..index + 1, 0).await.unwrap().remove(0).command;
+            assert!(command.is_empty() || command == build_command(serial));
+            lost_count += u32::from(command.is_empty());
+        }
+        assert_eq!(lost_count, 1);
+        cluster.stop_node(0).await;
+    }
+}
+
+#[tokio::test]
+async fn a_learner_beside_the_only_voter_restarts_without_its_segments() {
+    let mut cluster = Cluster::start(1, 2).await;
+    cluster.write_commands(100).await;
+    // Node 1 stays a learner while it reports a missing entry.
+    let storage = Arc::new(MissingFiles);
+    cluster.get_group(1).set_external_storage(Arc::downgrade(&storage) as _);
+    let members = [get_member(0), get_member(1)];
+    wait_until("node 1 is a learner", async || {
+        cluster.get_group(0).change_members(&members).await.unwrap_err();
+        (cluster.get_group(0).get_status().members.len() == 2).then_some(())
+    })
+    .await;
+    drop(storage);
+    cluster.assert_complete(1).await;
+    cluster.stop_node(1).await;
+    fs::remove_file(&cluster.list_files(1, "")[0]).unwrap();
+    cluster.start_node(1).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(1).await;
 }

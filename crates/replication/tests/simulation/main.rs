@@ -2,6 +2,7 @@
 
 #[path = "../support/history.rs"]
 mod history;
+mod limits;
 mod workload;
 
 use std::time::Duration;

@@ -185,7 +185,7 @@ async fn check_entries(
             assert!(first_index <= oracle.purge_index, "entries were purged without a request");
             Some(first_index)
         }
-        Err(ReadError::Unavailable { .. }) => None,
+        Err(ReadError::Unavailable { .. } | ReadError::Lost { .. }) => None,
     }
 }
 

@@ -34,4 +34,9 @@ impl StateMachine for History {
         self.0 = postcard::from_bytes(&snapshot)?;
         Ok(())
     }
+
+    /// Only a test that needs one starts with such a serial number, which must be unique on the host.
+    fn get_incarnation(&self) -> Option<u64> {
+        self.0.values().next().copied().filter(|serial| *serial > u32::MAX.into())
+    }
 }

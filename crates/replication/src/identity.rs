@@ -1,0 +1,70 @@
+//! Tells apart two groups of one name.
+//!
+//! Raft takes entries with equal terms and indexes for equal, which holds only within one group. So a
+//! replica's identity is compared wherever it can enter a group: when it is added, and when it starts
+//! with a disk that the marker does not vouch for.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_rpc::CallError;
+
+use crate::replica::Replica;
+use crate::{Member, admin};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a replica knows about the origin of its group. The default is that of an empty replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupIdentity {
+    /// The names of the members in the group's first entry.
+    pub founder_names: BTreeSet<String>,
+    /// From [`StateMachine::get_incarnation`](crate::StateMachine::get_incarnation).
+    pub incarnation: Option<u64>,
+}
+
+impl GroupIdentity {
+    /// Whether the two replicas are known to belong to different groups.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let (own_names, other_names) = (&self.founder_names, &other.founder_names);
+        (!own_names.is_empty() && !other_names.is_empty() && own_names != other_names)
+            || self.incarnation.zip(other.incarnation).is_some_and(|(own, other)| own != other)
+    }
+
+    /// Names the first two of `replicas` that belong to different groups, and the remedy.
+    pub fn describe_conflict(group: &str, replicas: &[(&str, &Self)]) -> Option<String> {
+        replicas.iter().find_map(|(name, identity)| {
+            let (other_name, other) = replicas.iter().find(|it| identity.conflicts_with(it.1))?;
+            Some(format!(
+                "{name} and {other_name} hold {group} of different clusters ({identity}; {other}); \
+                 stop the nodes of the unintended one, delete their data, and start them with a \
+                 configuration that also lists the current members"
+            ))
+        })
+    }
+}
+
+impl fmt::Display for GroupIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "formed by {}", Vec::from_iter(self.founder_names.clone()).join(", "))?;
+        self.incarnation.map_or(Ok(()), |value| write!(formatter, " as {value:016x}"))
+    }
+}
+
+impl Replica {
+    pub fn get_identity(&self) -> GroupIdentity {
+        let founder_names = self.store.tail.lock().outline.list_founder_names();
+        let incarnation = self.machine.get_incarnation().or(self.store.get_incarnation());
+        GroupIdentity { founder_names, incarnation }
+    }
+
+    /// A peer of release version 1 or 2 has the default identity.
+    pub async fn fetch_identity(&self, peer: &Member) -> Result<GroupIdentity, CallError> {
+        match self.get_peer_client(peer).call(admin::LIST_IDENTITIES, &(), CALL_TIMEOUT).await {
+            Err(error) if error.is_unknown_method() => Ok(GroupIdentity::default()),
+            result => Ok(result?.remove(&self.options.name).unwrap_or_default()),
+        }
+    }
+}
