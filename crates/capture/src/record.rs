@@ -170,7 +170,12 @@ pub fn get_dictionary_id(dictionary: &[u8]) -> Option<DictionaryId> {
 impl Record {
     /// The dictionary that the payload was compressed with.
     pub fn get_dictionary_id(&self) -> Option<DictionaryId> {
-        zstd_safe::get_dict_id_from_frame(self.payload.get(1..)?)
+        Self::get_payload_dictionary_id(&self.payload)
+    }
+
+    /// Like [`Record::get_dictionary_id`], for a borrowed `payload`.
+    pub fn get_payload_dictionary_id(payload: &[u8]) -> Option<DictionaryId> {
+        zstd_safe::get_dict_id_from_frame(payload.get(1..)?)
     }
 
     /// The size of the payload after decompression, unless it is unknown or above the limit.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use shadowtee_config::Config;
-use shadowtee_replication::{GroupStatus, Member, ReplicaPhase, admin};
+use shadowtee_replication::{GroupIdentity, GroupStatus, Member, ReplicaPhase, admin};
 use shadowtee_rpc::{Role, Transport};
 
 /// The name of the controllers' Raft group.
@@ -33,6 +33,9 @@ pub struct ReplicaListing {
     pub replicas: BTreeMap<String, Vec<GroupStatus>>,
     /// The error of each node that did not answer.
     pub unreachable: BTreeMap<String, String>,
+    /// Describes each group that the nodes hold for different clusters.
+    #[serde(skip)]
+    pub conflicts: Vec<String>,
 }
 
 impl ReplicaListing {
@@ -44,15 +47,22 @@ impl ReplicaListing {
         timeout: Duration,
     ) -> Self {
         let mut listing = Self::default();
+        let mut identities = BTreeMap::<String, Vec<(String, GroupIdentity)>>::new();
         while !nodes.is_empty() {
             let calls = nodes.into_iter().map(async |node| {
                 let client = transport.get_client(role, &node.address);
-                (node.name, client.call(admin::LIST_GROUPS, &(), timeout).await)
+                let statuses = client.call(admin::LIST_GROUPS, &(), timeout);
+                (node.name, join(statuses, client.call(admin::LIST_IDENTITIES, &(), timeout)).await)
             });
-            for (name, result) in join_all(calls).await {
+            for (name, (result, own_identities)) in join_all(calls).await {
                 match result {
                     Ok(mut statuses) => {
                         statuses.retain(|status| status.phase != ReplicaPhase::Idle);
+                        for (group, identity) in own_identities.unwrap_or_default() {
+                            if statuses.iter().any(|status| status.group == group) {
+                                identities.entry(group).or_default().push((name.clone(), identity));
+                            }
+                        }
                         listing.replicas.insert(name, statuses);
                     }
                     Err(error) => drop(listing.unreachable.insert(name, error.to_string())),
@@ -62,6 +72,10 @@ impl ReplicaListing {
             nodes.retain(|node| listing.iter_nodes().all(|(name, _)| *name != node.name));
             nodes.sort();
             nodes.dedup();
+        }
+        for (group, replicas) in &identities {
+            let replicas: Vec<_> = replicas.iter().map(|(name, it)| (name.as_str(), it)).collect();
+            listing.conflicts.extend(GroupIdentity::describe_conflict(group, &replicas));
         }
         listing
     }

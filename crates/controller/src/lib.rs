@@ -73,8 +73,9 @@ pub async fn run(
     let listener = transport.bind(&listen).await?;
 
     let node = Node::open(name, &config.get_node_directory("controller", name), transport)?;
+    let get_format_version = |bytes: &[u8]| bytes.first().map_or(1, |version| (*version).into());
     let defaults = GroupOptions::new(CONTROLLER_GROUP, list_controllers(config));
-    let options = GroupOptions { should_trust_disk, ..defaults };
+    let options = GroupOptions { should_trust_disk, get_format_version, ..defaults };
     let group = node.start_group(options, State::default()).await?;
     let peers = config.controllers.iter().filter(|(peer_name, _)| *peer_name != name);
     let peers = peers.map(|(_, peer)| transport.get_client(Role::Controller, &peer.address));

@@ -6,7 +6,8 @@
 //! tag 8, or 9 in place of a late request, then timestamp, slot and session.
 
 use shadowtee_capture::{
-    CaptureId, CaptureKind, DropReason, Record, RecordHeader, SessionId, Slot, Timestamp,
+    CaptureId, CaptureKind, DictionaryId, DropReason, Record, RecordHeader, SessionId, Slot,
+    Timestamp,
 };
 use shadowtee_masking::MaskedCapture;
 
@@ -120,6 +121,11 @@ impl<'a> BatchItem<'a> {
             Self::Gap { gap, .. } => Some((gap.timestamp, gap.slot)),
             Self::Refused(..) => None,
         }
+    }
+
+    pub fn get_dictionary_id(&self) -> Option<DictionaryId> {
+        let Self::Record(_, payload) = self else { return None };
+        Record::get_payload_dictionary_id(payload)
     }
 
     pub fn get_class(&self) -> RecordClass {

@@ -37,7 +37,7 @@ pub struct TierStatus {
     pub through: Timestamp,
     /// The size of one copy of the objects.
     pub stored_bytes: u64,
-    /// Why the leader cannot write, read or delete objects.
+    /// Why the leader cannot write, read or delete objects, and the entries that are lost.
     pub problems: Vec<String>,
 }
 

@@ -20,6 +20,8 @@ use crate::{Controller, LOG_TIMEOUT};
 
 /// A replica that lacks more entries than this is reported.
 const MAX_REPLICA_LAG: u64 = 10_000;
+/// A group with fewer voters is reported, if there are nodes for more.
+const REPLICA_COUNT: usize = 3;
 /// A producer that delays a shard's closed timestamp by more than this is reported.
 const MAX_SILENT_CLOSING_DELAY: Duration = Duration::from_secs(5);
 
@@ -142,6 +144,8 @@ fn find_replica_problems(role: Role, listing: &ReplicaListing) -> Vec<String> {
     let mut problems: Vec<_> = (listing.unreachable.iter())
         .map(|(name, error)| format!("{role} {name}: no answer ({error})"))
         .collect();
+    problems.extend(listing.conflicts.iter().map(|conflict| format!("{role}: {conflict}")));
+    let required_count = listing.iter_nodes().count().min(REPLICA_COUNT);
     for replica @ Replica { node_name, status } in listing.list_replicas() {
         let mut add_problem = |name: &str, problem: String| {
             problems.push(format!("{role} {name}: its replica of {} {problem}", status.group));
@@ -150,6 +154,15 @@ fn find_replica_problems(role: Role, listing: &ReplicaListing) -> Vec<String> {
             add_problem(node_name, format!("does not vote yet: {}", replica.describe_state()));
         } else if let count @ 1.. = status.missing_entry_count {
             add_problem(node_name, format!("has {count} entries left to backfill"));
+        }
+        let voter_count = status.members.iter().filter(|member| member.is_voter).count();
+        if status.leadership.is_leader && voter_count < required_count {
+            let command =
+                if role == Role::Log { "shard rebalance" } else { "controller reconfigure" };
+            add_problem(
+                node_name,
+                format!("is one of only {voter_count}; use `shadowtee {command}`"),
+            );
         }
         if status.is_disk_full {
             add_problem(node_name, "is out of disk space".into());
@@ -305,6 +318,7 @@ mod tests {
         let mut listing = ReplicaListing {
             replicas: statuses.map(|(name, status)| (name.into(), vec![status])).into(),
             unreachable: ["d", "lost"].map(|name| (name.into(), "refused".into())).into(),
+            conflicts: Vec::new(),
         };
         listing.retain_members();
         let expected = [
@@ -315,5 +329,18 @@ mod tests {
             "log e: its replica of shard-0 does not vote yet: consulting peers",
         ];
         assert_eq!(find_replica_problems(Role::Log, &listing), expected);
+    }
+
+    #[test]
+    fn names_a_group_with_fewer_voters_than_nodes() {
+        let leadership = Leadership { term: 2, leader: None, is_leader: true };
+        let status = GroupStatus { leadership, ..build_status(&[("a", 0)]) };
+        let replicas = [("a".into(), vec![status]), ("b".into(), Vec::new())].into();
+        let problems =
+            find_replica_problems(Role::Log, &ReplicaListing { replicas, ..Default::default() });
+        assert_eq!(
+            problems,
+            ["log a: its replica of shard-0 is one of only 1; use `shadowtee shard rebalance`"]
+        );
     }
 }

@@ -50,4 +50,9 @@ impl StateMachine for State {
         *self = decode(&snapshot)?;
         Ok(())
     }
+
+    /// The first fingerprint depends on the cluster's masking key.
+    fn get_incarnation(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(*self.policy_periods.first()?.policy.fingerprint.0.first_chunk()?))
+    }
 }

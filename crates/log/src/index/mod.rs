@@ -116,6 +116,17 @@ impl Index {
         self.rewind_to_last_span();
     }
 
+    /// Discards everything that came from an entry at or after `end_index`.
+    pub fn truncate(&mut self, end_index: u64) -> io::Result<()> {
+        let kept_count = self.spans.partition_point(|span| span.extent().next_index <= end_index);
+        if kept_count < self.spans.len() || self.next_index > end_index {
+            self.spans.drain(kept_count..).rev().for_each(|span| remove_span_file(&span));
+            self.rewind_to_last_span();
+            std::fs::File::open(&self.directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+
     pub fn next_index(&self) -> u64 {
         self.next_index
     }

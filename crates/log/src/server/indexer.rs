@@ -8,8 +8,8 @@ use shadowtee_replication::ReadError;
 use shadowtee_rpc::Status;
 use tokio::time::timeout;
 
-use super::RETENTION_STEP_COUNT;
 use super::shard::Shard;
+use super::{RETENTION_STEP_COUNT, get_retention_step};
 use crate::index::{Index, SpanError, SpanLimits};
 
 /// The indexer runs this often, and on demand. Running for every entry would cost a wake-up each.
@@ -18,7 +18,6 @@ const READ_BYTES: usize = 1 << 20;
 /// These bound the tail's memory, and how much of the log a restart reads again.
 const MAX_SPAN_ROW_COUNT: usize = 1 << 18;
 const MAX_SPAN_ENTRY_BYTES: u64 = 256 << 20;
-const MAX_SPAN_DURATION: Duration = Duration::from_hours(1);
 /// An index that trails the applied entries by more than this is being rebuilt.
 const MAX_INDEX_LAG: u64 = 4096;
 /// A request waits at most this long for the index, so that it ends before the client's attempt.
@@ -33,15 +32,12 @@ pub(super) struct IndexProgress {
 
 impl Shard {
     pub async fn run_indexer(self: Arc<Self>) {
-        let mut has_failed = false;
         loop {
-            let result = self.update_index().await;
-            if let Err(error) = &result
-                && !has_failed
-            {
+            let error = self.update_index().await.err().map(|error| error.to_string());
+            let previous_error = std::mem::replace(&mut *self.index_error.lock(), error.clone());
+            if let (None, Some(error)) = (previous_error, error) {
                 tracing::warn!(shard = %self.id, %error, "indexing is stalled; retrying");
             }
-            has_failed = result.is_err();
             self.read_cache.expire_entries();
             tokio::select! {
                 () = self.index_demand.notified() => {}
@@ -57,6 +53,9 @@ impl Shard {
         });
         self.group.purge_before(first_retained_index);
         let mut index = self.index.write().await;
+        if let Some(end_index) = self.group.take_truncation_index() {
+            index.truncate(end_index)?;
+        }
         index.purge(log_start, first_retained_index);
         index.skip_to(first_retained_index);
         let mut first_index = index.next_index();
@@ -84,7 +83,12 @@ impl Shard {
                 break;
             }
             for (entry, exclusion) in entries.iter().zip(exclusions) {
-                index.add_entry(entry.index, &entry.command, exclusion)?;
+                if entry.command.is_empty() {
+                    self.losses.lock().add_entry(entry.index);
+                    index.skip_to(entry.index + 1);
+                } else {
+                    index.add_entry(entry.index, &entry.command, exclusion)?;
+                }
             }
             first_index = index.next_index();
             self.publish_progress(&index);
@@ -118,9 +122,7 @@ impl Shard {
         SpanLimits {
             row_count: MAX_SPAN_ROW_COUNT,
             entry_bytes: MAX_SPAN_ENTRY_BYTES.min(retention_step),
-            duration: MAX_SPAN_DURATION
-                .min(self.storage.retention_age / RETENTION_STEP_COUNT)
-                .min(self.storage.tier_after),
+            duration: get_retention_step(&self.storage).min(self.storage.tier_after),
         }
     }
 
@@ -137,7 +139,10 @@ impl Shard {
         {
             return Ok(());
         }
-        Err(Status::Unavailable("the shard's index is catching up".into()))
+        Err(Status::Unavailable(match &*self.index_error.lock() {
+            Some(error) => format!("the shard's index is stalled: {error}"),
+            None => "the shard's index is catching up".into(),
+        }))
     }
 
     /// Runs `query` on a blocking thread. It may read only timestamps after `log_start`, which

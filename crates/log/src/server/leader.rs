@@ -63,9 +63,13 @@ impl Shard {
     async fn propose_purge(&self) -> Result<(), Status> {
         self.check_leader()?;
         let index = self.index.read().await;
+        // A shard without disk space commits no ticks, so its state's time stands still.
+        let clock = self.clock.take_sample().ok().filter(|_| !self.group.has_disk_space());
         let (expired, log_start, catalog) = self.group.read_state(|state| {
+            let clock = clock.filter(|clock| clock.timeline >= state.timeline);
+            let now = clock.map_or(state.now, |clock| clock.time);
             (
-                find_expiry(state, &index, &self.storage),
+                find_expiry(state, &index, &self.storage, now),
                 state.get_log_start(),
                 state.catalog.clone(),
             )

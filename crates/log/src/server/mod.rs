@@ -4,6 +4,7 @@ mod dictionary;
 mod dictionary_copies;
 mod indexer;
 mod leader;
+mod losses;
 mod node_clock;
 mod object_upkeep;
 mod objects;
@@ -27,7 +28,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shadowtee_allocator::Thresholds;
 use shadowtee_capture::ShardId;
-use shadowtee_config::{Config, LogNodeConfig};
+use shadowtee_config::{Config, LogNodeConfig, StorageConfig};
 use shadowtee_replication::{GroupOptions, Member, Node, StartError};
 use shadowtee_rpc::{
     BindError, CredentialsError, Message, PeerVersions, Role, Router, Server, Status, Transport,
@@ -50,6 +51,14 @@ const COMMIT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50
 const CACHE_DURATION: std::time::Duration = std::time::Duration::from_millis(400);
 /// Retention frees whole segments and whole index spans, so each is at most this share of it.
 const RETENTION_STEP_COUNT: u32 = 16;
+const MAX_RETENTION_STEP: std::time::Duration = std::time::Duration::from_hours(1);
+/// Deleting a segment costs a checkpoint.
+const MIN_SEGMENT_DURATION: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// Returns the longest period that a span or a segment covers.
+fn get_retention_step(storage: &StorageConfig) -> std::time::Duration {
+    MAX_RETENTION_STEP.min(storage.retention_age / RETENTION_STEP_COUNT)
+}
 
 /// A log node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -145,6 +154,7 @@ impl LogServer {
             name: name.into(),
             directory: directory.clone(),
             transport: transport.clone(),
+            log: client.clone(),
             log_nodes: list_nodes(config),
             object_store: object_store.transpose()?,
             section_cache: TierReader::create_cache(),
@@ -242,6 +252,8 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
         other_nodes,
         preferred_leader: leader,
         segment_bytes,
+        segment_duration: get_retention_step(&config.storage).max(MIN_SEGMENT_DURATION),
+        get_format_version: |bytes| bytes.first().map_or(1, |version| (*version).into()),
         commit_interval: COMMIT_INTERVAL,
         cache_duration: CACHE_DURATION,
         ..defaults

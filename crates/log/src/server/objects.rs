@@ -20,12 +20,12 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::shard::Shard;
-use crate::protocol;
 use crate::state::ShardState;
 use crate::tier::{
     Location, ObjectId, ObjectInfo, ObjectSource, Section, SectionCache, SectionKey, SpanStore,
     TierError, get_prefix_path, get_shard_prefix,
 };
+use crate::{LogClient, protocol};
 
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +38,7 @@ pub(super) struct NodeContext {
     pub name: String,
     pub directory: PathBuf,
     pub transport: Transport,
+    pub log: LogClient,
     pub log_nodes: Vec<Member>,
     pub object_store: Option<SpanStore>,
     pub section_cache: SectionCache,

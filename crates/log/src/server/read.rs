@@ -142,8 +142,9 @@ impl Shard {
         };
         session_gaps.sort_unstable_by_key(|gap| gap.timestamp);
         records.sort_unstable_by_key(|record| (record.header.timestamp, record.header.id));
-        let (closed, now, shard_gaps) =
+        let (closed, now, mut shard_gaps) =
             self.group.read_state(|state| (state.closed, state.now, state.gaps.clone()));
+        shard_gaps.untraced.merge(self.losses.lock().periods.clone());
         let (headers, payloads) =
             records.into_iter().map(|record| (record.header, record.payload)).unzip();
         let through = through.min(range.through).max(range.after);
@@ -174,6 +175,10 @@ impl Shard {
                 for entry in entries {
                     let row_count = group.partition_point(|row| row.entry_index <= entry.index);
                     for row in group.split_off(..row_count).unwrap_or_default() {
+                        if entry.command.is_empty() && entry.index == row.entry_index {
+                            self.losses.lock().add_record(entry.index, row.timestamp);
+                            continue;
+                        }
                         let item = row.decode_item(&entry.command);
                         match item.ok_or_else(|| report_damage(row.entry_index))? {
                             item @ BatchItem::Record(header, payload) if is_match(&item) => {
@@ -243,6 +248,13 @@ impl Shard {
     pub async fn get_status(self: Arc<Self>, (): ()) -> Result<ShardStatus, Status> {
         let (mut status, catalog, uncounted_ranges) = self.get_untiered_status().await?;
         self.add_tiered_counts(&mut status, &catalog, &uncounted_ranges).await;
+        let first_index = self.group.read_state(|state| {
+            catalog
+                .objects()
+                .first()
+                .map_or(state.first_retained_index, |it| it.entry_indexes.start)
+        });
+        status.tier.problems.extend(self.losses.lock().describe_problem(first_index));
         let problems = self.tier_problems.lock();
         let problems =
             [problems.upload.clone(), problems.deletion.clone(), self.objects.get_read_problem()];

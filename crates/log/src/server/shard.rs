@@ -12,6 +12,7 @@ use shadowtee_verdict::RunSummary;
 use tokio::sync::{Notify, RwLock, watch};
 
 use super::indexer::IndexProgress;
+use super::losses::Losses;
 use super::node_clock::NodeClock;
 use super::objects::ShardObjects;
 use super::read_cache::ReadCache;
@@ -36,6 +37,9 @@ pub(super) struct Shard {
     pub index_progress: watch::Sender<IndexProgress>,
     /// Makes the indexer run before its next interval.
     pub index_demand: Notify,
+    /// Why the indexer's last pass failed.
+    pub index_error: parking_lot::Mutex<Option<String>>,
+    pub losses: parking_lot::Mutex<Losses>,
     pub read_cache: ReadCache,
     pub split_obstacles: SplitObstacles,
     pub objects: Arc<ShardObjects>,
@@ -61,6 +65,10 @@ impl StateMachine for ShardState {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError> {
         *self = Self::decode_snapshot(&snapshot)?;
         Ok(())
+    }
+
+    fn get_incarnation(&self) -> Option<u64> {
+        self.first_timeline
     }
 }
 
@@ -93,6 +101,8 @@ impl Shard {
             index: Arc::new(RwLock::new(index)),
             index_progress: watch::Sender::default(),
             index_demand: Notify::new(),
+            index_error: Default::default(),
+            losses: Default::default(),
             read_cache: ReadCache::default(),
             split_obstacles: SplitObstacles::default(),
             tier: TierReader::new(objects.clone(), objects.node.section_cache.clone()),
@@ -125,9 +135,14 @@ impl Shard {
         Ok(command.encode(&[]))
     }
 
-    /// Proposes a small command that must succeed on a full disk too, and has no reply.
+    /// Proposes a small command that should succeed on a full disk too, and has no reply.
     pub async fn propose(&self, command: Command) -> Result<(), Status> {
-        match self.group.propose_from_reserve(self.encode_command(&command)?).await? {
+        let entry = self.encode_command(&command)?;
+        let applied = match command {
+            Command::Purge(_) | Command::Tier(_) => self.group.propose_purge(entry).await,
+            _ => self.group.propose_from_reserve(entry).await,
+        };
+        match applied? {
             Applied::Done => Ok(()),
             other => Err(reject(other)),
         }
@@ -160,6 +175,7 @@ impl Shard {
         if is_final && self.group.read_state(|state| state.is_retired(header.producer)) {
             return Ok(AppendReply { next_sequence: header.first_sequence, ..Default::default() });
         }
+        let lost_dictionary_ids = self.find_lost_dictionaries(&batch).await?;
         let mut screened = Cow::Borrowed(&batch[..]);
         let last_split_time =
             self.group.read_state(|state| state.slot_table().get_last_split_time(self.id));
@@ -168,7 +184,8 @@ impl Shard {
             screened = Cow::Borrowed(&[]);
             (header.inbound_sequence, header.complete_through) = Default::default();
         } else if !batch.is_empty() {
-            let screening = self.build_screening(&header)?;
+            let screening =
+                self.build_screening(&header)?.with_lost_dictionaries(lost_dictionary_ids);
             let has_space = self.group.has_disk_space();
             let screening = if has_space { screening } else { screening.with_full_disk() };
             screened = screening.screen(&batch).map_err(Status::Rejected)?;

@@ -130,15 +130,15 @@ impl Shard {
                 let found = index.find_commits(None, next_index, MAX_COMMITS_PER_PAGE)?;
                 Ok((index.closed() >= range.through).then_some(found))
             };
-            let commit_indexes = (self.query_index(log_start, find).await?)
+            let mut commit_indexes = (self.query_index(log_start, find).await?)
                 .ok_or_else(|| Status::Unavailable("the shard's index is catching up".into()))?;
+            commit_indexes.retain(|index| entry_indexes.contains(index));
+            let Some(last_index) = commit_indexes.last() else { break };
+            next_index = last_index + 1;
             let mut commits = Vec::new();
-            for &entry_index in commit_indexes.iter().filter(|index| entry_indexes.contains(index))
-            {
-                commits.push(self.read_commit(entry_index).await?);
+            for entry_index in commit_indexes {
+                commits.extend(self.read_commit(entry_index).await?);
             }
-            let Some(last) = commits.last() else { break };
-            next_index = last.entry_index + 1;
             let add = move || {
                 commits.into_iter().try_for_each(|it| writer.add_commit(it)).map(|()| writer)
             };

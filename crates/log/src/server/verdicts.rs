@@ -53,7 +53,7 @@ impl Shard {
         let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(page) };
         for found in self.list_commits(&bounds, first_index).await? {
             page.header = Some(found.entry_index() + 1);
-            page.payloads.push(self.load_commit(found).await?.verdicts);
+            page.payloads.extend(self.load_commit(found).await?.map(|commit| commit.verdicts));
             if page.payloads.iter().map(Bytes::len).sum::<usize>() >= VERDICT_PAGE_BYTES {
                 break;
             }
@@ -100,11 +100,11 @@ impl Shard {
                 return Ok(None);
             }
             for found in commits {
+                entry_indexes.start = found.entry_index() + 1;
                 let commit = self.load_commit(found).await?;
-                if commit.partition.slots.contains(slot) {
-                    return Ok(Some(commit));
+                if commit.as_ref().is_some_and(|commit| commit.partition.slots.contains(slot)) {
+                    return Ok(commit);
                 }
-                entry_indexes.start = commit.entry_index + 1;
             }
         }
     }
@@ -152,7 +152,7 @@ impl Shard {
     }
 
     /// Returns the commit with its verdicts compressed.
-    async fn load_commit(&self, found: FoundCommit) -> Result<StoredCommit, Status> {
+    async fn load_commit(&self, found: FoundCommit) -> Result<Option<StoredCommit>, Status> {
         let commit = match found {
             FoundCommit::InLog(entry_index) => return self.read_commit(entry_index).await,
             FoundCommit::Tiered(commit) => commit,
@@ -162,16 +162,23 @@ impl Shard {
                 zstd::bulk::compress(&commit.verdicts, 1).map_err(TierError::from_format)?;
             Ok(StoredCommit { verdicts: frame.into(), ..commit })
         };
-        Ok(run_blocking(compress).await?)
+        Ok(Some(run_blocking(compress).await?))
     }
 
-    /// Reads the commit at `entry_index` of the Raft log.
-    pub(super) async fn read_commit(&self, entry_index: u64) -> Result<StoredCommit, Status> {
+    /// Reads the commit at `entry_index` of the Raft log, unless it is lost.
+    pub(super) async fn read_commit(
+        &self,
+        entry_index: u64,
+    ) -> Result<Option<StoredCommit>, Status> {
         let entries = self.read_entries(entry_index, entry_index).await?;
+        if entries[0].command.is_empty() {
+            self.losses.lock().add_entry(entry_index);
+            return Ok(None);
+        }
         let Ok((Command::Commit(commit), _)) = Command::decode(&entries[0].command) else {
             return Err(report_damage(entry_index));
         };
         let EncodedCommit { partition, range, verdicts, .. } = *commit;
-        Ok(StoredCommit { entry_index, partition, range, verdicts })
+        Ok(Some(StoredCommit { entry_index, partition, range, verdicts }))
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
-    CaptureKind, DropReason, ProducerId, RecordHeader, ShardId, SlotRange, Split, Timestamp,
+    CaptureKind, DictionaryId, DropReason, ProducerId, RecordHeader, ShardId, SlotRange, Split,
+    Timestamp,
 };
 
 use super::ShardState;
@@ -46,12 +47,18 @@ pub(crate) struct Screening {
     /// The shard's first slots, and the splits that have moved some since.
     slots: SlotRange,
     splits: Vec<Split>,
+    lost_dictionary_ids: Vec<DictionaryId>,
 }
 
 impl Screening {
     /// Also refuses every record that would otherwise be saved.
     pub fn with_full_disk(self) -> Self {
         Self { batch_refusal: self.batch_refusal.or(Some(DropReason::LogFull)), ..self }
+    }
+
+    /// Also refuses the records that nobody could decompress.
+    pub fn with_lost_dictionaries(self, lost_dictionary_ids: Vec<DictionaryId>) -> Self {
+        Self { lost_dictionary_ids, ..self }
     }
 
     /// Returns `batch` with each refused record replaced by the reason.
@@ -69,7 +76,12 @@ impl Screening {
                     slot.index(),
                 ));
             }
-            match (self.get_refusal(timestamp), &mut screened) {
+            let is_undecodable =
+                self.lost_dictionary_ids.iter().any(|id| item.get_dictionary_id() == Some(*id));
+            let refusal = self
+                .get_refusal(timestamp)
+                .or(is_undecodable.then_some(DropReason::LogUnavailable));
+            match (refusal, &mut screened) {
                 (Some(reason), screened) => self
                     .build_replacement(item, reason)
                     .append_to(screened.get_or_insert_with(|| batch[..offset].to_vec())),
@@ -130,6 +142,7 @@ impl ShardState {
             future_after: now + FUTURE_TOLERANCE,
             slots,
             splits: self.slot_table().iter_splits(self.shard).copied().collect(),
+            lost_dictionary_ids: Vec::new(),
         })
     }
 

@@ -5,7 +5,7 @@ use shadowtee_capture::{Record, ShardId, SlotRange, Timestamp};
 use super::replica::*;
 use crate::TimeRange;
 use crate::batch::BatchItem;
-use crate::index::{KeySet, Selection};
+use crate::index::{Index, KeySet, Selection};
 use crate::protocol::LookupKey;
 
 fn list_spans(replica: &Replica) -> Vec<PathBuf> {
@@ -80,4 +80,18 @@ fn retention_by_bytes_keeps_the_newest_spans() {
     let retained = &replica.entries[extent.resume_index as usize - 1..];
     let retained_bytes: u64 = retained.iter().map(|entry| entry.len() as u64).sum();
     assert!((total_bytes / 5..total_bytes / 2).contains(&retained_bytes), "{retained_bytes}");
+}
+
+#[test]
+fn spans_of_truncated_entries_are_rebuilt_from_the_new_ones() {
+    let mut replica = Replica::new(ShardId(0));
+    let mut records = replica.fill(120);
+    let (state, entry_count, now) = (replica.state.clone(), replica.entries.len(), replica.now);
+    replica.fill(300);
+    (replica.state, replica.now) = (state, now);
+    replica.entries.truncate(entry_count);
+    replica.index = Index::open(replica.directory.path()).unwrap();
+    replica.index.truncate(entry_count as u64 + 1).unwrap();
+    records.extend(replica.fill(70));
+    assert_eq!(replica.read_all(), records);
 }

@@ -263,8 +263,9 @@ fn spans_that_wait_for_the_object_store_displace_no_object() {
     replica.apply(Command::Tier(Box::new(change)));
     let mut storage = replica.storage.clone();
     (storage.tier_after, storage.retention_bytes.0) = (CLOSING_LAG, log_bytes + 1000);
-    let find_end =
-        |storage: &_| find_expiry(&replica.state, &replica.index, storage).map(|it| it.0);
+    let find_end = |storage: &_| {
+        find_expiry(&replica.state, &replica.index, storage, replica.state.now).map(|it| it.0)
+    };
     assert_eq!(find_end(&storage), Some(through));
     let [bucket, prefix, region] = Default::default();
     let credentials_file = "unused".into();

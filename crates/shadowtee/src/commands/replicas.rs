@@ -23,15 +23,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub struct ReplicaAdmin {
     role: Role,
     transport: Transport,
-    /// Every configured node's, since a drained one may still lead.
-    addresses: Vec<String>,
+    /// Every configured node, since a drained one may still lead.
+    nodes: Vec<Member>,
 }
 
 impl ReplicaAdmin {
     pub fn connect(config: &Config, role: Role, nodes: Vec<Member>) -> anyhow::Result<Self> {
         let credentials = config.cluster.credentials_directory.as_deref();
-        let addresses = nodes.into_iter().map(|node| node.address).collect();
-        Ok(Self { role, transport: Transport::new(Role::Admin, credentials)?, addresses })
+        Ok(Self { role, transport: Transport::new(Role::Admin, credentials)?, nodes })
     }
 
     pub fn transport(&self) -> &Transport {
@@ -62,9 +61,12 @@ impl ReplicaAdmin {
         Ok(())
     }
 
-    /// Fails unless each of `nodes` answers.
+    /// Fails unless each of `nodes` answers, and all configured nodes belong to one cluster.
     pub async fn check_nodes(&self, nodes: Vec<Member>) -> anyhow::Result<()> {
-        let (role, listing) = (self.role, self.list_replicas(nodes.clone()).await);
+        let (role, listing) = (self.role, self.list_replicas(self.nodes.clone()).await);
+        if let Some(conflict) = listing.conflicts.first() {
+            bail!("{conflict}");
+        }
         for Member { name, .. } in nodes {
             if let Some(error) = listing.unreachable.get(&name) {
                 bail!(
@@ -82,7 +84,11 @@ impl ReplicaAdmin {
         members: Vec<Member>,
         timeout: Duration,
     ) -> anyhow::Result<()> {
-        let leader = LeaderClient::new(&self.transport, self.role, &self.addresses);
+        let leader = LeaderClient::new(
+            &self.transport,
+            self.role,
+            self.nodes.iter().map(|node| &node.address),
+        );
         let (leader, request) =
             (leader.with_attempt_timeout(STEP_TIMEOUT), (group.into(), members));
         let step = async || leader.call(admin::CHANGE_MEMBERS, &request, STEP_TIMEOUT).await;
@@ -90,7 +96,7 @@ impl ReplicaAdmin {
         result.with_context(|| format!("cannot change the members of {group}"))
     }
 
-    /// Prints the replicas on `nodes`. The exit code is 1 if a node does not answer.
+    /// Prints the replicas on `nodes`. The exit code is 1 if a node does not answer, or is of another cluster.
     pub async fn show_replicas(&self, nodes: Vec<Member>, json: bool) -> anyhow::Result<ExitCode> {
         let listing = self.list_replicas(nodes).await;
         if json {
@@ -102,7 +108,9 @@ impl ReplicaAdmin {
                 .iter()
                 .for_each(|(name, error)| print_diagnostic!("{name}: {error}"));
         }
-        Ok(if listing.unreachable.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        listing.conflicts.iter().for_each(|conflict| print_diagnostic!("{conflict}"));
+        let is_healthy = listing.unreachable.is_empty() && listing.conflicts.is_empty();
+        Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     async fn list_replicas(&self, nodes: Vec<Member>) -> ReplicaListing {
