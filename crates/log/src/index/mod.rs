@@ -140,6 +140,14 @@ impl Index {
         self.spans.first().map_or(self.tail.after, |span| span.extent().range.after)
     }
 
+    /// Whether the index has every saved record after `after`, and every commit from `first_index` on.
+    /// A span that lists only such commits is needed although its records are purged.
+    pub fn covers(&self, after: Timestamp, first_index: u64) -> bool {
+        let own_index =
+            self.spans.first().map_or(self.tail.first_index, |it| it.extent().first_index);
+        self.start() <= after && own_index <= first_index
+    }
+
     /// Records that no entry before `next_index` remains to be indexed.
     pub fn skip_to(&mut self, next_index: u64) {
         self.next_index = self.next_index.max(next_index);
@@ -225,6 +233,7 @@ impl Index {
             resume_index: open_indexes.min().unwrap_or(self.next_index),
             next_index: self.next_index,
             entry_bytes: self.tail.entry_bytes,
+            first_index: self.tail.first_index,
         };
         Span::create(&self.directory, extent, &self.tail.rows, &self.tail.commits)
     }

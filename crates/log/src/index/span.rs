@@ -18,7 +18,8 @@ use super::row::{KeySet, ROW_SIZE, Row};
 use crate::TimeRange;
 use crate::command::{decode_versioned, encode_versioned};
 
-const SPAN_VERSION: u8 = 1;
+/// From version 2, the header is followed by [`Extent::first_index`].
+const SPAN_VERSION: u8 = 2;
 pub(super) const SPAN_EXTENSION: &str = "span";
 const ROWS_PER_BLOCK: usize = 512;
 const KEYS_PER_BUCKET: usize = 512;
@@ -36,6 +37,9 @@ pub(crate) struct Extent {
     pub next_index: u64,
     /// The size of the span's records, and of all else in the entries since the previous span.
     pub entry_bytes: u64,
+    /// The span has no commit before this entry. It is 0 in a file of version 1.
+    #[serde(skip)]
+    pub first_index: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,7 +136,7 @@ impl Span {
         let inbound_counts = slot_counts.filter(|&(_, count)| count > 0).collect();
         let header =
             Header { extent, block_offsets, block_timestamps, bucket_count, inbound_counts };
-        let encoded_header = encode_versioned(SPAN_VERSION, &header, 0);
+        let encoded_header = encode_versioned(SPAN_VERSION, &(&header, extent.first_index), 0);
         writer.add_block([&encoded_header]);
         writer.bytes.extend(((encoded_header.len() + CHECKSUM_SIZE) as u32).to_le_bytes());
 
@@ -151,7 +155,11 @@ impl Span {
         file.read_exact_at(&mut length, header_end)?;
         let header_start = header_end.saturating_sub(u32::from_le_bytes(length).into());
         let bytes = read_checked(&file, header_start..header_end)?;
-        let (header, _) = decode_versioned(SPAN_VERSION, &bytes).map_err(io::Error::other)?;
+        // The extra byte is the `first_index` that version 1 lacks, and is not read otherwise.
+        let bytes = [bytes, vec![0]].concat();
+        let ((mut header, first_index), _) =
+            decode_versioned::<(Header, u64)>(SPAN_VERSION, &bytes).map_err(io::Error::other)?;
+        header.extent.first_index = first_index;
         Ok(Self { path, header, cached_counts: Mutex::default() })
     }
 

@@ -157,13 +157,15 @@ impl Shard {
         if self.group.read_state(|state| state.catalog.through) > log_start {
             return Err(Status::Unavailable("a span was tiered during the request".into()));
         }
-        let (rebuild_after, reason) = if index.start() <= log_start {
+        let (current_start, first_index) =
+            self.group.read_state(|state| (state.get_log_start(), state.first_retained_index));
+        let (rebuild_after, reason) = if index.covers(log_start, first_index) {
             match tokio::task::spawn_blocking(move || query(&index)).await {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(error)) => (error.after, error.to_string()),
                 Err(error) => return Err(Status::Unavailable(error.to_string())),
             }
-        } else if index.start() <= self.group.read_state(|state| state.get_log_start()) {
+        } else if index.covers(current_start, first_index) {
             return Err(Status::Unavailable("retention advanced during the request".into()));
         } else {
             drop(index);

@@ -95,3 +95,21 @@ fn spans_of_truncated_entries_are_rebuilt_from_the_new_ones() {
     records.extend(replica.fill(70));
     assert_eq!(replica.read_all(), records);
 }
+
+#[test]
+fn a_missing_span_whose_records_are_purged_is_noticed() {
+    let mut replica = Replica::new(ShardId(0));
+    replica.fill(300);
+    let extent = replica.index.find_span_after(Timestamp(0)).unwrap();
+    replica.apply(replica.build_purge(extent.range.through).unwrap());
+    let (after, first_index) = (replica.state.get_log_start(), replica.state.first_retained_index);
+    assert!(after == extent.range.through && first_index < extent.next_index);
+    replica.restart();
+    assert!(replica.index.covers(after, first_index));
+    std::fs::remove_file(&list_spans(&replica)[0]).unwrap();
+    replica.restart();
+    assert!(!replica.index.covers(after, first_index));
+    replica.index.rewind(Timestamp(0));
+    replica.update_index();
+    assert!(replica.index.covers(after, first_index));
+}
