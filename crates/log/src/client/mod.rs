@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shadowtee_capture::{Dictionaries, FormatError, ShardId, Timestamp};
 use shadowtee_config::Config;
+use shadowtee_replication::Member;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
 pub use self::clock::FallbackReference;
@@ -29,6 +30,7 @@ pub use self::read::{Chunk, Lookup, Reader};
 pub use self::runs::VerdictPage;
 use self::topology::ShardClient;
 use crate::protocol::{self, ShardMethod};
+use crate::server::list_nodes;
 use crate::topology::Topology;
 use crate::{Ledger, ShardStatus, build_group_options, sum_ledgers};
 
@@ -92,6 +94,7 @@ struct Shared {
     /// Locked before `shards`.
     topology: RwLock<Arc<Topology>>,
     shards: RwLock<BTreeMap<ShardId, Arc<ShardClient>>>,
+    configured_nodes: Vec<Member>,
     nodes: Vec<shadowtee_rpc::Client>,
     /// Selects the node that the next poll of the topology asks.
     poll_count: AtomicUsize,
@@ -118,6 +121,7 @@ impl LogClient {
             transport: transport.clone(),
             topology: Arc::new(Topology { table: shard_map.into(), members: [].into() }).into(),
             shards: RwLock::new(shards.collect()),
+            configured_nodes: list_nodes(config),
             nodes: (config.log_nodes.values())
                 .map(|node| transport.get_client(Role::Log, &node.address))
                 .collect(),

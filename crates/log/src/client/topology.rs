@@ -37,6 +37,17 @@ impl ShardClient {
     }
 }
 
+/// Returns where to search for the leader of a shard that was formed by `founders`. Their stored
+/// addresses come last, and only for names that are not `configured`: the nodes may have been moved or
+/// removed since, and the log may be a restored copy.
+fn list_addresses<'a>(founders: &'a [Member], configured: &'a [Member]) -> Vec<&'a str> {
+    let has_name = |nodes: &[Member], node: &Member| nodes.iter().any(|it| it.name == node.name);
+    let mut nodes: Vec<_> = configured.iter().collect();
+    nodes.sort_by_key(|node| !has_name(founders, node));
+    nodes.extend(founders.iter().filter(|node| !has_name(configured, node)));
+    nodes.into_iter().map(|node| node.address.as_str()).collect()
+}
+
 impl LogClient {
     /// Returns the slot table as far as this client and its clones know it.
     pub fn get_slot_table(&self) -> SlotTable {
@@ -135,10 +146,7 @@ impl LogClient {
     }
 
     fn create_shard_client(&self, members: &[Member]) -> Arc<ShardClient> {
-        let mut addresses: Vec<_> = members.iter().map(|member| member.address.as_str()).collect();
-        let configured = self.shared.nodes.iter().map(|node| node.address());
-        let others: Vec<_> = configured.filter(|address| !addresses.contains(address)).collect();
-        addresses.extend(others);
+        let addresses = list_addresses(members, &self.shared.configured_nodes);
         ShardClient::new(LeaderClient::new(&self.shared.transport, Role::Log, addresses))
     }
 
@@ -177,5 +185,20 @@ impl LogClient {
         }
         let is_newer = self.get_topology().table.shard_count() > used_table.shard_count();
         if is_newer { Ok(()) } else { Err(error) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_configuration_overrides_the_addresses_that_a_split_stored() {
+        let build_nodes = |names: [&str; 3], host: &str| {
+            names.map(|name| Member { name: name.into(), address: format!("{host}-{name}") })
+        };
+        let founders = build_nodes(["a", "c", "d"], "old");
+        let configured = build_nodes(["b", "c", "d"], "new");
+        assert_eq!(list_addresses(&founders, &configured), ["new-c", "new-d", "new-b", "old-a"]);
     }
 }

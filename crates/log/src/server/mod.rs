@@ -220,7 +220,7 @@ fn check_shard_count(directory: &std::path::Path, configured: u16) -> Result<(),
     }
 }
 
-fn list_nodes(config: &Config) -> Vec<Member> {
+pub(crate) fn list_nodes(config: &Config) -> Vec<Member> {
     let to_member = |(name, node): (&String, &LogNodeConfig)| Member {
         name: name.clone(),
         address: node.address.clone(),
