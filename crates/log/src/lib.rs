@@ -47,5 +47,5 @@ pub use crate::run::{
 };
 pub use crate::server::{LogServer, ServerError, build_group_options};
 pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus, TierStatus};
-pub use crate::tier::{SpanStore, TierError, list_store_prefixes};
+pub use crate::tier::{SpanStore, StoreUse, TierError};
 pub use crate::topology::check_partition_count;

@@ -110,6 +110,12 @@ impl<S: StateMachine> Group<S> {
         self.replica.has_disk_space()
     }
 
+    /// Whether this replica can store a file of `byte_count` bytes that leads to a purge. Such a file
+    /// may use most of the reserved disk space.
+    pub fn can_store_file(&self, byte_count: u64) -> bool {
+        !self.replica.store.is_stalled() && self.replica.store.space.can_store_file(byte_count)
+    }
+
     fn queue_command(
         &self,
         command: Bytes,

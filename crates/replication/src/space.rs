@@ -6,7 +6,7 @@
 //! | Half of it | Likewise, every command that does not free space |
 //! | A quarter | A follower takes entries only if the group cannot commit without it |
 //!
-//! The rest is for elections, purges and checkpoints.
+//! The rest is for elections, purges, the files that replace entries, and checkpoints.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -50,6 +50,11 @@ impl DiskSpace {
     fn is_below(&self, divisor: u64, byte_count: u64) -> bool {
         let limit = self.reserved_bytes.load(Ordering::SeqCst) / divisor;
         self.free_bytes.load(Ordering::SeqCst).saturating_sub(byte_count) < limit
+    }
+
+    /// Whether a file of `byte_count` bytes leaves room for a checkpoint.
+    pub fn can_store_file(&self, byte_count: u64) -> bool {
+        !self.is_below(8, byte_count)
     }
 
     pub fn is_low(&self) -> bool {

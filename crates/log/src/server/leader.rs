@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shadowtee_capture::Timestamp;
 use shadowtee_rpc::Status;
 
 use super::shard::Shard;
@@ -60,14 +61,21 @@ impl Shard {
         }
     }
 
+    /// Returns the time from which ages are measured. A shard without disk space may commit no ticks,
+    /// so its state's time stands still.
+    pub fn get_expiry_time(&self) -> Timestamp {
+        let (timeline, now) = self.group.read_state(|state| (state.timeline, state.now));
+        match self.clock.take_sample() {
+            Ok(clock) if clock.timeline >= timeline && !self.group.has_disk_space() => clock.time,
+            _ => now,
+        }
+    }
+
     async fn propose_purge(&self) -> Result<(), Status> {
         self.check_leader()?;
         let index = self.index.read().await;
-        // A shard without disk space commits no ticks, so its state's time stands still.
-        let clock = self.clock.take_sample().ok().filter(|_| !self.group.has_disk_space());
+        let now = self.get_expiry_time();
         let (expired, log_start, catalog) = self.group.read_state(|state| {
-            let clock = clock.filter(|clock| clock.timeline >= state.timeline);
-            let now = clock.map_or(state.now, |clock| clock.time);
             (
                 find_expiry(state, &index, &self.storage, now),
                 state.get_log_start(),

@@ -88,14 +88,15 @@ impl ShardObjects {
         Ok(store.with_prefix(&prefix))
     }
 
-    /// Tells `teardown` where the shard's objects are in `[storage.object_store]`.
+    /// Tells `teardown` where the shard's objects are in `[storage.object_store]`, and who uses them.
     pub async fn save_prefix(&self) -> Result<(), TierError> {
         let Some(prefix) = self.get_prefix() else { return Ok(()) };
         let path = get_prefix_path(&self.node.directory, self.shard);
-        if tokio::fs::read_to_string(&path).await.is_ok_and(|saved| saved == prefix) {
+        let text = self.list_members().iter().fold(prefix, |text, it| text + "\n" + &it.name);
+        if tokio::fs::read_to_string(&path).await.is_ok_and(|saved| saved == text) {
             return Ok(());
         }
-        let result = tokio::fs::write(&path, prefix).await;
+        let result = tokio::fs::write(&path, text).await;
         result.map_err(|error| TierError::Store(format!("{}: {error}", path.display())))
     }
 
@@ -133,7 +134,10 @@ impl ShardObjects {
             self.save_prefix().await?;
             return self.get_object_store()?.put_verified(object, bytes).await;
         }
-        if self.group.get_status().is_disk_full {
+        // A new object replaces entries, and so is what frees a full disk.
+        let is_new = self.group.read_state(|state| object.range.after >= state.get_log_start());
+        let can_use_reserve = is_new && self.group.can_store_file(object.length);
+        if self.group.get_status().is_disk_full && !can_use_reserve {
             return Err(TierError::Store(format!("{} is out of disk space", self.node.name)));
         }
         self.copies.lock().entry(object.id()).or_default();

@@ -57,7 +57,8 @@ impl Shard {
     }
 
     async fn find_due_span(&self) -> Option<Extent> {
-        let (now, log_start) = self.group.read_state(|state| (state.now, state.get_log_start()));
+        let (now, log_start) =
+            (self.get_expiry_time(), self.group.read_state(|state| state.get_log_start()));
         let extent = self.index.read().await.find_span_after(log_start);
         let is_allowed = self.check_leader().and(self.peer_versions.check_peers()).is_ok();
         let due =

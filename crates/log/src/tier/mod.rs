@@ -14,7 +14,7 @@ pub(crate) use self::block::{Item, encode_items};
 pub(crate) use self::catalog::{Catalog, Location, ObjectId, ObjectInfo};
 pub(crate) use self::object::{Section, StoredCommit};
 pub(crate) use self::reader::{ObjectSource, SectionCache, SectionKey, TierReader};
-pub use self::store::{SpanStore, list_store_prefixes};
+pub use self::store::{SpanStore, StoreUse};
 pub(crate) use self::store::{get_prefix_path, get_shard_prefix};
 pub(crate) use self::writer::ObjectWriter;
 

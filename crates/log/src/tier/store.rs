@@ -1,5 +1,6 @@
 //! The seam between the log and whatever stores its objects.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -49,23 +50,35 @@ pub(crate) fn get_shard_prefix(first_timeline: u64, shard: ShardId) -> String {
     format!("log-{first_timeline}/shard-{shard}")
 }
 
-/// Returns the file in which a node records the result of [`get_shard_prefix`] for `teardown`.
+/// Returns the file in which a node records, for `teardown`, the result of [`get_shard_prefix`] and
+/// then the shard's members, one on each line.
 pub(crate) fn get_prefix_path(node_directory: &Path, shard: ShardId) -> PathBuf {
     node_directory.join(format!("shard-{shard}.{PREFIX_EXTENSION}"))
 }
 
-/// Returns the prefixes in `[storage.object_store]` that the log node in `node_directory` has used.
-pub fn list_store_prefixes(node_directory: &Path) -> std::io::Result<Vec<String>> {
-    let mut prefixes = Vec::new();
-    for file in std::fs::read_dir(node_directory)? {
-        let path = file?.path();
-        if path.extension().is_some_and(|extension| extension == PREFIX_EXTENSION) {
-            prefixes.push(std::fs::read_to_string(path)?);
+/// What some log nodes last knew about their log's part of `[storage.object_store]`.
+#[derive(Debug, Default)]
+pub struct StoreUse {
+    /// The parents of the shards' prefixes.
+    pub log_prefixes: BTreeSet<String>,
+    /// The members of those nodes' shards.
+    pub member_names: BTreeSet<String>,
+}
+
+impl StoreUse {
+    /// Adds what the log node in `node_directory` has recorded.
+    pub fn add_node(&mut self, node_directory: &Path) -> std::io::Result<()> {
+        for file in std::fs::read_dir(node_directory)? {
+            let path = file?.path();
+            if path.extension().is_some_and(|extension| extension == PREFIX_EXTENSION) {
+                let text = std::fs::read_to_string(path)?;
+                // An interrupted write must not name the whole bucket.
+                self.log_prefixes.extend(text.split_once("/shard-").map(|(it, _)| it.into()));
+                self.member_names.extend(text.lines().skip(1).map(Into::into));
+            }
         }
+        Ok(())
     }
-    // An interrupted write must not name the whole bucket.
-    prefixes.retain(|prefix| prefix.contains("/shard-"));
-    Ok(prefixes)
 }
 
 impl SpanStore {
@@ -181,6 +194,18 @@ impl SpanStore {
             }
         }
         Ok(())
+    }
+
+    /// Returns the prefix of each shard that has objects below `log_prefix`.
+    pub async fn list_shard_prefixes(
+        &self,
+        log_prefix: &str,
+    ) -> Result<BTreeSet<String>, TierError> {
+        let prefixes = self.0.list(Some(&log_prefix.into())).try_filter_map(|file| {
+            let prefix = file.location.as_ref().rsplit_once('/').map(|(prefix, _)| prefix.into());
+            std::future::ready(Ok(prefix))
+        });
+        prefixes.try_collect().await.map_err(describe_error)
     }
 
     /// Returns the total length of the objects.

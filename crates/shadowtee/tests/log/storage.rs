@@ -1,8 +1,8 @@
 use rustix::process::Signal;
-use shadowtee_capture::{DropReason, RunId, ShardId, SlotRange, Timestamp};
+use shadowtee_capture::{DropReason, Record, RunId, ShardId, SlotRange, Timestamp};
 use shadowtee_log::{Ledger, PartitionId, TimeRange, sum_ledgers};
 use shadowtee_rpc::Role;
-use shadowtee_testing::wait_until_ok;
+use shadowtee_testing::{TIMEOUT, wait_until_ok};
 
 use crate::cluster::{Cluster, LOG_NODES, create_client};
 use crate::traffic::*;
@@ -207,4 +207,33 @@ async fn teardown_follows_a_linked_directory_and_keeps_the_files_of_other_progra
     assert!(cluster.run(&["teardown", "--yes"]).await.status.success());
     let exists = |path| cluster.path().join(path).exists();
     assert_eq!((own_paths.map(exists), other_paths.map(exists)), ([false; 4], [true; 3]));
+}
+
+#[tokio::test]
+async fn a_restored_log_saves_no_capture_whose_dictionary_it_lacks() {
+    let mut cluster = start_cluster("shard_count = 2\n[storage]\nclosing_lag = '2s'").await;
+    let run_while_stopped = |cluster: &mut Cluster, script: &str| {
+        for name in LOG_NODES {
+            cluster.stop(name, Signal::KILL);
+        }
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", script]).current_dir(&cluster.config.cluster.data_directory);
+        assert!(command.status().unwrap().success());
+        LOG_NODES.iter().for_each(|name| cluster.spawn(name));
+    };
+    let tee = cluster.start_host("agent-1").await;
+    run_while_stopped(&mut cluster, "cp -a log backup");
+    let traffic = Traffic::start(&[tee], 10);
+    let mut reader = cluster.log.with_timeout(TIMEOUT).create_merged_reader(TimeRange::ALL);
+    wait_until_ok(async || {
+        let records = reader.read_records().await.unwrap().unwrap();
+        records.iter().find_map(Record::get_dictionary_id).ok_or("no dictionary is in use".into())
+    })
+    .await;
+    run_while_stopped(&mut cluster, "rm -r log && mv backup log");
+    cluster.reload_config();
+    cluster.wait_for_ledger(|ledger| ledger.cluster.saved > 300).await;
+    traffic.stop();
+    // This decodes each one.
+    assert!(read_captures(&cluster).await.len() > 300);
 }

@@ -433,6 +433,23 @@ async fn an_outage_of_the_object_store_costs_only_local_disk() {
 }
 
 #[tokio::test]
+async fn a_replica_that_is_down_to_its_reserve_does_not_stop_tiering() {
+    let mut cluster = Cluster::create(SETTINGS, POLICY);
+    let directory = cluster.config.get_node_directory("log", "log-3");
+    std::fs::create_dir_all(&directory).unwrap();
+    let script =
+        r#"mount -t tmpfs -o size=64m tmpfs "$0" && fallocate -l 57M "$0/filler" && exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, directory.to_str().unwrap()];
+    cluster.wrappers.insert("log-3".into(), wrapper.map(Into::into).into());
+    cluster.start().await;
+    let tee = cluster.start_host("agent-1").await;
+    (0..100).for_each(|number| copy_request(&tee, number, 0));
+    let captures = assert_all_saved(&cluster, 100).await;
+    wait_until_tiered(&cluster).await;
+    assert!(read_captures(&cluster).await == captures);
+}
+
+#[tokio::test]
 async fn a_corrupt_object_is_reported_and_never_served_and_teardown_deletes_the_objects() {
     let (mut cluster, mut server) = start_with_server().await;
     let tee = cluster.start_host("agent-1").await;
@@ -469,6 +486,8 @@ async fn a_corrupt_object_is_reported_and_never_served_and_teardown_deletes_the_
         cluster.stop(name, Signal::KILL);
     }
     // One host of several must not delete what the others still need.
+    let other_path = path.as_ref().replace("/shard-0/", "/shard-1/").into();
+    server.client.put(&other_path, vec![1].into()).await.unwrap();
     let object_count = server.list_objects().await.len();
     let config = std::fs::read_to_string(cluster.path().join("shadowtee.toml")).unwrap();
     let host_config = config.replace("[cluster]\n", "[cluster]\ndata_directory = 'host'\n");
@@ -478,6 +497,20 @@ async fn a_corrupt_object_is_reported_and_never_served_and_teardown_deletes_the_
     std::fs::rename(node_directory, cluster.path().join("host/log/log-1")).unwrap();
     let output = cluster.run(&["teardown", "--config", "host.toml", "--yes"]).await;
     assert_contains(&String::from_utf8_lossy(&output.stderr), "--object-store");
+    assert!(output.status.success() && server.list_objects().await.len() == object_count);
+
+    // A host whose configuration omits the other members, and that has no replica of shard 1.
+    let node_directory = cluster.path().join("alone/log/log-2");
+    std::fs::create_dir_all(&node_directory).unwrap();
+    let prefix_path = cluster.config.get_node_directory("log", "log-2").join("shard-0.prefix");
+    std::fs::copy(prefix_path, node_directory.join("shard-0.prefix")).unwrap();
+    let text = std::fs::read_to_string(cluster.path().join("host.toml")).unwrap();
+    let lines = text.lines().filter(|it| !it.starts_with("log.") || it.starts_with("log.log-2"));
+    let text = Vec::from_iter(lines).join("\n").replace("'host'", "'alone'");
+    std::fs::write(cluster.path().join("alone.toml"), text).unwrap();
+    let output = cluster.run(&["teardown", "--config", "alone.toml", "--object-store"]).await;
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "/shard-1");
+    let output = cluster.run(&["teardown", "--config", "alone.toml", "--yes"]).await;
     assert!(output.status.success() && server.list_objects().await.len() == object_count);
 
     assert!(cluster.run(&["teardown", "--object-store"]).await.status.success());

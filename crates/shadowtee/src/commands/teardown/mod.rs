@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
-use shadowtee_log::{SpanStore, list_store_prefixes};
+use shadowtee_log::{SpanStore, StoreUse};
 use shadowtee_logging::{print_diagnostic, print_status};
 
 use self::entries::{SUBDIRECTORIES, remove_own_entries};
@@ -85,18 +85,23 @@ async fn find_objects(
     if directories.is_empty() {
         return Ok(Vec::new());
     }
-    if !arguments.object_store && directories.len() < config.log_nodes.len() {
+    let mut store_use = StoreUse::default();
+    directories.iter().try_for_each(|directory| store_use.add_node(directory))?;
+    // The configuration of a drained host may not list the nodes that have taken over.
+    let mut names = config.log_nodes.keys().chain(&store_use.member_names);
+    if !arguments.object_store && names.any(|name| !config.get_node_directory("log", name).exists())
+    {
         print_diagnostic!(
             "The object store is left alone, because log nodes on other hosts use it. To remove the \
              whole log, pass --object-store on a host that still has its data."
         );
         return Ok(Vec::new());
     }
-    let mut prefixes = BTreeSet::new();
-    for directory in directories {
-        prefixes.extend(list_store_prefixes(&directory)?);
-    }
     let (store, mut items) = (SpanStore::connect(store_config)?, Vec::new());
+    let mut prefixes = BTreeSet::new();
+    for log_prefix in &store_use.log_prefixes {
+        prefixes.extend(store.list_shard_prefixes(log_prefix).await?);
+    }
     for prefix in prefixes {
         let shard_store = store.with_prefix(&prefix);
         let path = Path::new(&store_config.bucket).join(&store_config.prefix).join(prefix);
