@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ReadError;
 use crate::replica::Replica;
+use crate::store::get_record_bytes;
 use crate::types::Entry;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -119,6 +120,19 @@ impl Replica {
     /// Writes one segment with the entries of `range`, or its first `max_bytes`.
     pub async fn copy_segment(
         &self,
+        range: Range<u64>,
+        max_bytes: u64,
+        source: Source,
+    ) -> Result<(), CopyError> {
+        let result = self.write_segment(range, max_bytes, source).await;
+        if result.is_err() {
+            self.store.run_job(|store| store.archive.remove_temporary_segment()).await;
+        }
+        result
+    }
+
+    async fn write_segment(
+        &self,
         mut range: Range<u64>,
         max_bytes: u64,
         source: Source,
@@ -135,6 +149,13 @@ impl Replica {
                 let is_in_log = range.start < self.store.tail.lock().outline.end_index();
                 builder.skip_to(if is_in_log { range.start + 1 } else { range.end });
             }
+            let byte_count = entries.iter().map(get_record_bytes).sum::<usize>() as u64;
+            if matches!(source, Source::Committed)
+                && !self.store.space.can_store_entries(byte_count)
+            {
+                return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+            }
+            self.store.space.consume(byte_count);
             builder = self
                 .store
                 .run_job(move |_| builder.append_entries(&entries).map(|()| builder))

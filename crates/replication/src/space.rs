@@ -3,8 +3,7 @@
 //! | Free space below | What stops |
 //! |---|---|
 //! | The reserve | Ordinary commands, if this affects the leader or a majority |
-//! | Half of it | Likewise, every command that does not free space |
-//! | A quarter | A follower takes entries only if the group cannot commit without it |
+//! | Half of it | Likewise, every command that does not free space. A follower takes entries only if the group cannot commit without it, and copies no segment. |
 //!
 //! The rest is for elections, purges, the files that replace entries, and checkpoints.
 
@@ -52,6 +51,10 @@ impl DiskSpace {
         self.free_bytes.load(Ordering::SeqCst).saturating_sub(byte_count) < limit
     }
 
+    pub fn can_store_entries(&self, byte_count: u64) -> bool {
+        !self.is_below(2, byte_count)
+    }
+
     /// Whether a file of `byte_count` bytes leaves room for a checkpoint.
     pub fn can_store_file(&self, byte_count: u64) -> bool {
         !self.is_below(8, byte_count)
@@ -78,7 +81,7 @@ impl Replica {
     }
 
     pub fn has_own_reserve_space(&self) -> bool {
-        !self.store.is_stalled() && !self.store.space.is_below(2, 0)
+        !self.store.is_stalled() && self.store.space.can_store_entries(0)
     }
 
     /// Whether a follower may store `entries`, which came with the leader's `commit_end_index`.
@@ -91,7 +94,7 @@ impl Replica {
         let byte_count = entries.iter().map(get_record_bytes).sum::<usize>() as u64;
         let is_needed = last_entry.id.index >= commit_end_index
             && last_commit.1.elapsed() >= COMMIT_STALL_DURATION;
-        is_needed || !self.store.space.is_below(4, byte_count)
+        is_needed || self.store.space.can_store_entries(byte_count)
     }
 
     /// While a disk is full, tells the leader whether a quorum can go on, and a follower what to purge.

@@ -102,6 +102,11 @@ impl Archive {
         SegmentBuilder::create(&*self.directory, format!("backfill{TEMPORARY_SUFFIX}"), first_index)
     }
 
+    /// Frees the space of a temporary segment that will not be sealed, if there is one.
+    pub fn remove_temporary_segment(&self) {
+        let _ = self.directory.remove_file(&format!("backfill{TEMPORARY_SUFFIX}"));
+    }
+
     /// Makes the entries of `builder` readable.
     pub(super) fn publish_open_segment(&self, builder: &SegmentBuilder) {
         let mut table = self.table.lock();

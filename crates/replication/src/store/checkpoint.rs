@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::envelope::{Stored, encode_value, read_value};
 use super::segment::TEMPORARY_SUFFIX;
-use crate::disk::Directory;
+use crate::disk::{Directory, is_out_of_space};
 use crate::types::LogOutline;
 
 const FILE_NAMES: [&str; 2] = ["checkpoint-a", "checkpoint-b"];
@@ -36,13 +36,21 @@ impl Checkpoint {
         Ok((newest, corrupt_count))
     }
 
+    /// Succeeds without the second copy if the disk is full, because the purge that frees it waits for
+    /// this checkpoint.
     pub(super) fn write(&self, directory: &dyn Directory) -> io::Result<()> {
         let bytes = encode_value(self);
         let temporary_name = format!("checkpoint{TEMPORARY_SUFFIX}");
         for name in FILE_NAMES {
             let file = directory.open_file(&temporary_name, true)?;
             file.set_length(0)?;
-            file.write_at(0, &mut [IoSlice::new(&bytes)])?;
+            if let Err(error) = file.write_at(0, &mut [IoSlice::new(&bytes)]) {
+                directory.remove_file(&temporary_name)?;
+                if name == FILE_NAMES[0] || !is_out_of_space(&error) {
+                    return Err(error);
+                }
+                break;
+            }
             file.sync()?;
             directory.rename_file(&temporary_name, name)?;
         }

@@ -102,7 +102,7 @@ fn full_replicas_keep_space_for_a_purge() {
         let (full_indexes, floor_bytes) = [
             (0..3, RESERVED_BYTES / 2),
             (1..3, RESERVED_BYTES / 2),
-            (2..3, RESERVED_BYTES / 4),
+            (2..3, RESERVED_BYTES / 2),
             (1..3, RESERVED_BYTES / 4),
         ][seed as usize % 4]
             .clone();
