@@ -67,7 +67,7 @@ define_reasons! {
         MaskingMismatch = "masking_mismatch",
         /// The agent's clock error exceeded its bound.
         ClockUnsynced = "clock_unsynced",
-        /// The agent's queue for the shard was full, or the log has lost the record's dictionary.
+        /// The agent's queue for the shard was full, or the log lost the record or its dictionary.
         LogUnavailable = "log_unavailable",
         /// The shard had no disk space.
         LogFull = "log_full",

@@ -122,6 +122,15 @@ impl Shard {
         if topology.table.initial_map() != self.initial_map {
             return Err(Status::Rejected("the slot table has another cluster.shard_count".into()));
         }
+        let voters = self.group.get_status().members.into_iter().filter(|it| it.is_voter);
+        let required_count = voters.count().min(super::REPLICA_COUNT);
+        if members.len() < required_count {
+            return Err(Status::Rejected(format!(
+                "the new shard would have only {} of {required_count} replicas; the configuration \
+                 must list all log nodes",
+                members.len()
+            )));
+        }
         let child = ShardId(topology.table.shard_count());
         if !self.group.read_state(|state| state.splits.topology.members.contains_key(&child)) {
             self.propose_split_step(SplitStep::Plan(topology, members)).await?;

@@ -158,7 +158,7 @@ impl ShardState {
     }
 
     /// A gap in the sequence is accepted. An agent discards only acknowledged records, so a gap
-    /// means that the log lost them, and the ledger then fails to balance.
+    /// means that the log lost them, as by the restore of a backup. Their requests count as dropped.
     pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
@@ -221,6 +221,8 @@ impl ShardState {
 
         let (mut exclusion, mut has_moved_drop) = (Exclusion::default(), false);
         let mut has_untraced_drop = header.untraced_drop_count > producer.untraced_drop_count;
+        has_untraced_drop |= header.first_sequence > producer.next_sequence;
+        producer.next_sequence = producer.next_sequence.max(header.first_sequence);
         for (sequence, (item, _)) in (header.first_sequence..).zip(decode_batch(batch)) {
             if sequence < producer.next_sequence {
                 exclusion.duplicate_count += 1;
@@ -257,12 +259,18 @@ impl ShardState {
             match refusal {
                 Some(reason) => {
                     counts.dropped.add(reason, 1);
-                    self.drop_history.add_refusal(scope, reason, drops_after);
+                    self.drop_history.add_refusals(scope, reason, 1, drops_after);
                 }
                 None => counts.saved += 1,
             }
         }
         producer.inbound_sequence = producer.inbound_sequence.max(header.inbound_sequence);
+        let settled_count = producer.inbound.saved + producer.inbound.dropped.total();
+        if let lost_count @ 1.. = producer.inbound_sequence.saturating_sub(settled_count) {
+            let reason = DropReason::LogUnavailable;
+            producer.inbound.dropped.add(reason, lost_count);
+            self.drop_history.add_refusals(DropScope::Requests, reason, lost_count, drops_after);
+        }
         producer.complete_through = producer.complete_through.max(header.complete_through);
         producer.untraced_drop_count = producer.untraced_drop_count.max(header.untraced_drop_count);
         let next_sequence = producer.next_sequence;

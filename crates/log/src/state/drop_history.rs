@@ -49,8 +49,14 @@ impl DropHistory {
     }
 
     /// Records one refused record, which was copied after `after`.
-    pub fn add_refusal(&mut self, scope: DropScope, reason: DropReason, after: Timestamp) {
-        self.add_sample((DropSource::Shard, scope, reason), 1, after);
+    pub fn add_refusals(
+        &mut self,
+        scope: DropScope,
+        reason: DropReason,
+        count: u64,
+        after: Timestamp,
+    ) {
+        self.add_sample((DropSource::Shard, scope, reason), count, after);
     }
 
     /// Records the drops that `report` has and `previous` lacks, which happened after `after`.

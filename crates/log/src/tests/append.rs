@@ -184,3 +184,15 @@ fn capturing_writes_only_entries_that_release_version_1_applies() {
     replica.commit(build_commit(1, START, replica.now, 0));
     assert_eq!(replica.entries.last().unwrap()[0], 2);
 }
+
+#[test]
+fn requests_that_a_restored_log_lacks_are_dropped_and_leave_a_gap() {
+    let mut replica = create_replica();
+    replica.append(build_header(0, 1), &[build_record(0, START, 1)]);
+    replica.advance(2 * CLOSING_LAG);
+    assert_eq!(replica.state.gaps.untraced.find_last(replica.now), None);
+    replica.append(build_header(5, 1), &[build_record(5, replica.now, 1)]);
+    let counts = &replica.producer().inbound;
+    assert_eq!((counts.saved, counts.dropped.get(DropReason::LogUnavailable)), (2, 4));
+    assert!(replica.state.gaps.untraced.contains(replica.now));
+}
