@@ -42,7 +42,9 @@ format-test: build
 
 upgrade-test: build test-dependencies
 	@scripts/build-previous-release
+	@scripts/build-previous-release 1932c43 release-1932c43
 	@PYTHONPATH=tests unshare --net python3 -B -m upgrade $(ARGUMENTS)
+	@PYTHONPATH=tests unshare --net python3 -B -m upgrade --old-directory .tools/release-1932c43 $(ARGUMENTS)
 
 bench-build:
 	@scripts/install-dependencies bench

@@ -1,0 +1,19 @@
+# A full log could never purge (LOGBUG-5, LOGBUG-10, CORE-5)
+
+**Found by** two independent testers (models).
+
+**Symptom.** Ticks and refusals used up the reserve, after which no purge could be stored. A follower with a smaller disk filled it
+completely. Disks that had filled while a replica was down never resumed tiering.
+
+**Cause.** Nothing bounded the use of the reserve, a follower had none, and an object could not use it although it is what frees space.
+
+**Fix.** Below half of the reserve, a leader admits only purges and tiering, and measures ages by its clock. It asks full followers for
+their level. Such a follower takes entries only when the group has stopped committing, and learns the purge index from the leader. A new
+object may use the reserve, and a checkpoint counts with one copy on a full disk.
+
+**Rejected.** A quarter of the reserve for followers: on a 2 MiB disk the checkpoint did not fit. A ballast file: releasing it needs the
+same rules afterwards.
+
+**Cost.** In that state the shard takes no reports, so tees lose their leases and runs cannot change.
+
+**Tests.** `full_replicas_keep_space_for_a_purge`, `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`.
