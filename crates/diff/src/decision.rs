@@ -1,6 +1,6 @@
 //! Decides a verdict from the rounds of one request. It is a pure function of its arguments.
 
-use shadowtee_verdict::{Channel, DifferenceKind};
+use shadowtee_verdict::{Channel, DifferenceKind, InconclusiveReason};
 
 use crate::deviation::Deviation;
 use crate::profile::{Profile, Variation};
@@ -25,6 +25,8 @@ const MEASUREMENT_PROCESS_COUNT: usize = 5;
 const MAX_INCONSISTENT_ROUND_COUNT: usize = 8;
 /// The rounds before any restart. The last two have equal inputs.
 const WARM_ROUND_COUNT: usize = 3;
+/// A difference that only some rounds show is no chance if the warm rounds or this many others show it.
+const RECURRING_ROUND_COUNT: usize = 8;
 
 /// What the next round must provide.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub struct Repetition {
     pub needs_new_processes: bool,
     /// Effects are awaited for all of `call_window`.
     pub needs_full_wait: bool,
+    /// The clock does not stand still.
+    pub needs_running_clock: bool,
 }
 
 /// What is known besides the rounds.
@@ -48,6 +52,11 @@ pub(crate) struct Conditions<'a> {
     pub(crate) max_round_count: usize,
     /// The fields in which the concurrent replay has shown a difference of the candidate alone.
     pub(crate) shown_fields: &'a [String],
+    /// As in [`crate::RoundLimits`].
+    pub(crate) were_sides_equal: bool,
+    /// A round in which the candidate did what the control did in another.
+    pub(crate) match_across_rounds: Option<usize>,
+    pub(crate) is_accepted: &'a dyn Fn(&Deviation) -> bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -61,6 +70,10 @@ pub(crate) enum Decision {
     Unreproduced(usize),
     /// The rounds disagree with each other.
     Inconsistent(usize),
+    /// The control differs from itself as the sides do, in a way that cannot be checked.
+    Uncheckable(usize),
+    /// The candidate alone deviates in this round, and neither that nor a match is confirmed.
+    Unexplained(usize, InconclusiveReason),
 }
 
 impl RoundResult {
@@ -80,18 +93,19 @@ impl RoundResult {
         self.candidate.is_empty()
             && (self.is_reproduced()
                 || (self.is_candidate_reproduced()
-                    && (self.is_control_usable || self.is_read_only)))
+                    && (self.is_control_usable || self.is_read_only && !self.has_unanswered_call)))
     }
 }
 
 /// `results` has one entry for each round so far, and is not empty.
 pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) -> Decision {
     let Conditions { profile, route, .. } = conditions;
-    // An execution that does what production did shows that any difference was chance.
-    if let Some(index) = results.iter().position(RoundResult::is_match) {
+    let clean_index =
+        conditions.match_across_rounds.or_else(|| results.iter().position(RoundResult::is_match));
+    if let Some(index) = clean_index {
         return match results {
             [only] if only.needs_second_draw => Decision::Repeat(Repetition::default()),
-            _ => Decision::Match(index),
+            _ => decide_after_clean_round(results, index, conditions),
         };
     }
     let last_index = results.len() - 1;
@@ -100,7 +114,7 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             return Decision::Inconsistent(last_index);
         }
         let needs_new_processes = needs_new_processes && results.len() >= WARM_ROUND_COUNT;
-        Decision::Repeat(Repetition { needs_new_processes, needs_full_wait })
+        Decision::Repeat(Repetition { needs_new_processes, needs_full_wait, ..Default::default() })
     };
     let is_unstable = |deviation: &Deviation| profile.is_unstable(route, &deviation.field);
     let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
@@ -149,6 +163,17 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         let needs_full_wait = !is_known
             && regressions.iter().any(|found| may_be_late(found))
             && !rounds().any(|round| round.has_full_wait);
+        // A service may fail only because no time passes, as when it divides by a duration.
+        if !is_known
+            && indexes.len() > 1
+            && regressions.iter().any(|found| is_server_error(found))
+            && !results.iter().any(|result| result.has_running_clock)
+        {
+            return Decision::Repeat(Repetition {
+                needs_running_clock: true,
+                ..Default::default()
+            });
+        }
         if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
             // The rounds that need no restart come first, since they are far cheaper.
             let is_restart_due = indexes.len() + min_process_count >= min_round_count;
@@ -162,6 +187,12 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     }
 
     let last = &results[last_index];
+    let is_uncheckable = |found: &Deviation| profile.is_uncheckable(route, found);
+    if results.len() >= WARM_ROUND_COUNT
+        && last.reference.iter().chain(&last.candidate).any(is_uncheckable)
+    {
+        return Decision::Uncheckable(last_index);
+    }
     if results.iter().any(|result| result.reference.iter().any(is_unstable)) {
         return repeat(false, false);
     }
@@ -186,6 +217,72 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     Decision::Unreproduced(last_index)
 }
 
+/// Iterates over the candidate's deviations in `result` that the control's own executions do not show.
+pub(crate) fn list_unexplained<'a>(
+    result: &'a RoundResult,
+    conditions: Conditions<'a>,
+) -> impl Iterator<Item = &'a Deviation> {
+    let is_usable = conditions.can_blame
+        && result.is_reproduced()
+        && !result.follows_requests
+        && !has_other_path(&result.candidate, conditions);
+    result.candidate.iter().filter(move |found| {
+        is_usable
+            && !conditions.profile.does_control_vary(conditions.route, &found.field)
+            && !(conditions.is_accepted)(found)
+    })
+}
+
+/// A clean round clears the candidate's deviations in other rounds only where the control varies too.
+/// Otherwise it may merely have lacked their cause, as a new process lacks what earlier requests left.
+fn decide_after_clean_round(
+    results: &[RoundResult],
+    clean_index: usize,
+    conditions: Conditions,
+) -> Decision {
+    let count_rounds = |results: &[RoundResult], deviation: &Deviation| {
+        let has_deviation = |result: &&RoundResult| {
+            list_unexplained(result, conditions).any(|other| other.is_at(deviation))
+        };
+        results.iter().filter(has_deviation).count()
+    };
+    let is_recurring = |found: &Deviation| {
+        count_rounds(&results[..WARM_ROUND_COUNT.min(results.len())], found) == WARM_ROUND_COUNT
+            || count_rounds(results, found) >= RECURRING_ROUND_COUNT
+    };
+    let unexplained = results.iter().enumerate().flat_map(|(index, result)| {
+        list_unexplained(result, conditions).map(move |found| (index, found))
+    });
+    // A stalled sandbox looks like a service that fails once.
+    let unexplained = Vec::from_iter(unexplained.filter(|(_, found)| {
+        found.kind != DifferenceKind::Failed || count_rounds(results, found) > 1
+    }));
+    let Some(&(first_index, _)) = unexplained.first() else { return Decision::Match(clean_index) };
+    if results[clean_index].has_running_clock {
+        return Decision::Unexplained(first_index, InconclusiveReason::Clock);
+    }
+    // Undoing rows leaves a correct cache out of date, which explains what only the rounds show.
+    let fresh_index =
+        results.iter().position(|result| result.has_new_processes && result.is_match());
+    if let Some(index) = fresh_index.filter(|_| conditions.were_sides_equal) {
+        return Decision::Match(index);
+    }
+    let is_measured = results.iter().filter(|result| result.has_new_processes).count()
+        >= NOISY_MISMATCH_PROCESS_COUNT
+        || !conditions.were_sides_equal
+            && (unexplained.iter()).all(|(_, found)| {
+                conditions.profile.is_intermittent(conditions.route, &found.field)
+            });
+    if !is_measured && results.len() < conditions.max_round_count {
+        let needs_new_processes = results.len() >= WARM_ROUND_COUNT;
+        return Decision::Repeat(Repetition { needs_new_processes, ..Default::default() });
+    }
+    match unexplained.iter().find(|(_, found)| is_recurring(found)) {
+        Some(&(index, _)) => Decision::Unexplained(index, InconclusiveReason::NotReproduced),
+        None => Decision::Unexplained(first_index, InconclusiveReason::Nondeterministic),
+    }
+}
+
 /// Whether the candidate reuses a value at `deviation`, while the control has another in each of `rounds`.
 fn is_reused_in_all<'a>(
     deviation: &Deviation,
@@ -197,6 +294,10 @@ fn is_reused_in_all<'a>(
             let found = round.candidate.iter().find(|found| found.is_at(deviation));
             control_values.insert(found.map(|found| &found.reference))
         })
+}
+
+fn is_server_error(deviation: &Deviation) -> bool {
+    deviation.field == "status" && deviation.actual.as_ref().is_some_and(|it| it.starts_with('5'))
 }
 
 /// Whether `deviation` may only mean that an effect had not happened yet.
@@ -239,6 +340,7 @@ fn find_regressions<'a>(
     }
     let is_persistent = |deviation: &&Deviation| {
         indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
+            && !conditions.profile.is_uncheckable(conditions.route, deviation)
     };
     let regressions =
         indexes.last().into_iter().flat_map(get_deviations).filter(is_persistent).collect();

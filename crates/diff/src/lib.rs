@@ -45,6 +45,7 @@ pub use input::{
     CallAnswer, Effect, NoMasking, Observation, ObservedCall, Production, Sides, TextMasker,
     format_route, is_safe_method,
 };
+pub use pair::decode_jwt_claims;
 pub use reexecution::{Caveat, Measuring, Reexecution, RoundLimits};
 pub use round::{
     OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement, SessionIdentifiers,

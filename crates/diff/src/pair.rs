@@ -3,26 +3,28 @@
 
 use std::cell::{LazyCell, OnceCell};
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use foldhash::HashSet;
 use percent_encoding::percent_decode_str;
 use shadowtee_config::RuleAction;
+use shadowtee_masking::jwt::find_jwts;
 use shadowtee_masking::split_words;
-use shadowtee_verdict::{Channel, Side};
+use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::body::{Format, decode};
 use crate::deviation::{ChangedTerm, Deviation, render_value};
 use crate::identifier::{KeyMap, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
 use crate::input::Production;
 use crate::scope::{Scope, insert_field};
 use crate::selector::is_field_kept;
-use crate::text::{Term, align_terms};
+use crate::text::{Term, align_terms, is_separator, join_pieces};
 use crate::timestamp::{Time, parse_unix_time};
 use crate::value::Decimal;
 use crate::walk::{Delta, MovedKeys, Walker};
 
-/// Fields that measure the execution itself, so that a slower candidate has other values.
-const TIMING_NAMES: &[&str] =
-    &["elapsed", "elapsed_ms", "processing_time_ms", "response_time_ms", "took", "took_ms"];
+/// Follows the field of a JSON Web Token in the fields of its claims.
+const CLAIMS_SUFFIX: &str = ".(claims)";
 /// A shorter cookie is a setting, not a credential.
 const MIN_CREDENTIAL_LENGTH: usize = 12;
 /// A shorter key equals other values by chance, so it is mapped only in a key column.
@@ -63,6 +65,8 @@ pub(crate) struct Findings {
     pub(crate) new_keys: Vec<(String, String)>,
     /// Whether a value was accepted as random that only another execution can show to be constant.
     pub(crate) needs_second_draw: bool,
+    /// Whether two different times were taken as equal.
+    pub(crate) has_tolerated_time: bool,
     /// Whether the actual execution gave a column that only it has a value other than the default.
     pub(crate) has_added_value: bool,
     /// Both values of each cookie, and of each long value that a rule declares generated.
@@ -155,6 +159,7 @@ impl<'a> Pair<'a> {
         let mut walker = Walker::new(self.scope, &translate_key);
         walker.masked_channel =
             matches!(self.relation, Relation::Production(..)).then_some(channel);
+        walker.finds_moved_objects = matches!(self.relation, Relation::Repetitions);
         walker.moved_keys = Some(&self.moved_keys).filter(|keys| !keys.is_empty());
         visit(&mut walker);
         let deltas = walker.finish();
@@ -183,6 +188,7 @@ impl<'a> Pair<'a> {
                 self.list_changed_terms(channel, &delta.field, reference, actual);
             if has_generated_term {
                 let is_redacted = self.scope.masker().is_redacted(reference);
+                self.findings.has_tolerated_time |= !is_redacted;
                 self.findings
                     .generated_terms
                     .extend(is_redacted.then(|| xxh3_64(actual.as_bytes())));
@@ -198,6 +204,13 @@ impl<'a> Pair<'a> {
                 self.add_generated_field(channel, &delta.field);
                 return false;
             }
+            // A client returns all of a token, also where only a part of it varies.
+            if changed_terms.iter().any(|term| term.reference.contains(is_separator))
+                && changed_terms.iter().all(|term| term.range.len() < reference.len())
+                && (self.is_token(reference, actual) || matches!(self.relation, Relation::Sides))
+            {
+                self.findings.credentials.push((reference.into(), actual.into()));
+            }
             terms = changed_terms;
         }
         if self.scope.use_rule(RuleAction::Ignore, &delta.field).is_some() {
@@ -207,6 +220,13 @@ impl<'a> Pair<'a> {
             && self.scope.use_rule(RuleAction::UseControl, &delta.field).is_some()
         {
             self.scope.add_unconfirmed_field(channel, &delta.field);
+            return false;
+        }
+        if let Some((reference, actual)) = delta.as_texts() {
+            self.compare_claims(channel, &delta.field, [reference, actual]);
+        } else if delta.kind == DifferenceKind::Changed && self.is_declared_generated(&delta.field)
+        {
+            self.add_generated_field(channel, &delta.field);
             return false;
         }
         let length = delta.as_texts().map_or(0, |(reference, _)| reference.len());
@@ -229,6 +249,28 @@ impl<'a> Pair<'a> {
         true
     }
 
+    /// Compares the claims of the JSON Web Tokens in two sides' `texts`. One random claim makes all of
+    /// a token's text noise.
+    fn compare_claims(&mut self, channel: Channel, field: &str, texts: [&str; 2]) {
+        if matches!(self.relation, Relation::Production(..)) {
+            return;
+        }
+        let [reference, actual] = texts.map(|text| {
+            find_jwts(text).filter_map(|range| decode_jwt_claims(text[range].as_bytes()))
+        });
+        for claims in reference.zip(actual) {
+            let [Ok(reference), Ok(actual)] =
+                [&claims.0, &claims.1].map(|it| decode(Format::Json, it))
+            else {
+                continue;
+            };
+            self.walk(channel, |walker| {
+                walker
+                    .descend(&[field, CLAIMS_SUFFIX], |walker| walker.compare(&reference, &actual));
+            });
+        }
+    }
+
     fn add_generated_field(&mut self, channel: Channel, field: &str) {
         insert_field(&mut self.findings.generated_fields, channel, field);
         self.scope.add_noise(channel, field);
@@ -243,9 +285,7 @@ impl<'a> Pair<'a> {
 
     fn is_declared_generated(&self, field: &str) -> bool {
         // An entity tag digests the body's formatting too.
-        field == "headers.etag"
-            || TIMING_NAMES.contains(&field.rsplit('.').next().unwrap_or_default())
-            || self.scope.use_rule(RuleAction::Generated, field).is_some()
+        field == "headers.etag" || self.scope.use_rule(RuleAction::Generated, field).is_some()
     }
 
     fn is_tolerated(&self, field: &str, reference: &str, actual: &str) -> bool {
@@ -309,12 +349,7 @@ impl<'a> Pair<'a> {
                 _ => mask(term.actual) == term.reference,
             }
         };
-        // The control's value decides, so that it has the same terms in both of its pairs.
-        let is_token = |reference: &str, actual: &str| match self.relation {
-            Relation::Sides => looks_random(reference) && is_opaque(actual),
-            _ => looks_random(actual) && is_opaque(reference),
-        };
-        let is_token_term = |term: &Term| is_token(term.reference, term.actual);
+        let is_token_term = |term: &Term| self.is_token(term.reference, term.actual);
         let terms = align_terms(reference, actual, is_token_term, &mut is_equivalent);
         if terms.as_ref().is_some_and(Vec::is_empty) {
             return (Vec::new(), has_time);
@@ -327,9 +362,20 @@ impl<'a> Pair<'a> {
         {
             return (Vec::new(), false);
         }
-        // The separators in a random value fall anywhere.
-        let terms = terms.filter(|_| !is_token(reference, actual));
-        (terms.unwrap_or_else(|| vec![Term::from_whole(reference, actual)]), has_time)
+        let terms = match (terms, self.is_token(reference, actual)) {
+            // Masking has changed the terms that production's text would share.
+            (None, false) if production.is_some() => vec![Term::from_whole(reference, actual)],
+            (terms, is_token) => join_pieces(reference, actual, terms, is_token),
+        };
+        (terms, has_time)
+    }
+
+    /// The control's value decides, so that it has the same terms in both of its pairs.
+    fn is_token(&self, reference: &str, actual: &str) -> bool {
+        match self.relation {
+            Relation::Sides => looks_random(reference) && is_opaque(actual),
+            _ => looks_random(actual) && is_opaque(reference),
+        }
     }
 
     fn is_tolerated_time(
@@ -349,7 +395,9 @@ impl<'a> Pair<'a> {
             }
             (_, TimeTolerance::Nowhere) => false,
             (_, TimeTolerance::Fields(fields)) => {
-                is_near && (!channel.is_captured() || contains_field(fields, channel, field))
+                is_near
+                    && (!has_production_value(channel, field)
+                        || contains_field(fields, channel, field))
             }
             (_, TimeTolerance::Everywhere) => is_near,
         }
@@ -395,6 +443,16 @@ fn list_partly_masked_keys(key: &str, mask_word: impl Fn(&str) -> String) -> Vec
 
 pub(crate) fn contains_field(fields: &[(Channel, String)], channel: Channel, field: &str) -> bool {
     fields.iter().any(|known| known.0 == channel && known.1 == field)
+}
+
+/// Returns the claims of a JSON Web Token, or of the one in an `Authorization: Bearer` value, as JSON text.
+pub fn decode_jwt_claims(text: &[u8]) -> Option<Vec<u8>> {
+    BASE64_URL_SAFE_NO_PAD.decode(text.split(|&byte| byte == b'.').nth(1)?).ok()
+}
+
+/// Whether production's capture is compared in `field`.
+pub(crate) fn has_production_value(channel: Channel, field: &str) -> bool {
+    channel.is_captured() && !field.contains(CLAIMS_SUFFIX)
 }
 
 pub(crate) fn is_cookie_value(field: &str) -> bool {

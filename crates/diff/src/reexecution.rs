@@ -3,20 +3,22 @@
 use std::sync::Arc;
 
 use shadowtee_verdict::{
-    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
+    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Side, Suspect,
+    VerdictKind,
 };
 
 use crate::cause::assign_causes;
 use crate::comparator::{Comparator, build_comparison};
-use crate::decision::{Conditions, Decision, Repetition, decide_verdict};
+use crate::decision::{Conditions, Decision, Repetition, decide_verdict, list_unexplained};
 use crate::deviation::Deviation;
 use crate::differences::ThreeWay;
 use crate::evidence::EvidenceBuilder;
 use crate::identifier::SessionState;
 use crate::input::{CallAnswer, Observation, format_route, get_status, measure_outcome};
-use crate::profile::Inputs;
+use crate::profile::{Inputs, Variation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
+use crate::screening::Screening;
 use crate::selector::is_field_kept;
 
 /// What is imperfect about the execution of a request, with the reason that a verdict then gets.
@@ -50,6 +52,8 @@ pub struct RoundLimits {
     pub measuring: Measuring,
     /// The result of [`crate::Screening::list_candidate_fields`]. They need one round less.
     pub shown_fields: Vec<String>,
+    /// Whether the sides did the same in the concurrent replay, where no row is undone.
+    pub were_sides_equal: bool,
 }
 
 /// The rounds of one request on one state.
@@ -99,6 +103,15 @@ impl Reexecution {
         &self.rounds[self.get_deciding_index()]
     }
 
+    /// Returns the rounds whose differences are explained: as chance, or as the candidate's fault.
+    pub fn list_explained_rounds(&self) -> &[Round] {
+        match self.decision {
+            Decision::Match(_) => &self.rounds,
+            Decision::Mismatch(index, _) => &self.rounds[index..=index],
+            _ => &[],
+        }
+    }
+
     /// Whether the reference side had production's response and calls in some round.
     pub fn is_reproduced(&self) -> bool {
         self.results.iter().any(RoundResult::is_reproduced)
@@ -112,6 +125,15 @@ impl Reexecution {
     /// Whether the candidate has done all that the control did in some round.
     pub fn are_sides_equal(&self) -> bool {
         self.results.iter().any(|result| result.candidate.is_empty())
+    }
+
+    /// Whether the verdict is inconclusive although the candidate alone has deviated.
+    pub fn has_unexplained_deviation(&self) -> bool {
+        match self.decision {
+            Decision::Unexplained(_, reason) => reason != InconclusiveReason::Clock,
+            Decision::Inconsistent(_) => self.results.iter().all(RoundResult::is_reproduced),
+            _ => false,
+        }
     }
 
     /// Whether a call or a row has deviated in some round.
@@ -138,7 +160,9 @@ impl Reexecution {
             Decision::Match(index)
             | Decision::Mismatch(index, _)
             | Decision::Unreproduced(index)
-            | Decision::Inconsistent(index) => index,
+            | Decision::Inconsistent(index)
+            | Decision::Uncheckable(index)
+            | Decision::Unexplained(index, _) => index,
         }
     }
 
@@ -155,8 +179,13 @@ impl Reexecution {
                 && !self.is_reproduced()
                 && round.assess(&scope).is_reproduced();
             if !has_found_inputs {
+                let deviations = round.compare_repetition(&scope, previous);
+                // A restart may have erased what the control's rows depend on, and that is no variation.
+                if is_repeated_exactly && previous.has_new_processes == round.has_new_processes {
+                    self.record_control_differences(comparator, &deviations);
+                }
                 scope.learn_variations(
-                    &round.compare_repetition(&scope, previous),
+                    &deviations,
                     if is_repeated_exactly { Inputs::Equal } else { Inputs::Different },
                     // Later rounds may wait longer for the session's earlier requests than the first two.
                     previous.has_new_processes && round.has_new_processes && self.rounds.len() != 2,
@@ -171,6 +200,73 @@ impl Reexecution {
         self.rounds.push(round);
         self.results.push(result);
         self.update_decision(comparator);
+    }
+
+    fn record_control_differences<'a>(
+        &self,
+        comparator: &Comparator,
+        deviations: impl IntoIterator<Item = &'a Deviation>,
+    ) {
+        let mut profile = comparator.settings.profile.borrow_mut();
+        for deviation in deviations {
+            profile.record_control_difference(&self.route, &deviation.field);
+        }
+    }
+
+    /// Adds the `caveats` of a later round.
+    pub fn add_caveats(&mut self, caveats: Vec<Caveat>) {
+        for caveat in caveats {
+            if !self.caveats.contains(&caveat) {
+                self.caveats.push(caveat);
+            }
+        }
+    }
+
+    /// Makes the verdict inconclusive for `reason`, with the differences of its deciding round.
+    pub fn withhold_verdict(&mut self, reason: InconclusiveReason) {
+        self.decision = Decision::Unexplained(self.get_deciding_index(), reason);
+    }
+
+    /// Whether the control of `other` did what this one's did where the candidate is blamed. Otherwise a
+    /// match in `other` may only mean that its state led neither side there.
+    pub fn is_control_repeated_by(&self, comparator: &Comparator, other: &Self) -> bool {
+        let [round, other_round] = [self, other].map(Self::get_deciding_round);
+        let timestamp = round.production.capture.header.timestamp;
+        let scope = Scope::new(&comparator.settings, &self.route, timestamp);
+        let Decision::Mismatch(_, fields) = &self.decision else { return false };
+        // In the other channels, a match has production's values.
+        let is_relevant = |found: &Deviation| {
+            !found.channel.is_captured()
+                && (self.is_blamed(found)
+                    || found.is_structural() && fields.iter().any(|it| it.0 == found.channel))
+        };
+        !other_round.compare_repetition(&scope, round).iter().any(is_relevant)
+    }
+
+    /// Whether `screening` has a difference of the candidate alone in each field in which it is blamed.
+    pub fn is_shown_by(&self, screening: &Screening) -> bool {
+        let shown_fields = screening.list_candidate_fields();
+        matches!(&self.decision, Decision::Mismatch(_, fields)
+            if fields.iter().all(|(_, field)| shown_fields.contains(field)))
+    }
+
+    fn is_blamed(&self, deviation: &Deviation) -> bool {
+        let Decision::Mismatch(_, fields) = &self.decision else { return false };
+        fields.iter().any(|found| found.0 == deviation.channel && found.1 == deviation.field)
+    }
+
+    /// Returns the side that alone differed from production in the concurrent replay, in a field that
+    /// is neither random nor has the same difference in these rounds.
+    pub fn find_unreproduced_side(
+        &self,
+        comparator: &Comparator,
+        screening: &Screening,
+    ) -> Option<Side> {
+        let profile = comparator.settings.profile.borrow();
+        screening.find_lone_side(|found| {
+            self.is_blamed(found)
+                || profile.get_variation(&self.route, &found.field) == Some(Variation::Random)
+        })
     }
 
     /// Decides again, with what other requests have added to the profile.
@@ -193,31 +289,93 @@ impl Reexecution {
             }
             measuring => measuring == Measuring::Always,
         };
-        self.decision = self.find_match_across_rounds(&scope).unwrap_or_else(|| {
-            let conditions = Conditions {
-                profile: &scope.profile(),
-                route: &route,
-                has_control: self.rounds[0].control.is_some(),
-                can_blame: self.can_blame(),
-                is_measuring: self.is_measuring,
-                max_round_count: self.limits.max_round_count,
-                shown_fields: &self.limits.shown_fields,
-            };
-            decide_verdict(&self.results, conditions)
-        });
+        if self.is_reproduced() {
+            let deviations = self.results.iter().flat_map(|result| &result.reference);
+            self.record_control_differences(comparator, deviations);
+        }
+        self.decision = self.decide(&scope);
+        if self.test_blame_on_control(&scope) {
+            self.decision = self.decide(&scope);
+        }
         if let Decision::Mismatch(_, fields) = &self.decision {
             let mut profile = comparator.settings.profile.borrow_mut();
             fields.iter().for_each(|(_, field)| profile.record_regression(&route, field));
         }
     }
 
+    /// Records where the decision would blame a second control too. Returns whether it does anywhere.
+    fn test_blame_on_control(&self, scope: &Scope) -> bool {
+        if !matches!(self.decision, Decision::Mismatch(..)) {
+            return false;
+        }
+        let rounds = Vec::from_iter(self.rounds.iter().zip(&self.results));
+        let pairs = rounds.windows(2).filter(|pair| {
+            pair[0].0.input_id == pair[1].0.input_id
+                && pair
+                    .iter()
+                    .all(|(round, result)| round.has_new_processes && result.is_control_usable)
+                && pair[0].1.is_reproduced() == pair[1].1.is_reproduced()
+        });
+        let lists =
+            Vec::from_iter(pairs.map(|pair| pair[1].0.compare_as_candidate(scope, pair[0].0)));
+        // What a second control is blamed for only now and then does not outlast all rounds by chance.
+        let is_usual = |found: &Deviation| {
+            let has_it = |list: &&Vec<Deviation>| list.iter().any(|other| other.is_at(found));
+            lists.iter().filter(has_it).count() * 2 >= lists.len()
+        };
+        let mut blamed = Vec::<&Deviation>::new();
+        for found in lists.iter().flatten() {
+            // A path that the control takes only sometimes has a test of its own.
+            let is_path = matches!(
+                found.kind,
+                DifferenceKind::Missing | DifferenceKind::Extra | DifferenceKind::Failed
+            );
+            if self.is_blamed(found)
+                && !is_path
+                && !blamed.iter().any(|known| known.is_at(found) && known.kind == found.kind)
+                && !scope.profile().is_regression(scope.route, &found.field)
+                && is_usual(found)
+            {
+                blamed.push(found);
+            }
+        }
+        let mut profile = scope.settings.profile.borrow_mut();
+        blamed.iter().for_each(|found| profile.record_uncheckable(scope.route, found));
+        !blamed.is_empty()
+    }
+
+    fn decide(&self, scope: &Scope) -> Decision {
+        let match_across_rounds = self.find_match_across_rounds(scope);
+        let mut profile = scope.settings.profile.borrow_mut();
+        let conditions = Conditions {
+            profile: &profile,
+            route: scope.route,
+            has_control: self.rounds[0].control.is_some(),
+            can_blame: self.can_blame(),
+            is_measuring: self.is_measuring,
+            max_round_count: self.limits.max_round_count,
+            shown_fields: &self.limits.shown_fields,
+            were_sides_equal: self.limits.were_sides_equal,
+            match_across_rounds,
+            is_accepted: &|found| scope.find_acceptance(found).is_some(),
+        };
+        let decision = decide_verdict(&self.results, conditions);
+        if let Decision::Unexplained(..) = decision {
+            let deviations =
+                self.results.iter().flat_map(|result| list_unexplained(result, conditions));
+            for field in Vec::from_iter(deviations.map(|found| found.field.clone())) {
+                profile.record_intermittence(scope.route, &field);
+            }
+        }
+        decision
+    }
+
     /// A service that chooses its path at random may take production's in a different round on each side.
-    fn find_match_across_rounds(&self, scope: &Scope) -> Option<Decision> {
+    fn find_match_across_rounds(&self, scope: &Scope) -> Option<usize> {
         let find_last = |test: fn(&RoundResult) -> bool| self.results.iter().rposition(test);
         let control_index = find_last(RoundResult::is_reproduced)?;
         let index = find_last(RoundResult::is_candidate_reproduced)?;
-        (self.rounds[index].has_rows_of(scope, &self.rounds[control_index]))
-            .then_some(Decision::Match(index))
+        (self.rounds[index].has_rows_of(scope, &self.rounds[control_index])).then_some(index)
     }
 
     fn can_blame(&self) -> bool {
@@ -270,7 +428,10 @@ impl Reexecution {
                 round.control.is_some() && reference.outcome.response().is_none(),
                 InconclusiveReason::ControlFailed,
             ),
-            (result.is_candidate_reproduced(), InconclusiveReason::UnverifiedRows),
+            (
+                result.is_candidate_reproduced() && !round.has_unrecorded_call(),
+                InconclusiveReason::UnverifiedRows,
+            ),
             (round.has_unrecorded_call(), InconclusiveReason::IncompleteRecording),
         ];
         let causes = [
@@ -304,7 +465,10 @@ impl Reexecution {
             Decision::Inconsistent(_) if self.results.iter().all(RoundResult::is_reproduced) => {
                 InconclusiveReason::NotReproduced
             }
-            Decision::Inconsistent(_) => InconclusiveReason::Nondeterministic,
+            Decision::Inconsistent(_) | Decision::Uncheckable(_) => {
+                InconclusiveReason::Nondeterministic
+            }
+            Decision::Unexplained(_, reason) => reason,
             Decision::Repeat(_) => InconclusiveReason::Budget,
         })
     }

@@ -45,6 +45,10 @@ pub struct Round {
     pub is_clock_exact: bool,
     /// Whether effects were awaited for all of `call_window`.
     pub has_full_wait: bool,
+    /// Whether its session's earlier requests ran just before it, and may have left work running.
+    pub follows_requests: bool,
+    /// Whether the clock ran from the start.
+    pub has_running_clock: bool,
 }
 
 /// The deviations of a round that the profile does not explain.
@@ -60,10 +64,14 @@ pub(crate) struct RoundResult {
     pub(crate) is_control_usable: bool,
     /// Whether it makes no difference to the rows and messages which path the control took.
     pub(crate) is_read_only: bool,
+    /// Whether the control made a call that has no recording, so that production may have made it too.
+    pub(crate) has_unanswered_call: bool,
     /// As in [`Findings`].
     pub(crate) needs_second_draw: bool,
     pub(crate) has_new_processes: bool,
     pub(crate) has_full_wait: bool,
+    pub(crate) has_running_clock: bool,
+    pub(crate) follows_requests: bool,
     pub(crate) notes: Notes,
 }
 
@@ -167,6 +175,14 @@ impl Round {
         pair.findings.deviations
     }
 
+    /// Returns what this round's reference side would be blamed for as the candidate of the `earlier` round.
+    pub(crate) fn compare_as_candidate(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
+        let deviations = self.compare_repetition(scope, earlier);
+        let mut findings = Findings { deviations, ..Findings::default() };
+        scope.remove_side_noise(&mut findings, Inputs::Equal, None, ReuseCheck::Skipped);
+        findings.deviations
+    }
+
     /// Whether the candidate wrote the rows and the stores as the control did in the round `other`.
     pub(crate) fn has_rows_of(&self, scope: &Scope, other: &Self) -> bool {
         let mut pair = self.create_pair(scope, Relation::Sides);
@@ -211,20 +227,23 @@ impl Round {
             production = Some(findings.deviations);
         }
         let is_read = is_safe_method(&capture.exchange.request.method);
+        let has_unanswered_call =
+            reference_observation.list_calls().any(|call| call.answer == CallAnswer::Unanswered);
         RoundResult {
+            has_unanswered_call,
             needs_second_draw: candidate.needs_second_draw,
             reference: reference.deviations,
             candidate: candidate.deviations,
             production,
             is_control_usable: get_status(&reference_observation.outcome)
                 == get_status(&capture.exchange.outcome)
-                && reference_observation
-                    .list_calls()
-                    .all(|call| call.answer != CallAnswer::Unanswered),
+                && !has_unanswered_call,
             is_read_only: is_read
                 || !(scope.settings.has_database || scope.settings.has_message_sink),
             has_new_processes: self.has_new_processes,
             has_full_wait: self.has_full_wait,
+            has_running_clock: self.has_running_clock,
+            follows_requests: self.follows_requests,
             notes: scope.notes.take(),
         }
     }

@@ -55,10 +55,11 @@ impl Screening {
         self.production.capture.exchange.outcome.response().is_some()
     }
 
-    /// Returns the side that differs from production while the other does not.
-    pub fn find_lone_side(&self) -> Option<Side> {
+    /// Returns the side that differs from production while the other does not, except in the deviations
+    /// that `is_explained` accepts.
+    pub(crate) fn find_lone_side(&self, is_explained: impl Fn(&Deviation) -> bool) -> Option<Side> {
         self.measurements[2]?;
-        let is_clean = |findings: &Findings| findings.deviations.is_empty();
+        let is_clean = |findings: &Findings| findings.deviations.iter().all(&is_explained);
         match (is_clean(&self.reference), is_clean(&self.candidate)) {
             (true, false) => Some(Side::Candidate),
             (false, false) if self.candidate_from_production.as_ref().is_some_and(is_clean) => {
@@ -71,6 +72,17 @@ impl Screening {
     /// Whether the candidate's response or calls differ from the control's.
     pub fn do_sides_differ(&self) -> bool {
         !self.candidate.deviations.is_empty()
+    }
+
+    /// Whether the reference side had production's response and calls.
+    pub fn is_reproduced(&self) -> bool {
+        self.reference.deviations.is_empty()
+    }
+
+    /// Whether a side's calls differ from production's or from the other side's.
+    pub fn has_call_deviation(&self) -> bool {
+        let mut deviations = self.reference.deviations.iter().chain(&self.candidate.deviations);
+        deviations.any(|found| found.channel == Channel::Calls)
     }
 
     /// Returns the fields in which the candidate differed while the control had production's values.
@@ -225,6 +237,7 @@ impl Comparator {
             findings.deviations.retain(|old| !is_outdated(old));
             findings.deviations.extend(new.deviations);
             findings.generated_fields.extend(new.generated_fields);
+            findings.has_tolerated_time |= new.has_tolerated_time;
         };
         replace_calls(&mut screening.reference, reference);
         replace_calls(&mut screening.candidate, between_sides.unwrap_or_default());
@@ -234,6 +247,7 @@ impl Comparator {
     fn remove_noise(&self, screening: &mut Screening) {
         screening.profile_version = self.profile_version();
         let Screening { reference, candidate, candidate_from_production, .. } = screening;
+        screening.has_derived_value |= candidate.has_tolerated_time;
         if reference.deviations.is_empty() && candidate.deviations.is_empty() {
             return;
         }
@@ -364,7 +378,8 @@ impl Comparator {
             return None;
         }
         let has_derived_value =
-            scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Tentative);
+            scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Tentative)
+                || findings.has_tolerated_time;
         findings.deviations.is_empty().then(|| {
             keys.extend(&findings.new_keys);
             let Notes { schema_changes, used_rules, .. } = scope.notes.take();

@@ -5,9 +5,10 @@
 
 use std::ops::Range;
 
-use shadowtee_masking::is_symbol;
+use shadowtee_masking::{is_symbol, is_uuid};
 
 use crate::timestamp::Time;
+use crate::value::is_digits;
 
 /// A term of the reference, and the different term that the actual side has there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +42,10 @@ pub(crate) fn get_common_length(left: &[u8], right: &[u8]) -> usize {
             .count()
 }
 
+pub(crate) fn is_separator(character: char) -> bool {
+    !(character.is_alphanumeric() || matches!(character, '_' | '-'))
+}
+
 /// Returns the length of the term at the start of `text`, which is 0 at a separator.
 fn get_term_length(text: &str) -> usize {
     // Masking gives a run of emoji one token.
@@ -49,11 +54,11 @@ fn get_term_length(text: &str) -> usize {
     }
     let bytes = text.as_bytes();
     let is_digit_at = |index: usize| bytes.get(index).is_some_and(u8::is_ascii_digit);
-    let is_separator = |&(index, character): &(usize, char)| match character {
+    let is_end = |&(index, character): &(usize, char)| match character {
         '.' => !(is_digit_at(index.wrapping_sub(1)) && is_digit_at(index + 1)),
-        _ => !(character.is_alphanumeric() || matches!(character, '_' | '-')),
+        _ => is_separator(character),
     };
-    text.char_indices().find(is_separator).map_or(text.len(), |(index, _)| index)
+    text.char_indices().find(is_end).map_or(text.len(), |(index, _)| index)
 }
 
 /// Returns the length of the counterpart of `actual_time` at the start of `reference`. Masking may
@@ -119,6 +124,80 @@ pub(crate) fn align_terms<'t>(
         }
     }
     (start == reference.len()).then_some(terms)
+}
+
+/// Returns the parts that differ between two texts. `aligned` is the result of [`align_terms`], and
+/// `is_token` says that they may be one random value each, such as a password hash.
+///
+/// The separators of base64 fall anywhere, so its pieces are one term. The terms that both texts have
+/// are no part of a random value, and a candidate must have them too.
+pub(crate) fn join_pieces<'t>(
+    reference: &'t str,
+    actual: &'t str,
+    aligned: Option<Vec<Term<'t>>>,
+    is_token: bool,
+) -> Vec<Term<'t>> {
+    let has_term = |text: &str| text.contains(|character: char| character.is_alphanumeric());
+    let build_term = |range: Range<usize>, actual_range: Range<usize>, previous_word| Term {
+        reference: &reference[range.clone()],
+        actual: &actual[actual_range.clone()],
+        range,
+        actual_start: actual_range.start,
+        previous_word,
+    };
+    let get_actual_end = |term: &Term| term.actual_start + term.actual.len();
+    let (mut terms, may_be_whole) = (Vec::<Term>::new(), is_token || aligned.is_none());
+    for term in aligned.unwrap_or_else(|| vec![trim_shared_terms(reference, actual)]) {
+        let is_piece_of = |last: &mut Term| {
+            let gap = &reference[last.range.end..term.range.start];
+            let pieces = [last.actual, term.actual];
+            !pieces.iter().any(|piece| is_uuid(piece))
+                && match is_token {
+                    true => !has_term(gap),
+                    false => matches!(gap, "+" | "/") && !pieces.iter().any(|it| is_digits(it)),
+                }
+        };
+        let last = terms.pop_if(is_piece_of);
+        terms.push(match last {
+            Some(last) => build_term(
+                last.range.start..term.range.end,
+                last.actual_start..get_actual_end(&term),
+                last.previous_word,
+            ),
+            None => term,
+        });
+    }
+    match &terms[..] {
+        [only]
+            if may_be_whole
+                && !has_term(&reference[..only.range.start])
+                && !has_term(&reference[only.range.end..]) =>
+        {
+            vec![Term::from_whole(reference, actual)]
+        }
+        _ => terms,
+    }
+}
+
+/// Returns what lies between the terms with which two texts both start, and both end.
+fn trim_shared_terms<'t>(reference: &'t str, actual: &'t str) -> Term<'t> {
+    let is_boundary = |byte: &u8| byte.is_ascii() && is_separator(char::from(*byte));
+    let (left, right) = (reference.as_bytes(), actual.as_bytes());
+    let shared = &left[..get_common_length(left, right)];
+    let start = shared.iter().rposition(is_boundary).map_or(0, |index| index + 1);
+    let (left, right) = (&reference[start..], &actual[start..]);
+    let pairs = left.bytes().rev().zip(right.bytes().rev());
+    let shared_length = pairs.take_while(|pair| pair.0 == pair.1).count();
+    let shared = &left.as_bytes()[left.len() - shared_length..];
+    let end_length = shared.iter().position(is_boundary).map_or(0, |index| shared_length - index);
+    let mut words = reference[..start].rsplit(is_separator);
+    Term {
+        range: start..reference.len() - end_length,
+        actual_start: start,
+        reference: &left[..left.len() - end_length],
+        actual: &right[..right.len() - end_length],
+        previous_word: words.find(|word| word.starts_with(char::is_alphabetic)).unwrap_or_default(),
+    }
 }
 
 /// Like [`align_terms`], for the words of a compound term such as `order-1001`.

@@ -57,11 +57,16 @@ impl Time {
 
     /// Whether `other` has the same notation and is at most `tolerance_seconds` away.
     pub(crate) fn is_near(self, other: Self, tolerance_seconds: u64) -> bool {
+        self.compute_distance(other).is_some_and(|distance| distance <= tolerance_seconds)
+    }
+
+    /// Returns the seconds between two times of one notation.
+    pub(crate) fn compute_distance(self, other: Self) -> Option<u64> {
         let mut distance = self.seconds.abs_diff(other.seconds);
         if self.notation == Notation::TimeOfDay {
             distance = distance.min(distance.abs_diff(SECONDS_PER_DAY as u64));
         }
-        self.notation == other.notation && distance <= tolerance_seconds
+        (self.notation == other.notation).then_some(distance)
     }
 
     /// Returns the time from `self` to `other`, rounded to minutes.

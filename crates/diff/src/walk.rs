@@ -6,6 +6,7 @@ use std::mem::discriminant;
 use std::ops::Deref;
 use std::rc::Rc;
 
+use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use crate::identifier::is_identifier_key;
@@ -72,6 +73,8 @@ pub(crate) struct Walker<'a, 'v> {
     translate_key: KeyTranslator<'a>,
     /// The channel, if the reference is production's masked record.
     pub(crate) masked_channel: Option<Channel>,
+    /// Whether objects that have changed places and also have a changed member count as reordered.
+    pub(crate) finds_moved_objects: bool,
     /// If set, equal values are visited too.
     pub(crate) moved_keys: Option<&'a MovedKeys>,
     /// A page repeats a few masked tag names, and masking one takes a microsecond.
@@ -87,6 +90,7 @@ impl<'a, 'v> Walker<'a, 'v> {
             scope,
             translate_key,
             masked_channel: None,
+            finds_moved_objects: false,
             moved_keys: None,
             translations,
             field,
@@ -175,11 +179,13 @@ impl<'a, 'v> Walker<'a, 'v> {
                     })
                 };
                 let is_short = reference.len() <= MAX_TRANSLATED_ELEMENT_COUNT;
-                pair_elements(reference, actual, Value::list_features, |left, right| match is_short
-                    && is_translation(left, right)
-                {
-                    true => 0,
-                    false => left.estimate_distance(right),
+                let [reference, actual] =
+                    [reference, actual].map(|elements| self.remove_uncompared_members(elements));
+                pair_elements(&reference, &actual, Value::list_features, |left, right| {
+                    match is_short && is_translation(left, right) {
+                        true => 0,
+                        false => left.estimate_distance(right),
+                    }
                 })
             } else {
                 pair_in_order(reference, actual, Value::estimate_distance)
@@ -209,10 +215,17 @@ impl<'a, 'v> Walker<'a, 'v> {
                 })
             };
             let moved_index = find_first_moved(reference, actual, &changed);
-            if let Some(index) = moved_index.filter(|index| !are_counterparts(index)) {
+            let moved_index = moved_index.filter(|index| !are_counterparts(index));
+            let pairs = (moved_index.is_none() && self.finds_moved_objects && changed.len() > 1)
+                .then(|| pair_moved_objects(reference, actual))
+                .flatten();
+            if let Some(index) = moved_index.or(pairs.as_ref().map(|_| changed[0])) {
                 let [left, right] =
                     [reference, actual].map(|elements| Some(Operand::Borrowed(&elements[index])));
                 self.add(DifferenceKind::Reordered, left, right);
+                for (left, right) in pairs.unwrap_or_default() {
+                    self.compare(&reference[left], &actual[right]);
+                }
             } else {
                 for index in changed {
                     self.compare(&reference[index], &actual[index]);
@@ -220,6 +233,26 @@ impl<'a, 'v> Walker<'a, 'v> {
             }
         }
         self.field.truncate(field_length);
+    }
+
+    /// Returns the current array's `elements` without the members whose values a rule exempts.
+    fn remove_uncompared_members(&self, elements: &'v [Value<'v>]) -> Cow<'v, [Value<'v>]> {
+        let Scope { settings, route, .. } = self.scope;
+        let is_exempt = |(key, _): &Member| {
+            let field = format!("{}.{key}", self.field);
+            let mut actions = [RuleAction::Ignore, RuleAction::Generated].into_iter();
+            actions.any(|action| settings.rules.find(action, route, &field).is_some())
+        };
+        let mut elements = Cow::Borrowed(elements);
+        if matches!(elements.first(), Some(Value::Object(members)) if members.iter().any(is_exempt))
+        {
+            for element in elements.to_mut() {
+                if let Value::Object(members) = element {
+                    members.retain(|member| !is_exempt(member));
+                }
+            }
+        }
+        elements
     }
 
     fn descend_to_member(&mut self, key: &str, visit: impl FnOnce(&mut Self)) {
@@ -317,6 +350,21 @@ impl<'a, 'v> Walker<'a, 'v> {
             });
         }
     }
+}
+
+/// Returns the pairs of corresponding objects of two arrays of one length, if those are nearer to each
+/// other than the objects at equal indexes are.
+fn pair_moved_objects(reference: &[Value], actual: &[Value]) -> Option<Vec<(usize, usize)>> {
+    matches!(reference.first()?, Value::Object(members) if members.len() > 1).then_some(())?;
+    let get_distance =
+        |(left, right): (usize, usize)| reference[left].estimate_distance(&actual[right]);
+    let pairs =
+        pair_elements(reference, actual, Value::list_features, Value::estimate_distance).pairs;
+    let moved_count = pairs.iter().filter(|(left, right)| left != right).count();
+    let distance_in_order: usize =
+        (0..reference.len()).map(|index| get_distance((index, index))).sum();
+    let distance: usize = pairs.iter().copied().map(get_distance).sum();
+    (moved_count > 0 && distance + moved_count <= distance_in_order).then_some(pairs)
 }
 
 /// If the elements at the `changed` indexes only changed places, returns the first that moved.

@@ -71,6 +71,17 @@ impl WriteValue {
 }
 
 impl StoreWrite {
+    /// Stands for the end of the service's process, which no capture has either.
+    pub fn from_crash() -> Self {
+        Self {
+            source: "service".into(),
+            operation: "exit".into(),
+            target: "process".into(),
+            key: None,
+            parts: vec![("status".into(), WriteValue::Null)],
+        }
+    }
+
     /// Returns `SOURCE OPERATION TARGET`, with `{}` for each identifier in the target.
     pub fn format_label(&self) -> String {
         let is_separator =

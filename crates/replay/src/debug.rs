@@ -85,6 +85,9 @@ pub(crate) fn build_job(
     requests: &[RecordedRequest],
 ) -> SessionJob {
     let to_target = |request: &RecordedRequest| SessionTarget {
+        min_wait: Duration::ZERO,
+        were_sides_equal: false,
+        is_ordered_by_end: false,
         request: request.clone(),
         discontinuity: None,
         first_wait: Duration::ZERO,

@@ -50,7 +50,8 @@ pub(crate) async fn fetch_histories(
             let history = histories.entry(gap.session).or_default();
             history.last_gap_at = history.last_gap_at.max(gap.timestamp);
         }
-        let searched_after = lookup.purged_through.unwrap_or(range.after);
+        // A purge that has passed `cursor` has removed nothing after it that is looked for here.
+        let searched_after = lookup.purged_through.map_or(range.after, |time| time.min(through));
         unfinished.retain(|next| {
             let newest_first =
                 histories.get(&next.session).map_or(&[][..], |found| &found.requests);

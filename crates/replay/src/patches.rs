@@ -56,9 +56,9 @@ impl Patches {
         patches
     }
 
-    /// Iterates over the table of each patch of a column that only the candidate has.
-    pub fn list_extended_tables(&self) -> impl Iterator<Item = String> {
-        let patches = self.0.iter().filter(|(_, patch)| patch.control.is_none());
+    /// Iterates over the table of each patch that a later write can outdate.
+    pub fn list_tables(&self) -> impl Iterator<Item = String> {
+        let patches = self.0.iter().filter(|(_, patch)| !patch.is_default);
         patches.map(|(_, patch)| format_table_name(&patch.table).into())
     }
 }

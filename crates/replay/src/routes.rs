@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{Capture, CaptureId};
-use shadowtee_diff::{Effect, format_table_name};
+use shadowtee_capture::{Capture, RecordHeader};
+use shadowtee_diff::{Effect, Round, format_table_name, to_unix_seconds};
+use shadowtee_verdict::Side;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::background::BackgroundJobs;
@@ -14,10 +15,18 @@ const MAX_ROUTE_COUNT: usize = 1 << 14;
 const MAX_TARGET_COUNT: usize = 256;
 /// After this many executions, a route is not expected to have effects on any other target.
 const MIN_KNOWN_EXECUTION_COUNT: u64 = 32;
+/// How many of a route's first matches are executed again: without lanes, of those with a value that
+/// only equal inputs can check, and with lanes, since a stale row can make both sides skip a branch.
+const FIRST_VERIFICATION_COUNTS: [u64; 2] = [32, 256];
 /// One in this many matches is executed again, after a route's first ones.
 const VERIFICATION_INTERVAL: u64 = 100;
 /// A route's settle time exceeds its latest effect by a quarter and by this much.
 const SETTLE_MARGIN: Duration = Duration::from_millis(20);
+
+/// Returns how long to wait for an effect that has once come `delay` after the response.
+pub(crate) fn add_wait_margin(delay: Duration) -> Duration {
+    delay + delay / 4 + SETTLE_MARGIN
+}
 
 /// A hash of a method and a route template.
 pub(crate) type RouteKey = u64;
@@ -69,13 +78,23 @@ impl Backoff {
 pub(crate) struct RouteHistory {
     /// How many of its requests have been executed alone.
     pub execution_count: u64,
-    /// How many of its matches have been chosen for that.
-    verification_count: u64,
+    /// How many of its matches are or have been executed again: without lanes, and in one.
+    verification_counts: [u64; 2],
+    /// The second of recorded time at which it was last offered a match for a lane.
+    selected_at_seconds: i64,
     targets: HashSet<String>,
+    /// The targets on which a side has had more effects than the other in one round.
+    surplus_targets: HashSet<(Side, Vec<String>)>,
     /// How long after its response a request is awaited.
     pub settle_time: Duration,
     /// Whether the concurrent replay has missed one of its mismatches.
     pub is_always_verified: bool,
+    /// Whether only a lane has shown that mismatch, so that a match on other rows proves nothing.
+    pub needs_lane: bool,
+    /// Whether its control has differed alone under concurrency, and not when executed alone.
+    pub has_unreproduced_control: bool,
+    /// Whether the candidate has written a row differently for one of its requests.
+    pub has_patches: bool,
     /// Whether it has had a mismatch in a call or a row.
     pub has_effect_mismatch: bool,
     /// Whether one of its executions may have used a named store.
@@ -88,6 +107,8 @@ pub(crate) struct RouteHistory {
     pub lane_executions: Backoff,
     /// Replaying its session after no state of production reproduced it.
     pub session_replays: Backoff,
+    /// The same after it matched in a lane, because its rows differed in the concurrent replay.
+    pub row_checks: Backoff,
     /// Held by the lane that restarts services for it. What that shows usually serves the others too.
     pub restart_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
 }
@@ -99,21 +120,51 @@ impl RouteHistory {
         }
     }
 
-    pub fn add_late_effect(&mut self, delay: Duration, call_window: Duration) {
-        self.settle_time =
-            self.settle_time.max((delay + delay / 4 + SETTLE_MARGIN).min(call_window));
-        self.long_waits.record_attempt(true);
+    /// Call it only for a round whose differences are known to be its request's.
+    pub fn add_surplus(&mut self, round: &Round) {
+        let mut balances = HashMap::<_, i64>::default();
+        for (observation, sign) in round.list_observations().zip([1, -1]) {
+            for effect in &observation.effects {
+                *balances.entry(list_targets(effect)).or_default() += sign;
+            }
+        }
+        for (targets, balance) in balances {
+            if balance != 0 && self.surplus_targets.len() < MAX_TARGET_COUNT {
+                let side = if balance > 0 { Side::Candidate } else { Side::Control };
+                self.surplus_targets.insert((side, targets));
+            }
+        }
     }
 
-    /// Returns `None` unless the match `id` is executed again. Then it says whether that is because it
-    /// is among the route's `first_count`, and not one of the sample.
-    pub fn select_for_verification(&mut self, id: CaptureId, first_count: u64) -> Option<bool> {
-        let is_first = self.verification_count < first_count;
-        self.verification_count += u64::from(is_first);
-        (is_first
+    /// Whether `side` has had more effects on `targets` than the other, in a request that ran alone.
+    pub fn has_surplus(&self, side: Side, targets: &[String]) -> bool {
+        !self.surplus_targets.is_empty() && self.surplus_targets.contains(&(side, targets.to_vec()))
+    }
+
+    pub fn add_late_effect(&mut self, delay: Duration, call_window: Duration) {
+        self.settle_time = self.settle_time.max(add_wait_margin(delay).min(call_window));
+    }
+
+    /// Returns whether the match with `header` is executed again.
+    pub fn select_for_verification(&mut self, header: &RecordHeader, has_lanes: bool) -> bool {
+        let count = &mut self.verification_counts[usize::from(has_lanes)];
+        // Other writers keep changing the rows, so each second allows one further match in a lane.
+        let seconds = to_unix_seconds(header.timestamp);
+        if has_lanes && seconds > self.selected_at_seconds {
+            *count = count.saturating_sub(seconds.abs_diff(self.selected_at_seconds));
+            self.selected_at_seconds = seconds;
+        }
+        let is_allowed = *count < FIRST_VERIFICATION_COUNTS[usize::from(has_lanes)];
+        *count += u64::from(is_allowed);
+        is_allowed
             || self.is_always_verified
-            || xxh3_64(&id.0).is_multiple_of(VERIFICATION_INTERVAL))
-        .then_some(is_first)
+            || xxh3_64(&header.id.0).is_multiple_of(VERIFICATION_INTERVAL)
+    }
+
+    /// Lets another match replace a selected one that was not executed.
+    pub fn cancel_verification(&mut self, has_lanes: bool) {
+        let count = &mut self.verification_counts[usize::from(has_lanes)];
+        *count = count.saturating_sub(1);
     }
 }
 
@@ -162,8 +213,44 @@ impl Routes {
             .is_some_and(|history| targets.iter().all(|target| history.targets.contains(target)))
     }
 
+    /// As [`RouteHistory::has_patches`].
+    pub fn has_patches(&self, route: RouteKey) -> bool {
+        self.get(route).is_some_and(|history| history.has_patches)
+    }
+
+    /// As [`RouteHistory::has_surplus`].
+    pub fn has_surplus(&self, route: RouteKey, side: Side, targets: &[String]) -> bool {
+        self.get(route).is_some_and(|history| history.has_surplus(side, targets))
+    }
+
     /// Whether enough of its requests have been executed alone to know its usual targets.
     pub fn is_known(&self, route: RouteKey) -> bool {
         self.get(route).is_some_and(|history| history.execution_count >= MIN_KNOWN_EXECUTION_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::{CaptureId, CaptureKind, Slot, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_verification_that_was_not_executed_or_is_long_ago_allows_another() {
+        let mut history = RouteHistory::default();
+        let count_selected = |history: &mut RouteHistory, seconds| {
+            let header = RecordHeader {
+                timestamp: Timestamp(0) + Duration::from_secs(seconds),
+                clock_error_us: 0,
+                id: CaptureId::default(),
+                slot: Slot::default(),
+                kind: CaptureKind::ContextFreeCall,
+            };
+            (0..1000).filter(|_| history.select_for_verification(&header, true)).count()
+        };
+        assert_eq!(count_selected(&mut history, 100), 256);
+        history.cancel_verification(true);
+        assert_eq!(count_selected(&mut history, 100), 1);
+        assert_eq!(count_selected(&mut history, 130), 30);
     }
 }

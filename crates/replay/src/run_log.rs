@@ -48,6 +48,17 @@ impl RunLog {
         self.client.create_reader(slots, TimeRange { after, through: Timestamp::MAX })
     }
 
+    /// Whether retention has passed `timestamp`.
+    pub async fn is_purged(
+        &self,
+        slots: SlotRange,
+        timestamp: Timestamp,
+    ) -> Result<bool, ReplayError> {
+        let range = TimeRange { after: timestamp - Duration::from_nanos(1), through: timestamp };
+        let mut reader = self.client.create_reader(slots, range);
+        Ok(retry_call(async || reader.read_chunk().await).await?.purged_through.is_some())
+    }
+
     pub async fn fetch_session_captures(
         &self,
         sessions: &[(Slot, SessionId)],

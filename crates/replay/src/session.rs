@@ -35,6 +35,8 @@ pub(crate) struct Session {
     has_uncertain_order: Cell<bool>,
     /// Its last request that left work running after its response.
     pub last_late_work_at: Cell<Timestamp>,
+    /// When production answered its last request that may have written.
+    pub last_write_at: Cell<Timestamp>,
     /// When production answered its last executed request, and that request's route.
     pub last_answer: Cell<(Timestamp, RouteKey)>,
     /// The runner that last replayed it.

@@ -2,10 +2,8 @@
 
 use percent_encoding::percent_decode;
 use shadowtee_capture::{Headers, Request, Response};
-use shadowtee_diff::Effect;
+use shadowtee_diff::{Effect, decode_jwt_claims};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::credentials::decode_jwt_claims;
 
 /// Only this prefix of a text is searched.
 const MAX_TEXT_BYTES: usize = 8 << 10;

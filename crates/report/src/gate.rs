@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use serde::Serialize;
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
-use shadowtee_verdict::{MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
+use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
 
 use crate::acceptance::format_toml_pattern;
 use crate::uncompared::format_missing_waivers;
@@ -169,6 +169,19 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
     }
     let is_optional = !has_counts
         || config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route));
+    let count_verdicts = |reason| route.inconclusive_reasons.get(&reason).copied();
+    if let Some(count) = count_verdicts(InconclusiveReason::NotReproduced) {
+        failures.push(format!(
+            "the candidate alone differed in {} requests, and nothing has explained that (not_reproduced)",
+            format_count(count)
+        ));
+    }
+    if let Some(count) = count_verdicts(InconclusiveReason::Budget).filter(|_| !is_optional) {
+        failures.push(format!(
+            "{} requests were not executed again (budget); replay the range with `run start --range-of`",
+            format_count(count)
+        ));
+    }
     let (conclusive_count, total) = (route.verdicts.conclusive(), route.verdicts.total());
     if !is_optional && conclusive_count < config.min_comparisons_per_route {
         failures.push(format!(

@@ -35,6 +35,8 @@ pub struct Sandbox {
     pub(crate) namespace: Arc<Namespace>,
     failure: watch::Receiver<Option<String>>,
     event_backlog: EventBacklog,
+    /// When the interceptor last answered a heartbeat.
+    heard_at: watch::Receiver<std::time::Instant>,
     _monitor: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -60,18 +62,20 @@ impl Sandbox {
             ));
         }
         let (failure_sender, failure) = watch::channel(None);
+        let (heard_sender, heard_at) = watch::channel(std::time::Instant::now());
         let monitor = tokio::spawn(async move {
             let (mut holder, mut interceptor) = (holder, interceptor);
             let cause = tokio::select! {
                 biased;
                 cause = wait_for_first_exit(&mut holder, &mut interceptor, &services) => cause,
-                cause = wait_for_missed_heartbeat(&control) => cause,
+                cause = wait_for_missed_heartbeat(&control, heard_sender) => cause,
             };
             failure_sender.send_replace(Some(cause));
         });
         let sandbox = Self {
             namespace,
             failure,
+            heard_at,
             event_backlog: events.get_backlog(),
             _monitor: Arc::new(AbortOnDropHandle::new(monitor)),
         };
@@ -141,6 +145,11 @@ impl Sandbox {
         monitor.wait_until_idle(timeout, move || !backlog.is_empty()).await
     }
 
+    /// Whether the interceptor has missed a heartbeat, so that calls may be waiting for it.
+    pub fn is_interceptor_stalled(&self) -> bool {
+        self.heard_at.borrow().elapsed() > HEARTBEAT_INTERVAL * 2
+    }
+
     /// Waits until the holder, the interceptor or a sandbox service has ended, or the interceptor has
     /// stalled for 10 s. Processes stay confined after that, but their results no longer say anything
     /// about the candidate.
@@ -178,9 +187,13 @@ async fn start_interceptor(
     }
 }
 
-async fn wait_for_missed_heartbeat(control: &ControlSocket) -> String {
+async fn wait_for_missed_heartbeat(
+    control: &ControlSocket,
+    heard_at: watch::Sender<std::time::Instant>,
+) -> String {
     let _ = control.set_timeout(HEARTBEAT_TIMEOUT);
     while control.call::<()>((), Vec::new()).await.is_ok() {
+        heard_at.send_replace(std::time::Instant::now());
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
     format!("its interceptor ended or did not respond for {HEARTBEAT_TIMEOUT:?}")

@@ -11,8 +11,12 @@ use shadowtee_diff::*;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_verdict::{RunSummary, VerdictKind};
 
-const LIMITS: RoundLimits =
-    RoundLimits { max_round_count: 64, measuring: Measuring::IfDue, shown_fields: Vec::new() };
+const LIMITS: RoundLimits = RoundLimits {
+    max_round_count: 64,
+    measuring: Measuring::IfDue,
+    shown_fields: Vec::new(),
+    were_sides_equal: false,
+};
 
 pub fn create_masker(policy: &str) -> Masker {
     Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap())
@@ -92,6 +96,8 @@ impl Benchmark {
 
     fn build_round(&self, [control, candidate]: [&Outcome; 2], input_id: u64) -> Round {
         Round {
+            follows_requests: false,
+            has_running_clock: false,
             production: self.build_production(),
             identifiers: SessionIdentifiers::default(),
             candidate: observe(candidate),

@@ -12,6 +12,7 @@ use crate::deviation::{ChangedTerm, Deviation};
 use crate::input::Production;
 use crate::pair::{Findings, MIN_DISTINCTIVE_LENGTH};
 use crate::scope::Scope;
+use crate::text::is_separator;
 use crate::value::is_digits;
 
 /// A shorter value is mapped only as a serial, which has a namespace.
@@ -38,12 +39,22 @@ pub(crate) fn learn_identifiers(
         counterparts.extend(values.map(|(control, candidate)| (&**control, &**candidate)));
     }
     // The sides do not deviate in a value that is equal, or whose counterpart is known already.
-    let find_counterpart = |session: &SessionState, control: &str| {
+    let find_known = |session: &SessionState, control: &str| {
         let known = session
             .find_by_side(Side::Control, control)
             .map(|known| known.get_shadow_value(Side::Candidate));
         let mut values = counterparts.get(control).copied().into_iter().chain(known);
-        values.find(|value| !value.is_empty()).unwrap_or(control).to_owned()
+        values.find(|value| !value.is_empty()).map(String::from)
+    };
+    // Nor do they in a value whose differing terms all have known counterparts, as a URL with a new key.
+    let find_counterpart = |session: &SessionState, control: &str| {
+        let translate_piece = |piece: &str| {
+            let (term, separator) = piece.split_at(piece.trim_end_matches(is_separator).len());
+            let known = (term.len() >= MIN_DISTINCTIVE_LENGTH).then(|| find_known(session, term));
+            known.flatten().unwrap_or_else(|| term.into()) + separator
+        };
+        find_known(session, control)
+            .unwrap_or_else(|| control.split_inclusive(is_separator).map(translate_piece).collect())
     };
     // A value in a field of its own has a better name than the same value in a sentence.
     for is_whole in [true, false] {

@@ -3,10 +3,12 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::text::get_common_length;
+use crate::timestamp::Time;
 
 /// A field with more distinct values is not a choice from a set.
 const MAX_CHOICE_COUNT: usize = 8;
 const MAX_WORD_COUNT: usize = 4;
+const MIN_FIXED_LENGTH: usize = 16;
 /// A set counts as complete once there are this many samples for each of its values.
 const SAMPLES_PER_CHOICE: usize = 4;
 
@@ -20,7 +22,7 @@ pub(super) struct ValueFormat {
     character_classes: u128,
     /// What all values start with, up to a separator, as in `ord_`.
     prefix: String,
-    /// The greatest distance between two values of one request, if all were numbers.
+    /// The greatest distance between two values of one request, if all were numbers or times.
     max_distance: Option<f64>,
     /// The hashes of the first distinct values, one more than [`MAX_CHOICE_COUNT`] at most.
     values: Vec<u64>,
@@ -43,7 +45,10 @@ fn classify_characters(text: &str) -> u128 {
 
 fn compute_distance(left: &str, right: &str) -> Option<f64> {
     let parse = |text: &str| text.parse::<f64>().ok().filter(|number| number.is_finite());
-    Some((parse(left)? - parse(right)?).abs())
+    match Time::parse(left).zip(Time::parse(right)) {
+        Some((left, right)) => Some(left.compute_distance(right)? as f64),
+        None => Some((parse(left)? - parse(right)?).abs()),
+    }
 }
 
 impl ValueFormat {
@@ -93,12 +98,22 @@ impl ValueFormat {
     /// Whether the control's `value` is one of the values that this format describes. A text can
     /// have varying terms of several formats, and others that do not vary.
     pub fn describes(&self, value: &str, is_whole: bool) -> bool {
-        let lengths = self.min_length - self.min_length / 4..=self.max_length + self.max_length / 4;
+        // A long value of a fixed length would leave room for a further term.
+        let is_fixed = self.min_length == self.max_length && self.min_length >= MIN_FIXED_LENGTH;
+        let [below, above] =
+            [self.min_length, self.max_length].map(|length| if is_fixed { 0 } else { length / 4 });
+        let lengths = self.min_length - below..=self.max_length + above;
+        // Nor is a further word one of them, or an amount among random words.
+        let is_prose = self.character_classes & classify_characters(" ") != 0;
+        let foreign_classes = classify_characters(if is_prose { "0" } else { " " });
+        let has_foreign_term =
+            classify_characters(value) & foreign_classes & !self.character_classes != 0;
         self.is_whole == is_whole
             && (is_whole
                 || (lengths.contains(&value.len())
+                    && !has_foreign_term
                     && classify_characters(value) & self.character_classes != 0
-                    && (self.max_distance.is_none() || compute_distance(value, "0").is_some())))
+                    && (self.max_distance.is_none() || compute_distance(value, value).is_some())))
     }
 
     /// Whether the control could have produced `candidate` where it produced `control`. Values that

@@ -15,6 +15,7 @@ use self::format::ValueFormat;
 pub(crate) use self::reuse::ReuseCheck;
 use self::reuse::SeenValues;
 use crate::deviation::Deviation;
+use crate::text::is_separator;
 
 /// Nothing is learned about further fields.
 const MAX_FIELD_COUNT: usize = 1 << 15;
@@ -42,6 +43,8 @@ pub(crate) enum Variation {
 struct FieldProfile {
     variation: Option<Variation>,
     formats: Vec<ValueFormat>,
+    /// Whether its text has varied in its separators, so that production's cannot be split like the control's.
+    has_unaligned_text: bool,
     /// The most terms of one value that have varied at once: with equal inputs, and with any.
     max_term_counts: [usize; 2],
     /// Whether the control has repeated a value, so that the candidate may too.
@@ -50,6 +53,12 @@ struct FieldProfile {
     draw_count: u32,
     /// Whether the control has it in only some executions of a request.
     is_unstable: bool,
+    /// Whether executions of the control on one state have differed in it, for whatever reason.
+    has_varied: bool,
+    /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
+    is_intermittent: bool,
+    /// The kinds of difference for which a second control would be blamed here.
+    uncheckable_kinds: Vec<DifferenceKind>,
     /// Whether a difference of the candidate here has outlasted restarts of both sides.
     is_regression: bool,
     /// How many requests were inconclusive because the control did not reproduce it.
@@ -115,6 +124,39 @@ impl Profile {
         self.get_field(route, field).is_some_and(|field| field.is_unstable)
     }
 
+    /// Whether a difference in `field` that only some executions show can be chance.
+    pub fn does_control_vary(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| {
+            field.has_varied || field.is_unstable || field.variation == Some(Variation::Random)
+        })
+    }
+
+    /// Whether executions of the control differ as in `deviation`, in a way that no format describes.
+    pub fn is_uncheckable(&self, route: &str, deviation: &Deviation) -> bool {
+        self.get_field(route, &deviation.field)
+            .is_some_and(|field| field.uncheckable_kinds.contains(&deviation.kind))
+    }
+
+    pub fn record_uncheckable(&mut self, route: &str, deviation: &Deviation) {
+        if !self.is_uncheckable(route, deviation) {
+            self.update_field(route, &deviation.field, |it| {
+                it.uncheckable_kinds.push(deviation.kind)
+            });
+        }
+    }
+
+    pub fn is_intermittent(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| field.is_intermittent)
+    }
+
+    pub fn record_intermittence(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.is_intermittent = true);
+    }
+
+    pub fn record_control_difference(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.has_varied = true);
+    }
+
     pub fn is_regression(&self, route: &str, field: &str) -> bool {
         self.get_field(route, field).is_some_and(|field| field.is_regression)
     }
@@ -165,6 +207,11 @@ impl Profile {
                 }
                 is_new |= before != (field.variation, field.max_term_counts);
                 for term in &deviation.terms {
+                    field.has_unaligned_text |= variation == Variation::Random
+                        && !term
+                            .reference
+                            .matches(is_separator)
+                            .eq(term.actual.matches(is_separator));
                     let left =
                         if variation == Variation::Digest { &term.actual } else { &term.reference };
                     is_new |= field.add_samples(left, &term.actual, term.is_whole);

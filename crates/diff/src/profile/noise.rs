@@ -6,14 +6,19 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::reuse::{Occurrence, ReuseCheck};
 use super::{FieldProfile, Inputs, Profile, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation};
-use crate::identifier::{Generated, are_independent, names_new_resource};
+use crate::identifier::{Generated, are_independent, looks_random, names_new_resource};
 use crate::input::Production;
-use crate::pair::{Findings, MIN_DISTINCTIVE_LENGTH, contains_field, is_cookie_value};
+use crate::pair::{
+    Findings, MIN_DISTINCTIVE_LENGTH, contains_field, has_production_value, is_cookie_value,
+};
 use crate::scope::Scope;
+use crate::timestamp::Time;
 use crate::value::is_digits;
 
 /// Two draws of a shorter value are equal too often to show that the candidate reuses one.
-const MIN_UNIQUE_LENGTH: usize = 8;
+const MIN_UNIQUE_LENGTH: usize = 4;
+/// Among the elements of an array, that holds for a value that is shorter than this.
+const MIN_UNIQUE_ELEMENT_LENGTH: usize = 8;
 /// Until a field has had this many random values, one execution does not show that a value is random.
 const MIN_DRAW_COUNT: u32 = 1024;
 
@@ -35,6 +40,8 @@ impl Scope<'_> {
             let is_described = |term: &ChangedTerm| {
                 field.formats.iter().any(|format| format.describes(&term.actual, term.is_whole))
                     || field.formats.iter().any(|format| format.describes("", true))
+                    || (!field.formats.is_empty() && looks_random(&term.actual))
+                    || (field.has_unaligned_text && term.is_whole)
             };
             if deviation.terms.is_empty() || !deviation.terms.iter().all(is_described) {
                 return true;
@@ -53,7 +60,7 @@ impl Scope<'_> {
 
     /// Removes the deviations between the sides in which the candidate has a value that the control
     /// could have had. `reference` has the findings between production and the control. Returns
-    /// whether a removal relied on the sides having had different `inputs`.
+    /// whether it removed any: only further executions show that such a value is right.
     pub(crate) fn remove_side_noise(
         &self,
         findings: &mut Findings,
@@ -81,19 +88,23 @@ impl Scope<'_> {
                 if !self.is_conforming(field, deviation, term, reference) {
                     return true;
                 }
-                if term.reference.len() < MIN_UNIQUE_LENGTH {
-                    continue;
-                }
-                // One value that occurs twice has one counterpart.
-                let [control, candidate] =
-                    [&term.reference, &term.actual].map(|value| xxh3_64(value.as_bytes()));
-                if *counterparts.entry(control).or_insert(candidate) != candidate {
-                    return true;
-                }
-                if !is_random
-                    || reuse_check == ReuseCheck::Skipped
+                let is_element = deviation.field.contains("[]");
+                let min_length =
+                    if is_element { MIN_UNIQUE_ELEMENT_LENGTH } else { MIN_UNIQUE_LENGTH };
+                if term.reference.len() < min_length
                     || field.formats.iter().any(|format| format.is_choice())
                 {
+                    continue;
+                }
+                // Two values that are equal on one side are equal on the other.
+                let hashes = [&term.reference, &term.actual].map(|value| xxh3_64(value.as_bytes()));
+                for (side, [own, other]) in [hashes, [hashes[1], hashes[0]]].into_iter().enumerate()
+                {
+                    if *counterparts.entry((side, own)).or_insert(other) != other {
+                        return true;
+                    }
+                }
+                if !is_random || reuse_check == ReuseCheck::Skipped {
                     continue;
                 }
                 let [control, candidate] =
@@ -111,7 +122,7 @@ impl Scope<'_> {
                     return true;
                 }
             }
-            has_derived_value |= !is_random;
+            has_derived_value = true;
             self.add_noise(deviation.channel, &deviation.field);
             false
         });
@@ -134,7 +145,7 @@ impl Scope<'_> {
                     && (other.field == "status"
                         || (other.is_structural() && deviation.field.starts_with(&other.field)))
             };
-            !deviation.channel.is_captured()
+            !has_production_value(deviation.channel, &deviation.field)
                 || reference.deviations.iter().any(is_uncompared)
                 || hashes.iter().any(|hash| reference.generated_terms.contains(hash))
                 || (self.compare_times("", &term.reference).is_some()
@@ -145,12 +156,16 @@ impl Scope<'_> {
                     ))
         });
         let is_random = field.variation == Some(Variation::Random);
+        // A time within the tolerance needs no measured distance, and only a random one may be beyond it.
+        let is_near = self.compare_times(&term.actual, &term.reference);
+        let checks_distance =
+            is_random && (is_near != Some(true) || Time::parse(&term.reference).is_none());
         !term.has_other_counterpart
-            && self.compare_times(&term.actual, &term.reference) != Some(false)
+            && (is_random || is_near != Some(false))
             && field.formats.iter().any(|format| {
                 (has_varied || format.is_choice())
                     && format.describes(&term.reference, term.is_whole)
-                    && format.accepts(&term.reference, &term.actual, is_random)
+                    && format.accepts(&term.reference, &term.actual, checks_distance)
             })
     }
 
@@ -210,7 +225,8 @@ impl Scope<'_> {
                     Some(Generated::Uuid) => matches!(term.actual.as_bytes()[14], b'3' | b'5'),
                     _ if is_digits(&term.actual) => names_new_resource(self, name),
                     _ => {
-                        is_cookie_value(&deviation.field) && term.actual.len() >= MIN_UNIQUE_LENGTH
+                        is_cookie_value(&deviation.field)
+                            && term.actual.len() >= MIN_UNIQUE_ELEMENT_LENGTH
                     }
                 }
             };

@@ -2,12 +2,15 @@
 
 mod calls;
 mod causes;
+mod clean_rounds;
 mod divergence;
 mod documents;
 mod effects;
+mod generated_services;
 mod identifiers;
 mod masking;
 mod noise;
+mod random_parts;
 mod responses;
 mod rows;
 mod rules;

@@ -3,6 +3,7 @@
 //! It can only show that a request matches. Whatever else it sees makes the request a suspect, which
 //! the `exclusive` stage executes again.
 
+mod contention;
 mod overtaking;
 mod pool;
 mod startup;
@@ -19,8 +20,8 @@ use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
+pub(crate) use self::contention::{ContendedEffect, Contention, EffectState};
 use self::overtaking::Overtaking;
-pub(crate) use self::pool::{Contention, EffectState};
 use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
 use crate::ReplayError;
@@ -58,12 +59,20 @@ pub(crate) struct ScreenedRequest {
     pub discontinuity: Option<InconclusiveReason>,
     /// Whether it may have overtaken work that an earlier request of its session left running.
     pub follows_late_work: bool,
+    /// Whether a write of its session was answered less than `call_window` before, and may have such work.
+    pub follows_write: bool,
     /// Its route's settle time when it was answered.
     pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
     pub may_lack_call: bool,
     /// Whether a side may have been executing an earlier request of its session, or have lost that one.
     pub follows_failure: bool,
+    /// Whether it lacks a response together with an earlier request, so that both have one cause.
+    pub shares_failure: bool,
+    /// How long after its response it made its last call, if it made one that late.
+    pub call_delay: Option<Duration>,
+    /// The part of its lag that the run began with.
+    pub initial_lag: Duration,
 }
 
 impl ScreenedRequest {
@@ -73,9 +82,27 @@ impl ScreenedRequest {
         self.may_write() && states.any(|state| state != EffectState::Paired)
     }
 
+    /// Whether the sides may have differed from each other.
+    pub fn may_differ(&self) -> bool {
+        let is_unpaired = |found: &Contention| found.effect.state.get() == EffectState::Unpaired;
+        self.screening.do_sides_differ() || self.contentions.iter().any(is_unpaired)
+    }
+
+    /// Iterates over the unpaired effects that name it, and no request of another route in progress.
+    pub fn list_own_effects(&self) -> impl Iterator<Item = &ContendedEffect> {
+        let contentions = self
+            .contentions
+            .iter()
+            .filter(|found| self.may_write() && found.is_only_link(self.route));
+        contentions.map(|found| &*found.effect)
+    }
+
     /// Call it if no lane executes the request.
     pub fn record_missing_patches(&self) {
-        self.session.has_unpatched_rows.update(|had_them| had_them || self.may_need_patches());
+        let may_outdate_patch =
+            self.may_write() && self.session.patches.borrow().list_tables().next().is_some();
+        (self.session.has_unpatched_rows)
+            .update(|had_them| had_them || may_outdate_patch || self.may_need_patches());
     }
 
     pub fn may_write(&self) -> bool {
@@ -106,6 +133,10 @@ pub(crate) struct Environment {
     /// Whether a request has been sent since the last maintenance.
     has_sent_request: Cell<bool>,
     in_flight_count: Cell<usize>,
+    /// When a side last gave a request no response.
+    failed_at: Cell<Option<Instant>>,
+    /// When an interceptor was last seen to be stalled.
+    stalled_at: Cell<Option<Instant>>,
     /// The profile's version at the last retry of pairing, and the earliest time of the next.
     next_retry: Cell<(u64, Instant)>,
 }
@@ -135,6 +166,8 @@ impl Environment {
             read_at,
             has_sent_request: Cell::new(false),
             in_flight_count: Cell::new(0),
+            failed_at: Cell::default(),
+            stalled_at: Cell::default(),
             next_retry: Cell::new((0, Instant::now())),
         });
         for (&side, effects) in Side::ALL.iter().zip(startups) {
@@ -179,6 +212,11 @@ impl Environment {
         self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());
     }
 
+    /// The cursor must stay before this timestamp, until an effect is paired, explained or reported.
+    pub fn find_oldest_possible_owner(&self) -> Option<Timestamp> {
+        self.pool.borrow_mut().find_oldest_possible_owner()
+    }
+
     fn advance_clock(&self, capture: &Capture) {
         let start = capture.header.timestamp - capture.latency;
         let lead = MAX_CLOCK_LEAD + capture.latency;
@@ -197,6 +235,7 @@ impl Environment {
         production: Production,
         session: &Rc<Session>,
         sequence: Option<Sequence>,
+        initial_lag: Duration,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let (context, capture) = (&self.context, &production.capture);
         let Some(prepared) =
@@ -212,7 +251,9 @@ impl Environment {
         let (id, route) = (capture.header.id, get_route_key(capture));
         context.decode_uncorrelated_recordings(capture.header.timestamp);
         self.advance_clock(capture);
-        let window = self.pool.borrow_mut().windows.open_window(route, Instant::now());
+        let (timestamp, sent_at) = (capture.header.timestamp, Instant::now());
+        let window =
+            self.pool.borrow_mut().windows.open_window(route, request.session, timestamp, sent_at);
         let mut sends =
             self.instances.iter().zip(&prepared.sides).map(|(instance, (_, encoded))| {
                 let open_request = OpenRequest::new(
@@ -250,13 +291,16 @@ impl Environment {
             OPEN_REQUEST_BYTES + size_of::<AnsweredRequest>() + values.byte_count();
         self.pool.borrow_mut().windows.record_answer(window, answered_at, values);
 
-        let (timestamp, call_window) =
-            (capture.header.timestamp, context.run.spec.replay.call_window);
+        let call_window = context.run.spec.replay.call_window;
         let follows_late_work = timestamp < session.last_late_work_at.get() + call_window;
         if production.calls.last().is_some_and(|call| call.header.timestamp > timestamp)
             || !context.routes.borrow().get_settle_time(route).is_zero()
         {
             session.last_late_work_at.set(timestamp);
+        }
+        let follows_write = timestamp < session.last_write_at.get() + call_window;
+        if !is_safe_method(&capture.exchange.request.method) {
+            session.last_write_at.set(timestamp);
         }
         let (started_at, previous) =
             (timestamp - capture.latency, session.last_answer.replace((timestamp, route)));
@@ -264,8 +308,12 @@ impl Environment {
             started_at < previous.0 && !is_safe_method(&capture.exchange.request.method);
         let follows_failure = session.has_unanswered_request.get();
         let mut outcomes = [&candidate].into_iter().chain(&control).map(|side| &side.outcome);
-        (session.has_unanswered_request)
-            .set(follows_failure || outcomes.any(|outcome| outcome.response().is_none()));
+        let has_failed = outcomes.any(|outcome| outcome.response().is_none());
+        session.has_unanswered_request.set(follows_failure || has_failed);
+        let shares_failure = has_failed && self.failed_at.get() > Some(sent_at);
+        if has_failed && !shares_failure {
+            self.failed_at.set(Some(answered_at));
+        }
         let discontinuity = session.check_continuity(request.continuity, capture.latency);
         let may_lack_call = control.is_none() && context.has_uncorrelated_calls.get() && {
             let search = RecordingSearch::for_request(capture, call_window, Words::Identifiers);
@@ -299,9 +347,13 @@ impl Environment {
             refusals: Vec::new(),
             discontinuity,
             follows_late_work,
+            follows_write,
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
             follows_failure,
+            shares_failure,
+            call_delay: None,
+            initial_lag,
         };
         let answered = AnsweredRequest { screened, window, answered_at, effect_counts };
         self.answered_requests.borrow_mut().push_back(answered);
@@ -315,10 +367,8 @@ impl Environment {
         let commits = futures::future::try_join_all(reads).await?;
         let interval = previous_read_at..Instant::now();
         for (instance, commits) in self.instances.iter().zip(commits) {
-            let transactions = commits.into_iter().map(|effect| UnownedEffect {
-                effect,
-                recording: None,
-                interval: interval.clone(),
+            let transactions = commits.into_iter().chain(instance.take_crash()).map(|effect| {
+                UnownedEffect { effect, recording: None, interval: interval.clone() }
             });
             // The keys of paired transactions explain values in the other effects.
             for unowned in transactions.chain(instance.recorder.take_unowned_effects()) {
@@ -360,7 +410,9 @@ impl Environment {
         summary.add_schema_changes(&pairing.schema_changes);
         summary.add_rule_usage(&pairing.used_rules);
         // A later request of the session may read such a column in a lane.
-        Some(match pairing.has_added_value && self.has_change_log() {
+        let has_other_value = pairing.has_added_value || !pairing.used_rules.is_empty();
+        let has_rows = !candidate.effect.as_rows().is_empty();
+        Some(match has_other_value && has_rows && self.has_change_log() {
             true => EffectState::PairedWithOtherColumns,
             false => EffectState::Paired,
         })
@@ -387,16 +439,31 @@ impl Environment {
             &context.routes.borrow(),
         );
         let mut answered_requests = self.answered_requests.borrow_mut();
+        if self.instances.iter().any(Instance::is_stalled) {
+            self.stalled_at.set(Some(observed_through));
+        }
+        // The calls that waited for a stalled interceptor still name their requests.
+        let call_window = context.run.spec.replay.call_window;
+        let has_all_calls =
+            self.stalled_at.get().is_none_or(|time| time + call_window < observed_through);
         let due_count = answered_requests.partition_point(|request| {
-            pool.is_window_complete(request.answered_at, observed_through)
+            has_all_calls && pool.is_window_complete(request.answered_at, observed_through)
         });
         let due_requests = answered_requests.drain(..due_count);
-        let close_request = |AnsweredRequest { mut screened, window, effect_counts, .. }| {
+        let close_request = |AnsweredRequest {
+                                 mut screened,
+                                 window,
+                                 answered_at,
+                                 effect_counts,
+                             }| {
             screened.contentions = pool.windows.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];
             for Instance { side, recorder, .. } in &self.instances {
-                effects[*side as usize] =
-                    recorder.close_request(screened.request.record.header.id).effects;
+                let request = recorder.close_request(screened.request.record.header.id);
+                let delay =
+                    request.last_call_at.and_then(|time| time.checked_duration_since(answered_at));
+                screened.call_delay = screened.call_delay.max(delay);
+                effects[*side as usize] = request.effects;
                 let refusals = effects[*side as usize].iter().filter_map(Effect::as_refusal);
                 screened.refusals.extend(refusals.map(|destination| (*side, destination.into())));
             }

@@ -5,17 +5,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use shadowtee_capture::Timestamp;
 use shadowtee_diff::Effect;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
+use super::contention::{ContendedEffect, Contention, EffectState};
 use super::windows::{Contender, Search, Windows};
 use crate::background::hash_value;
 use crate::instance::UnownedEffect;
-use crate::routes::{RouteKey, Routes, list_targets};
+use crate::instance::store::redis::WRITE_OPERATION;
+use crate::routes::{Routes, list_targets};
 use crate::values::Values;
 
 /// An effect waits this long for its counterpart before it gets contenders.
@@ -24,80 +27,6 @@ const PAIRING_DELAY: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_COUNT: usize = 96;
 /// How many effects of a side wait for a second attempt at pairing.
 const MAX_EXPIRED_COUNT: usize = 1 << 14;
-
-/// What has become of an effect that had no equal counterpart in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EffectState {
-    Unpaired,
-    /// Its counterpart is equal, except for columns that only one side has.
-    PairedWithOtherColumns,
-    Paired,
-}
-
-/// An effect with contenders. If the last reference is dropped before one has explained it, the
-/// summary gets it.
-pub(crate) struct ContendedEffect {
-    side: Side,
-    /// `None` for a refusal.
-    kind: Option<UncomparedKind>,
-    pub targets: Vec<String>,
-    pub state: Cell<EffectState>,
-    pub is_explained: Cell<bool>,
-    /// The routes of the contenders that were in progress, each with whether one shares a value.
-    active_routes: Vec<(RouteKey, bool)>,
-    summary: Rc<RefCell<RunSummary>>,
-    timestamp: Timestamp,
-}
-
-impl Drop for ContendedEffect {
-    fn drop(&mut self) {
-        let mut summary = self.summary.borrow_mut();
-        for target in self.targets.iter().filter(|_| !self.is_explained.get()) {
-            match self.kind {
-                None => summary.add_refusal(self.side, target, None, self.timestamp),
-                Some(kind) if self.state.get() == EffectState::Unpaired => {
-                    summary.add_uncompared_effect(self.side, kind, target, 1);
-                }
-                Some(_) => {}
-            }
-        }
-    }
-}
-
-/// One request's claim to an effect.
-pub(crate) struct Contention {
-    pub effect: Rc<ContendedEffect>,
-    /// These two are those of its [`Contender`].
-    pub lateness: Duration,
-    pub is_linked: bool,
-}
-
-impl Contention {
-    /// Keeps the effect from being reported as uncompared. A refusal is always reported.
-    pub fn excuse(&self) {
-        self.effect.is_explained.update(|is_explained| is_explained || self.effect.kind.is_some());
-    }
-
-    /// Whether a request of `route` has to be executed again, by what is known about routes now.
-    pub fn is_plausible(&self, route: RouteKey, routes: &Routes) -> bool {
-        let effect = &*self.effect;
-        let has_usual_owner = |needs_link: bool| {
-            effect.active_routes.iter().any(|&(other, is_linked)| {
-                (is_linked || !needs_link) && routes.has_targets(other, &effect.targets)
-            })
-        };
-        match effect.state.get() {
-            EffectState::Paired => false,
-            _ if routes.has_targets(route, &effect.targets)
-                && self.lateness <= routes.get_settle_time(route) =>
-            {
-                true
-            }
-            _ if !self.lateness.is_zero() => !has_usual_owner(self.is_linked),
-            _ => !routes.is_known(route) || !has_usual_owner(self.is_linked),
-        }
-    }
-}
 
 struct PendingEffect {
     unowned: UnownedEffect,
@@ -120,6 +49,8 @@ pub(crate) struct EffectPool {
     expired: [VecDeque<PendingEffect>; 2],
     /// The effects that need contenders although they are paired.
     paired_with_other_columns: Vec<PendingEffect>,
+    /// Each unpaired effect that the summary may yet get, with the oldest request that was open then.
+    unreported: Vec<(Weak<ContendedEffect>, Timestamp)>,
 }
 
 /// Returns how the summary counts `effect` if no request has it, or `None` for a refusal.
@@ -139,8 +70,16 @@ fn hash_shape(unowned: &UnownedEffect) -> u64 {
 
 impl EffectPool {
     pub fn new(call_window: Duration, summary: Rc<RefCell<RunSummary>>) -> Self {
-        let (windows, pending, expired, paired_with_other_columns) = Default::default();
-        Self { call_window, summary, windows, pending, expired, paired_with_other_columns }
+        let (windows, pending, expired, paired_with_other_columns, unreported) = Default::default();
+        Self {
+            call_window,
+            summary,
+            windows,
+            pending,
+            expired,
+            paired_with_other_columns,
+            unreported,
+        }
     }
 
     /// Adds an effect of `side`, or removes its counterpart.
@@ -168,10 +107,7 @@ impl EffectPool {
         };
         let other = others.remove(index).expect("the index is that of a pending effect");
         match other.contended {
-            Some(contended) => {
-                contended.state.set(state);
-                contended.is_explained.set(true);
-            }
+            Some(contended) => ContendedEffect::set_paired([Some(&contended), None], state),
             None if state == EffectState::PairedWithOtherColumns => {
                 self.paired_with_other_columns.push(if side == Side::Candidate {
                     effect
@@ -195,10 +131,7 @@ impl EffectPool {
             });
             let Some((index, state)) = found else { return true };
             let control = controls.remove(index).and_then(|control| control.contended);
-            for contended in candidate.contended.iter().chain(&control) {
-                contended.state.set(state);
-                contended.is_explained.set(true);
-            }
+            ContendedEffect::set_paired([candidate.contended.as_ref(), control.as_ref()], state);
             false
         });
     }
@@ -250,6 +183,7 @@ impl EffectPool {
                 }
             }));
         let lists = self.windows.find_contenders(&searches, routes);
+        let oldest_open = lists.first().and_then(|_| self.windows.find_oldest_timestamp());
         for ((side, state, effect), contenders) in effects.into_iter().zip(lists) {
             let active = contenders.iter().filter(|contender| contender.lateness.is_zero());
             let active_routes =
@@ -260,16 +194,51 @@ impl EffectPool {
                 targets: list_targets(&effect.unowned.effect),
                 state: Cell::new(state),
                 is_explained: Cell::new(false),
+                opposite: RefCell::default(),
+                is_folded: (effect.unowned.effect.as_write())
+                    .is_some_and(|write| write.operation == WRITE_OPERATION),
                 active_routes: active_routes.into_iter().collect(),
                 summary: self.summary.clone(),
                 timestamp,
             });
-            for Contender { id, lateness, is_linked, .. } in contenders {
-                let contention = Contention { effect: contended.clone(), lateness, is_linked };
+            self.unreported.extend(oldest_open.map(|oldest| (Rc::downgrade(&contended), oldest)));
+            for Contender { id, lateness, max_delay, is_linked, .. } in contenders {
+                let contention =
+                    Contention { effect: contended.clone(), lateness, max_delay, is_linked };
                 self.windows.add_contention(id, contention);
             }
             effect.contended = Some(contended);
         }
+        self.assign_opposites();
+    }
+
+    /// Gives each surplus effect one of the other side on the same targets, if there is one.
+    fn assign_opposites(&self) {
+        let [candidates, controls] = self.pending.each_ref().map(|pending| {
+            let effects = pending.iter().map_while(|effect| effect.contended.as_ref());
+            effects.filter(|effect| effect.is_surplus())
+        });
+        let mut controls_by_targets = HashMap::<_, VecDeque<_>>::default();
+        for control in controls {
+            controls_by_targets.entry(&control.targets).or_default().push_back(control);
+        }
+        for candidate in candidates {
+            let controls = controls_by_targets.get_mut(&candidate.targets);
+            if let Some(control) = controls.and_then(VecDeque::pop_front) {
+                ContendedEffect::set_opposites([candidate, control]);
+            }
+        }
+    }
+
+    /// Returns the oldest request that may have made an effect which the summary may yet get. If that
+    /// request were committed first, a failover would lose the effect.
+    pub fn find_oldest_possible_owner(&mut self) -> Option<Timestamp> {
+        self.unreported.retain(|(effect, _)| {
+            effect.upgrade().is_some_and(|effect| {
+                effect.state.get() == EffectState::Unpaired && !effect.is_explained.get()
+            })
+        });
+        self.unreported.iter().map(|entry| entry.1).min()
     }
 
     /// Whether a request that was answered at `answered_at` can become no further effect's contender.
@@ -296,7 +265,7 @@ impl EffectPool {
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_capture::Request;
+    use shadowtee_capture::{Request, SessionId};
     use shadowtee_diff::{CallAnswer, ObservedCall};
 
     use super::*;
@@ -307,7 +276,7 @@ mod tests {
     /// request's contentions after its call window.
     fn create_unpaired_calls() -> (EffectPool, Vec<Contention>) {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let window = pool.windows.open_window(1, start);
+        let window = pool.windows.open_window(1, SessionId::default(), Timestamp(7), start);
         for &side in Side::ALL {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
             let unowned = UnownedEffect {
@@ -343,9 +312,44 @@ mod tests {
     }
 
     #[test]
+    fn the_cursor_waits_until_an_unpaired_effect_is_reported() {
+        let (mut pool, contentions) = create_unpaired_calls();
+        assert_eq!(pool.find_oldest_possible_owner(), Some(Timestamp(7)));
+        drop(contentions);
+        pool.assign_contenders(Instant::now() + CALL_WINDOW * 3, Timestamp(0), &Routes::default());
+        assert_eq!(pool.find_oldest_possible_owner(), None);
+        assert_ne!(pool.summary.take(), RunSummary::default());
+    }
+
+    #[test]
+    fn an_effect_is_surplus_unless_the_other_side_has_an_unpaired_one_on_its_targets() {
+        let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        let window = pool.windows.open_window(1, SessionId::default(), Timestamp(7), start);
+        let add_call = |pool: &mut EffectPool, side, state| {
+            let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
+            let (effect, interval) = (Effect::Call(call), start..start);
+            pool.add_effect(side, UnownedEffect { effect, recording: None, interval }, &mut |_| {
+                state
+            });
+        };
+        for side in [Side::Candidate, Side::Candidate, Side::Control] {
+            add_call(&mut pool, side, None);
+        }
+        pool.assign_contenders(start + CALL_WINDOW, Timestamp(0), &Routes::default());
+        let contentions = pool.windows.close_window(window);
+        let count_surplus = || contentions.iter().filter(|found| found.effect.is_surplus()).count();
+        assert_eq!(count_surplus(), 1);
+        add_call(&mut pool, Side::Candidate, Some(EffectState::Paired));
+        assert_eq!(count_surplus(), 2);
+    }
+
+    #[test]
     fn a_request_stays_open_for_an_effect_that_is_read_after_a_pause() {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let (window, resumed_at) = (pool.windows.open_window(1, start), start + CALL_WINDOW * 2);
+        let (window, resumed_at) = (
+            pool.windows.open_window(1, SessionId::default(), Timestamp(7), start),
+            start + CALL_WINDOW * 2,
+        );
         pool.windows.record_answer(window, start, Values::default());
         let effect = Effect::Refusal("pay.test:443".into());
         let unowned = UnownedEffect { effect, recording: None, interval: start..resumed_at };

@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use shadowtee_capture::{SessionId, Timestamp};
 
-use super::pool::Contention;
+use super::contention::Contention;
 use crate::routes::{RouteKey, Routes};
 use crate::values::{ValueHash, Values};
 
-/// A value that more requests have links an effect to none of them.
+/// A value that more sessions or more requests have links an effect to none of them.
 const MAX_HOLDER_COUNT: usize = 8;
+const MAX_HOLDING_REQUEST_COUNT: usize = 64;
 /// A request may make an effect this long after its response without any timer.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(20);
 /// After this many effects on the same targets in a row were linked to an active request of a route,
@@ -24,6 +26,9 @@ pub(crate) type WindowId = u64;
 /// A request, for as long as it can have effects.
 struct Window {
     route: RouteKey,
+    session: SessionId,
+    /// When production answered it.
+    timestamp: Timestamp,
     sent_at: Instant,
     answered_at: Option<Instant>,
     values: Values,
@@ -48,6 +53,8 @@ pub(super) struct Contender {
     pub route: RouteKey,
     /// How long after the request's response the effect happened. Zero if it was in progress.
     pub lateness: Duration,
+    /// The same without any margin, for the last moment at which the effect can have happened.
+    pub max_delay: Duration,
     /// Whether they share a rare value.
     pub is_linked: bool,
 }
@@ -63,10 +70,17 @@ pub(super) struct Windows {
 }
 
 impl Windows {
-    pub fn open_window(&mut self, route: RouteKey, sent_at: Instant) -> WindowId {
+    pub fn open_window(
+        &mut self,
+        route: RouteKey,
+        session: SessionId,
+        timestamp: Timestamp,
+        sent_at: Instant,
+    ) -> WindowId {
         self.last_id += 1;
         let (values, contentions) = Default::default();
-        let window = Window { route, sent_at, answered_at: None, values, contentions };
+        let window =
+            Window { route, session, timestamp, sent_at, answered_at: None, values, contentions };
         self.open.insert(self.last_id, window);
         self.in_flight.insert(self.last_id, sent_at);
         self.last_id
@@ -89,6 +103,10 @@ impl Windows {
         self.in_flight.values().next().copied()
     }
 
+    pub fn find_oldest_timestamp(&self) -> Option<Timestamp> {
+        self.open.values().map(|window| window.timestamp).min()
+    }
+
     pub fn add_contention(&mut self, id: WindowId, contention: Contention) {
         self.open.entry(id).and_modify(|window| window.contentions.push(contention));
     }
@@ -107,7 +125,8 @@ impl Windows {
         let (mut recent, mut newest_by_route) = (Vec::new(), HashMap::default());
         for (&id, window) in &self.open {
             for hash in window.values.iter() {
-                let ids = holders.get_mut(&hash).filter(|ids| ids.len() <= MAX_HOLDER_COUNT);
+                let ids =
+                    holders.get_mut(&hash).filter(|ids| ids.len() <= MAX_HOLDING_REQUEST_COUNT);
                 ids.into_iter().for_each(|ids| ids.push(id));
             }
             let margin = routes.get_settle_time(window.route).max(RESPONSE_MARGIN);
@@ -116,9 +135,12 @@ impl Windows {
                 false => _ = newest_by_route.insert(window.route, (id, window)),
             }
         }
+        holders.retain(|_, ids| {
+            let sessions = foldhash::HashSet::from_iter(ids.iter().map(|id| self.open[id].session));
+            ids.len() <= MAX_HOLDING_REQUEST_COUNT && sessions.len() <= MAX_HOLDER_COUNT
+        });
         let find_contenders = |search: &Search| {
-            let rare_holders = search.values.iter().map(|hash| &holders[&hash]);
-            let rare_holders = rare_holders.filter(|ids| ids.len() <= MAX_HOLDER_COUNT);
+            let rare_holders = search.values.iter().filter_map(|hash| holders.get(&hash));
             let linked_ids = std::collections::BTreeSet::from_iter(rare_holders.flatten().copied());
             let Range { start, end } = search.interval;
             let is_within = |window: &Window, margin| {
@@ -128,6 +150,9 @@ impl Windows {
                 id,
                 route: window.route,
                 lateness: (window.answered_at.filter(|_| !is_within(window, RESPONSE_MARGIN)))
+                    .map_or(Duration::ZERO, |answered_at| end - answered_at),
+                max_delay: window
+                    .answered_at
                     .map_or(Duration::ZERO, |answered_at| end - answered_at),
                 is_linked: linked_ids.contains(&id),
             };
@@ -210,8 +235,8 @@ mod tests {
     fn list_contenders(windows: &mut Windows, requests: &[&str], text: &str) -> Vec<usize> {
         let (text, unchanged_text) = text.split_once('|').unwrap_or((text, ""));
         let now = Instant::now();
-        let ids = Vec::from_iter(requests.iter().map(|request| {
-            let id = windows.open_window(1, now);
+        let ids = Vec::from_iter((0..).zip(requests).map(|(index, request)| {
+            let id = windows.open_window(1, SessionId([index; 16]), Timestamp(0), now);
             windows.record_answer(id, now, build_values(request));
             id
         }));
@@ -225,6 +250,26 @@ mod tests {
         let contenders = windows.find_contenders(&[search], &Routes::default()).concat();
         ids.iter().for_each(|&id| drop(windows.close_window(id)));
         (0..ids.len()).filter(|&index| contenders.iter().any(|it| it.id == ids[index])).collect()
+    }
+
+    #[test]
+    fn the_requests_of_one_session_do_not_make_a_value_common() {
+        let (mut windows, start) = (Windows::default(), Instant::now());
+        for _ in 0..MAX_HOLDER_COUNT * 2 {
+            let id = windows.open_window(1, SessionId::default(), Timestamp(0), start);
+            windows.record_answer(id, start, build_values("order7100"));
+        }
+        let (values, time) = (build_values("order7100"), start + Duration::from_secs(1));
+        let written_values = values.clone();
+        let search = Search {
+            interval: time..time,
+            values,
+            written_values,
+            targets: 1,
+            is_background: false,
+        };
+        let contenders = windows.find_contenders(&[search], &Routes::default()).concat();
+        assert_eq!(contenders.iter().filter(|found| found.is_linked).count(), MAX_HOLDER_COUNT * 2);
     }
 
     #[test]

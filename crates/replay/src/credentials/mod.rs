@@ -15,7 +15,7 @@ use shadowtee_masking::signature::digest::update_digests;
 use self::hmac::HmacSigner;
 use self::jwt::JwtSigner;
 pub use self::jwt::KeyGenerationError;
-pub(crate) use self::jwt::{decode_jwt_claims, restore_expired_tokens};
+pub(crate) use self::jwt::restore_expired_tokens;
 pub(crate) use self::refusal::AssumedSignature;
 
 const SECRET_BYTES: usize = 32;

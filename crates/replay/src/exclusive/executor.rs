@@ -10,6 +10,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_database::SequenceValues;
 use shadowtee_diff::{
     CallAnswer, Caveat, Effect, Observation, Production, Round, RowPatch, SessionIdentifiers,
+    StoreWrite,
 };
 use shadowtee_verdict::InconclusiveReason;
 use tokio::time::{sleep, sleep_until};
@@ -21,6 +22,7 @@ use crate::credentials::AssumedSignature;
 use crate::http_client::WireRequest;
 use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
+use crate::routes::add_wait_margin;
 use crate::values::{Values, Words};
 
 /// The clock stands still for this long, so that both sides see one instant. Then it runs, for a
@@ -44,11 +46,15 @@ pub(super) struct RoundOptions {
     pub min_wait: Duration,
     /// Whether production's late calls are awaited for all of `call_window`, however early they were.
     pub awaits_late_calls: bool,
+    /// Whether the clock runs from the start.
+    pub has_running_clock: bool,
 }
 
 pub(super) struct Execution {
     pub round: Round,
     pub caveats: Vec<Caveat>,
+    /// How long another round must wait to see the effects that came after the sandboxes were idle.
+    pub required_wait: Duration,
 }
 
 /// Whether a side gave no response in `round`. A stalled sandbox looks like a service that hangs, so
@@ -80,6 +86,8 @@ struct SideResult {
     observation: Observation,
     request: OpenRequest,
     is_clock_exact: bool,
+    /// How long after the response its last late effect came.
+    late_delay: Option<Duration>,
 }
 
 pub(super) struct Executor {
@@ -126,7 +134,7 @@ impl Executor {
         for side in &mut self.sides {
             side.instance.wait_until_ready().await?;
             side.instance.wait_until_idle().await;
-            side.instance.read_commits().await?;
+            side.instance.read_startup_commits().await?;
         }
         self.has_new_processes = true;
         Ok(())
@@ -235,7 +243,7 @@ impl Executor {
         try_join_all(sides.map(|(side, writes)| side.instance.redo_writes(writes))).await.map(drop)
     }
 
-    /// Returns whether a round since the last call may have used a named store.
+    /// Returns whether a round since the last call may have used a named store or a sandbox service.
     pub fn take_unlogged_access(&mut self) -> bool {
         std::mem::take(&mut self.has_unlogged_access)
     }
@@ -297,8 +305,8 @@ impl Executor {
             }
         };
 
-        let has_unlogged_access =
-            self.sides.iter().any(|side| side.instance.stores.has_unlogged_access());
+        let has_unlogged_access = self.sides[0].instance.count_service_traffic().await?
+            || self.sides.iter().any(|side| side.instance.stores.has_unlogged_access());
         self.has_unlogged_access |= has_unlogged_access;
         // Production's own attempts of this kind are not recorded.
         let mut connections = std::mem::take(&mut candidate.request.refused_connections);
@@ -310,6 +318,7 @@ impl Executor {
         let results = || [&candidate].into_iter().chain(&control);
         let is_clock_exact =
             context.run.spec.replay.virtual_clock && results().all(|side| side.is_clock_exact);
+        let late_delay = results().filter_map(|side| side.late_delay).max();
         let has_awaited_body = results().any(|side| side.request.has_awaited_body);
         // A candidate that alone exceeds the limit has more writes than the control.
         let has_omitted_writes =
@@ -324,6 +333,8 @@ impl Executor {
             input_id: options.input_id,
             has_new_processes: std::mem::take(&mut self.has_new_processes),
             is_clock_exact,
+            follows_requests: false,
+            has_running_clock: options.has_running_clock,
             has_full_wait: wait >= context.run.spec.replay.call_window,
         };
         let mut routes = context.routes.borrow_mut();
@@ -348,7 +359,10 @@ impl Executor {
                     .map(|to_caveat| to_caveat(InconclusiveReason::UnverifiedRows)),
             );
         }
-        Ok(Some(Execution { round, caveats }))
+        let call_window = context.run.spec.replay.call_window;
+        let required_wait =
+            late_delay.map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(call_window));
+        Ok(Some(Execution { round, caveats, required_wait }))
     }
 }
 
@@ -434,13 +448,18 @@ impl UndoableSide {
         let &RoundOptions { time, min_wait: wait, awaits_late_calls, .. } = options;
         let (instance, id) = (&self.instance, subject.production.capture.header.id);
         instance.wait_until_ready().await?;
+        instance.take_crash();
         instance.start_execution(time).await?;
         instance.recorder.open_request(id, request, true);
-        let is_frozen = Cell::new(true);
+        let is_frozen = Cell::new(!options.has_running_clock);
+        if options.has_running_clock {
+            instance.set_clock(time, None);
+        }
         let release_clock = async {
             sleep(MAX_FROZEN_TIME).await;
-            is_frozen.set(false);
-            instance.set_clock(time, None);
+            if is_frozen.replace(false) {
+                instance.set_clock(time, None);
+            }
             std::future::pending().await
         };
         let observe = async {
@@ -449,6 +468,8 @@ impl UndoableSide {
             let call_window = context.run.spec.replay.call_window;
             let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };
             wait_for_late_calls(instance, subject, answered_at, margin, call_window).await;
+            // A crash before the response is that response's failure.
+            let has_response = observation.outcome.response().is_some();
             let collect_effects = async |effects: &mut Vec<Effect>, call_count: &mut usize| {
                 instance.wait_until_idle().await;
                 let transactions = instance.read_commits().await?.into_iter();
@@ -459,12 +480,13 @@ impl UndoableSide {
                 });
                 let jobs = &context.routes.borrow().background_jobs;
                 effects.extend(transactions.filter(|effect| !jobs.has_effect(effect)));
+                effects.extend(instance.take_crash().filter(|_| has_response));
                 Ok::<_, ReplayError>(old_count)
             };
             let mut call_count = 0;
             collect_effects(&mut observation.effects, &mut call_count).await?;
             let mut is_clock_exact = is_frozen.get();
-            let idle_at = Instant::now();
+            let (idle_at, mut late_delay) = (Instant::now(), None);
             loop {
                 let flush_deadline = instance.recorder.get_flush_deadline(idle_at);
                 let flush_deadline =
@@ -483,17 +505,20 @@ impl UndoableSide {
                         && observation.effects[old_count..]
                             .iter()
                             .all(|effect| effect.as_write().is_some());
-                    if !is_buffered && has_related_effect(subject, &observation, old_count) {
-                        context
-                            .routes
-                            .borrow_mut()
-                            .get_mut(subject.route)
-                            .add_late_effect(delay, call_window);
+                    if is_buffered {
+                        continue;
+                    }
+                    late_delay = Some(delay);
+                    let mut routes = context.routes.borrow_mut();
+                    let history = routes.get_mut(subject.route);
+                    history.long_waits.record_attempt(true);
+                    if has_related_effect(subject, &observation, old_count) {
+                        history.add_late_effect(delay, call_window);
                     }
                 }
             }
             instance.stores.fold_effects(&mut observation.effects);
-            Ok((observation, is_clock_exact))
+            Ok((observation, is_clock_exact, late_delay))
         };
         let result: Result<_, ReplayError> = tokio::select! {
             result = observe => result,
@@ -503,7 +528,8 @@ impl UndoableSide {
         instance.set_clock(time, None);
         let request = instance.recorder.close_request(id);
         self.executed_at = Instant::now();
-        result.map(|(observation, is_clock_exact)| SideResult {
+        result.map(|(observation, is_clock_exact, late_delay)| SideResult {
+            late_delay,
             observation,
             request,
             is_clock_exact,
@@ -530,8 +556,8 @@ async fn wait_for_late_calls(
     }
 }
 
-/// Whether an effect from `first_index` on is the request's rather than a background job's: it has a
-/// recording, or shares a value with the request, its response or its earlier effects.
+/// Whether an effect from `first_index` on is the request's rather than a background job's: it is a crash,
+/// has a recording, or shares a value with the request, its response or its earlier effects.
 fn has_related_effect(subject: &Subject, observation: &Observation, first_index: usize) -> bool {
     let (earlier, later) = observation.effects.split_at(first_index);
     let (mut known_values, mut new_values) = (subject.request_values.clone(), Values::default());
@@ -541,5 +567,7 @@ fn has_related_effect(subject: &Subject, observation: &Observation, first_index:
     let is_recorded = |effect: &Effect| {
         effect.as_call().is_some_and(|call| matches!(call.answer, CallAnswer::Recording(index) if index < subject.production.calls.len()))
     };
-    later.iter().any(is_recorded) || known_values.intersects(&new_values)
+    let is_crash = |effect: &Effect| effect.as_write() == Some(&StoreWrite::from_crash());
+    later.iter().any(|effect| is_recorded(effect) || is_crash(effect))
+        || known_values.intersects(&new_values)
 }

@@ -10,8 +10,8 @@ use shadowtee_capture::{GenerationId, RowChange, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_database::{ChangeLogDescription, ChangeLogReader, SequenceValues};
 use shadowtee_diff::{
-    Caveat, Measuring, OTHER_STATUS_DISTANCE, Reexecution, Round, RoundLimits, RowPatch,
-    SessionIdentifiers, is_safe_method,
+    Caveat, Measuring, OTHER_STATUS_DISTANCE, Reexecution, Repetition, Round, RoundLimits,
+    RowPatch, SessionIdentifiers, is_safe_method,
 };
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
@@ -187,7 +187,8 @@ impl Lane {
     ) -> Result<(), ReplayError> {
         let time = self.window.get_timestamp(state).clamp(subject.get_start(), subject.get_end());
         self.input_id += 1;
-        let execution = self.execute_round(subject, patches, (state, time), Duration::ZERO).await?;
+        let execution =
+            self.execute_round(subject, patches, (state, time), Repetition::default()).await?;
         let Some(mut execution) = execution else { return Ok(()) };
         // Production may not have been in this state, so the rounds must not blame the candidate.
         execution.caveats.push(Caveat::Unequal(InconclusiveReason::State));
@@ -262,20 +263,28 @@ impl Lane {
         subject: &Subject,
         patches: &Patches,
         (state, time): (State, Timestamp),
-        min_wait: Duration,
+        repetition: Repetition,
     ) -> Result<Option<Execution>, ReplayError> {
         self.move_to_state(state).await?;
         self.executor
             .apply_patches(&patches.list_through(self.window.get_timestamp(state)))
             .await?;
+        let min_wait = match repetition.needs_full_wait {
+            true => self.context.run.spec.replay.call_window,
+            false => Duration::ZERO,
+        };
         let options = RoundOptions {
+            has_running_clock: repetition.needs_running_clock,
             time,
             input_id: self.input_id,
-            min_wait: min_wait.max(subject.next_wait.take()),
+            min_wait: min_wait.max(subject.next_wait.take()).max(subject.min_wait.get()),
             awaits_late_calls: false,
         };
         let execution =
             self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;
+        if let Some(execution) = &execution {
+            subject.min_wait.update(|wait| wait.max(execution.required_wait));
+        }
         self.executor.undo_writes().await?;
         Ok(execution)
     }
@@ -310,7 +319,7 @@ impl Lane {
             };
             self.input_id += 1;
             let Some(execution) =
-                self.execute_round(subject, patches, (state, time), Duration::ZERO).await?
+                self.execute_round(subject, patches, (state, time), Repetition::default()).await?
             else {
                 return Ok(None);
             };
@@ -365,7 +374,7 @@ impl Lane {
         inputs: (State, Timestamp),
     ) -> Result<bool, ReplayError> {
         self.input_id += 1;
-        let execution = self.execute_round(subject, patches, inputs, Duration::ZERO).await?;
+        let execution = self.execute_round(subject, patches, inputs, Repetition::default()).await?;
         let Some(execution) = execution else { return Ok(false) };
         let [distance, best_distance] = [&execution, &best.execution]
             .map(|found| self.context.comparator.measure_distance(&found.round));
@@ -472,7 +481,8 @@ impl Lane {
         measuring: Measuring,
     ) -> Result<Reexecution, ReplayError> {
         let context = self.context.clone();
-        let ChosenState { state, mut time, execution: Execution { round, caveats }, .. } = chosen;
+        let ChosenState { state, mut time, execution: Execution { round, caveats, .. }, .. } =
+            chosen;
         // No attempt of the search had production's status, so restarts would not show noise.
         let has_other_status = context.comparator.measure_distance(&round) >= OTHER_STATUS_DISTANCE;
         let measuring = if has_other_status { Measuring::Never } else { measuring };
@@ -482,9 +492,11 @@ impl Lane {
                 max_round_count: MAX_ROUND_COUNT,
                 measuring,
                 shown_fields: subject.shown_fields.clone(),
+                were_sides_equal: subject.were_sides_equal,
             },
         );
         let mut reexecution = Reexecution::new(&context.comparator, round, caveats, limits);
+        subject.has_deviated.set(!reexecution.are_sides_equal());
         let (mut sequences, mut round_count) = (SequenceValues::new(), 1);
         let (mut needs_restart, mut restart_guard, job_version) =
             (false, None, self.get_job_version());
@@ -519,12 +531,8 @@ impl Lane {
                 self.executor.restart_services().await?;
             }
             self.executor.set_sequences(&sequences, 0).await?;
-            let wait = if repetition.needs_full_wait {
-                context.run.spec.replay.call_window
-            } else {
-                Duration::ZERO
-            };
-            let Some(execution) = self.execute_round(subject, patches, (state, time), wait).await?
+            let Some(execution) =
+                self.execute_round(subject, patches, (state, time), repetition).await?
             else {
                 break;
             };
@@ -533,6 +541,7 @@ impl Lane {
                 needs_restart = true;
                 continue;
             }
+            reexecution.add_caveats(execution.caveats);
             reexecution.add_round(&context.comparator, execution.round);
             round_count += 1;
         }

@@ -27,7 +27,13 @@ pub(crate) struct SessionTarget {
     pub discontinuity: Option<InconclusiveReason>,
     /// Effects are awaited at least this long in its first pass.
     pub first_wait: Duration,
+    /// The same for every pass.
+    pub min_wait: Duration,
     pub measuring: Measuring,
+    /// Whether the sides did the same in the concurrent replay.
+    pub were_sides_equal: bool,
+    /// Whether it precedes every request that was answered after it, even one that began earlier.
+    pub is_ordered_by_end: bool,
 }
 
 /// The rounds of a target, or why it has none.
@@ -220,6 +226,14 @@ impl SessionJob {
             target_index: None,
         }));
         steps.sort_by_key(|step| step.position);
+        for index in 0..steps.len() {
+            let (_, end) = steps[index].position;
+            if steps[index].target_index.is_some_and(|index| self.targets[index].is_ordered_by_end)
+                && let Some(first) = steps[..index].iter().position(|step| step.position.1 > end)
+            {
+                steps[first..=index].rotate_right(1);
+            }
+        }
         Ok((steps, missing_through > snapshot_timestamp))
     }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{GenerationId, SessionId};
+use shadowtee_capture::{CaptureId, GenerationId, SessionId};
 use shadowtee_diff::{Caveat, Reexecution, RoundLimits, SessionIdentifiers};
 use shadowtee_verdict::InconclusiveReason;
 
@@ -39,6 +39,8 @@ const MAX_SESSION_COUNT: usize = 1 << 18;
 #[derive(Default)]
 struct Checkpoint {
     position: Option<Position>,
+    /// Its executed requests that outlasted `call_window`, which `position` does not cover.
+    slow_requests: Vec<CaptureId>,
     identifiers: [SessionIdentifiers; 2],
     /// What its requests have left imperfect.
     caveats: Vec<Caveat>,
@@ -85,8 +87,11 @@ impl SessionReplayer {
         self.sandboxes.get(&get_generation_id(job)).is_some_and(|sandboxes| {
             let session = job.get_session();
             let checkpoint = sandboxes.checkpoints.get(&session);
-            sandboxes.seen_sessions.contains(&session)
-                && checkpoint.is_none_or(|found| found.position >= Some(job.get_first_position()))
+            // A further pass must show what remains without the memory of other sessions.
+            job.pass_count > 0
+                || sandboxes.seen_sessions.contains(&session)
+                    && checkpoint
+                        .is_none_or(|found| found.position >= Some(job.get_first_position()))
         })
     }
 
@@ -243,8 +248,12 @@ impl Pass<'_> {
             (self.context, job.get_session(), job.select_targets());
         let mut checkpoint = sandboxes.checkpoints.remove(&session).unwrap_or_default();
         sandboxes.current_session = Some(session);
-        let (steps, has_missing_history) =
+        let (mut steps, has_missing_history) =
             job.fetch_steps(context, self.log, &target_indexes, checkpoint.position).await?;
+        steps.retain(|step| {
+            step.target_index.is_some()
+                || !checkpoint.slow_requests.contains(&step.request.record.header.id)
+        });
         if steps.len() > MAX_STEP_COUNT {
             job.stop_reason = Some(InconclusiveReason::Budget);
             return Ok(());
@@ -284,7 +293,14 @@ impl Pass<'_> {
         steps: &[Step],
     ) -> Result<(), ReplayError> {
         let (context, step) = (self.context, &steps[0]);
+        let follows_requests = checkpoint
+            .position
+            .is_some_and(|(_, end)| step.position.0 < end + self.log.call_window);
         checkpoint.position = checkpoint.position.max(Some(step.position));
+        checkpoint.slow_requests.extend(
+            (step.position.0 + self.log.call_window < step.position.1)
+                .then_some(step.request.record.header.id),
+        );
         let mut executions = None;
         if let Some(subject) = Subject::load(context, self.log, &step.request).await? {
             let options = self.plan_round(&subject, job, steps, sandboxes.input_id);
@@ -312,19 +328,25 @@ impl Pass<'_> {
         for (pair_index, execution) in [left, right].into_iter().enumerate() {
             let (mut caveats, mut round) = (checkpoint.add_caveats(&execution), execution.round);
             (round.has_new_processes, round.is_clock_exact) = (true, !checkpoint.has_inexact_clock);
+            round.follows_requests = follows_requests;
             checkpoint.identifiers[pair_index] = context.comparator.learn_identifiers(&round);
             let Some(index) = step.target_index.filter(|_| !sandboxes.is_discarded) else {
                 continue;
             };
+            let target = &mut job.targets[index];
+            target.min_wait = target.min_wait.max(execution.required_wait);
             match &mut job.reexecutions[index] {
-                Some(reexecution) => reexecution.add_round(&context.comparator, round),
+                Some(reexecution) => {
+                    reexecution.add_caveats(caveats);
+                    reexecution.add_round(&context.comparator, round);
+                }
                 reexecution => {
-                    let target = &job.targets[index];
                     caveats.extend(target.discontinuity.map(Caveat::Shared));
                     let limits = RoundLimits {
                         max_round_count: MAX_ROUND_COUNT,
                         measuring: target.measuring,
                         shown_fields: Vec::new(),
+                        were_sides_equal: target.were_sides_equal,
                     };
                     *reexecution =
                         Some(Reexecution::new(&context.comparator, round, caveats, limits));
@@ -356,12 +378,15 @@ impl Pass<'_> {
         };
         let own_wait = steps[0].target_index.map(|index| {
             match job.reexecutions[index].as_ref().and_then(Reexecution::get_repetition) {
-                None => job.targets[index].first_wait,
+                None => job.targets[index].first_wait.max(job.targets[index].min_wait),
                 Some(repetition) if repetition.needs_full_wait => call_window,
-                Some(_) => Duration::ZERO,
+                Some(_) => job.targets[index].min_wait,
             }
         });
+        let reexecution = steps[0].target_index.and_then(|index| job.reexecutions[index].as_ref());
         RoundOptions {
+            has_running_clock: (reexecution.and_then(Reexecution::get_repetition))
+                .is_some_and(|repetition| repetition.needs_running_clock),
             time: steps[0].position.0,
             input_id,
             min_wait: think_time.max(own_wait.unwrap_or_default()),

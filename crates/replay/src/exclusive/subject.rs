@@ -27,8 +27,14 @@ pub(crate) struct Subject {
     pub uncorrelated: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
     /// Its next execution waits at least this long after the response.
     pub next_wait: Cell<Duration>,
+    /// Each of its executions waits at least this long, because it has had an effect that late.
+    pub min_wait: Cell<Duration>,
+    /// Whether the candidate has differed from the control in a round on its chosen state.
+    pub has_deviated: Cell<bool>,
     /// The fields in which the concurrent replay has shown a difference of the candidate alone.
     pub shown_fields: Vec<String>,
+    /// Whether the sides did the same there.
+    pub were_sides_equal: bool,
 }
 
 impl Subject {
@@ -84,7 +90,10 @@ impl Subject {
             request_values,
             uncorrelated,
             next_wait: Cell::default(),
+            min_wait: Cell::default(),
+            has_deviated: Cell::default(),
             shown_fields: Vec::new(),
+            were_sides_equal: false,
         }))
     }
 

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_diff::{Effect, Observation};
+use shadowtee_diff::{Effect, Observation, StoreWrite};
 use shadowtee_sandbox::{SandboxError, Service};
 use shadowtee_verdict::{Side, UncomparedKind};
 use tokio::time::{sleep, timeout, timeout_at};
@@ -58,6 +58,8 @@ pub(crate) struct Instance {
     service: Service,
     service_log: RefCell<ServiceLog>,
     logged_crash_count: Cell<u64>,
+    /// How many of the service's crashes [`Self::take_crash`] has returned.
+    taken_crash_count: Cell<u64>,
     /// When the service last responded or was restarted.
     alive_at: Cell<Instant>,
     pub recorder: Rc<EffectRecorder>,
@@ -130,6 +132,7 @@ impl Instance {
             service,
             service_log: RefCell::new(ServiceLog::new(log_path)),
             logged_crash_count: Cell::new(0),
+            taken_crash_count: Cell::new(0),
             alive_at: Cell::new(Instant::now()),
             recorder: launcher.recorder,
             context,
@@ -212,6 +215,18 @@ impl Instance {
         self.alive_at.set(Instant::now());
         self.service.restart();
         self.connections.replace(Rc::default());
+    }
+
+    /// Returns the end of the service's process as an effect, if it has crashed since the last call.
+    pub fn take_crash(&self) -> Option<Effect> {
+        let crash_count = self.service.get_status().crash_count;
+        (self.taken_crash_count.replace(crash_count) < crash_count)
+            .then(|| Effect::Write(StoreWrite::from_crash().into()))
+    }
+
+    /// Whether calls may be waiting for the interceptor.
+    pub fn is_stalled(&self) -> bool {
+        self.sandbox.sandbox.is_interceptor_stalled()
     }
 
     /// Waits for the restart of a service that has crashed.
@@ -312,10 +327,19 @@ impl Instance {
         for effect in &mut effects {
             // Field names and the summary show the target.
             if let Effect::Write(write) = effect {
+                self.context.has_store_writes.set(true);
                 std::sync::Arc::make_mut(write).target = self.context.scrub_text(&write.target);
             }
         }
         self.sandbox.failure.get().map_or(Ok(effects), |cause| Err(self.to_error(cause)))
+    }
+
+    /// Like [`Self::read_commits`], after a restart. The DDL that a service repeats at each start is in
+    /// the baseline already, so it needs no undo.
+    pub async fn read_startup_commits(&self) -> Result<(), ReplayError> {
+        self.read_commits().await?;
+        self.stores.list_databases().for_each(|database| database.keep_startup_schema());
+        Ok(())
     }
 
     /// Makes the stores' current state the one that `undo_writes` restores.
@@ -359,15 +383,24 @@ impl Instance {
         }
     }
 
+    /// Adds the traffic to sandbox services since the last call to the summary. Returns whether there was any.
+    pub async fn count_service_traffic(&self) -> Result<bool, ReplayError> {
+        if self.context.run.spec.egress.services.is_empty() {
+            return Ok(false);
+        }
+        let traffic = self.sandbox.sandbox.take_service_traffic().await;
+        let traffic = traffic.map_err(|error| self.to_error(&error))?;
+        for (name, byte_count) in &traffic {
+            self.count_uncompared(UncomparedKind::ServiceTraffic, name, *byte_count);
+        }
+        Ok(traffic.iter().any(|(_, byte_count)| *byte_count > 0))
+    }
+
     /// Measures the overlay, and adds to the summary what the sandbox has counted. It takes several
     /// milliseconds.
     pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
         let sandbox = &self.sandbox.sandbox;
-        for (name, byte_count) in
-            sandbox.take_service_traffic().await.map_err(|error| self.to_error(&error))?
-        {
-            self.count_uncompared(UncomparedKind::ServiceTraffic, &name, byte_count);
-        }
+        self.count_service_traffic().await?;
         let connection_counts = self.call_stores(Store::update_statistics).await?;
         if self.purpose != Purpose::Concurrent {
             return Ok(());

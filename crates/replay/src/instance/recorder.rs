@@ -51,6 +51,8 @@ pub(crate) struct OpenRequest {
     /// Where calls that none of `recordings` answers may find another.
     pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
     pub effects: Vec<Effect>,
+    /// When it last made a call.
+    pub last_call_at: Option<Instant>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
     extra_call_bytes: usize,
@@ -83,6 +85,7 @@ impl OpenRequest {
     }
 
     fn add_effect(&mut self, effect: Effect) {
+        self.last_call_at = Some(Instant::now());
         if self.effects.len() - self.write_count < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
             && self.extra_call_bytes < MAX_EXTRA_CALL_BYTES
         {

@@ -164,7 +164,9 @@ impl Partition {
         };
         detector.borrow_mut().record_start(id);
         detector.borrow_mut().running_alone = runs_alone.then_some(id);
-        let result = environment.execute(request, production, session, sequence).await?;
+        let initial_lag = self.lag_limit.borrow().get_least_lag();
+        let result =
+            environment.execute(request, production, session, sequence, initial_lag).await?;
         if runs_alone {
             let detection_time = detector.borrow().get_detection_time();
             tokio::time::sleep(detection_time).await;

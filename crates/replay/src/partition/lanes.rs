@@ -97,6 +97,8 @@ impl Partition {
         let mut result = None;
         if let Some((mut subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
             subject.next_wait.set(self.plan_first_wait(&suspect));
+            subject.min_wait.set(self.plan_min_wait(&suspect));
+            subject.were_sides_equal = !screened.may_differ();
             subject.shown_fields = screened.screening.list_candidate_fields();
             let patches = screened.session.patches.borrow().clone();
             let execution = async {
@@ -151,6 +153,7 @@ impl Partition {
                     tracing::warn!("a lane failed: {}", format_error_chain(&error));
                     *failure_counts.entry(generation.id).or_default() += 1;
                     *lane = None;
+                    suspect.has_unfinished_deviation |= subject.has_deviated.get();
                     if !std::mem::replace(&mut suspect.has_failed_lane, true) {
                         self.lanes.push(suspect);
                         return Ok(());
@@ -166,19 +169,18 @@ impl Partition {
             Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
                 suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
                 let session = &screened.session;
+                suspect.lacks_own_rows = session.has_unpatched_rows.get();
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);
                 }
                 let has_patches = patches.as_ref().is_some_and(|patches| !patches.is_empty());
+                context.routes.borrow_mut().get_mut(screened.route).has_patches |=
+                    patches.iter().flatten().any(|patch| !patch.is_default);
                 match patches {
                     Some(patches) if reexecution.is_reproduced() => {
                         let has_room = session.patches.borrow_mut().extend(patches, committed_at);
                         session.has_unpatched_rows.update(|had_them| had_them || !has_room);
                     }
-                    // A candidate with an unaccepted extra or missing row has failed anyway.
-                    None if reexecution.get_verdict(&context.comparator)
-                        == VerdictKind::Mismatch
-                        && !reexecution.is_accepted(&context.comparator) => {}
                     Some(patches) if patches.iter().all(|patch| patch.is_default) => {}
                     _ => session.has_unpatched_rows.set(true),
                 }
@@ -202,8 +204,11 @@ impl Partition {
                     screened.screening.route()
                 );
                 screened.record_missing_patches();
-                // A session replay is too dear for the lanes' sample of matches.
-                suspect.verification = None;
+                if need == Need::Verification && is_allowed {
+                    context.routes.borrow_mut().get_mut(screened.route).cancel_verification(true);
+                }
+                // Without a change log, session replays have their own sample of matches.
+                suspect.is_verified &= suspect.has_failed_lane;
                 Some(suspect)
             }
         };

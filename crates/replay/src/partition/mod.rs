@@ -202,8 +202,13 @@ impl Partition {
                 self.last_timestamp.set(state.end.unwrap_or(Timestamp::MAX));
             }
             let last_timestamp = self.last_timestamp.get();
+            let environments = self.generations.get_ready_environments();
+            let owners = environments.into_iter().filter_map(|it| it.find_oldest_possible_owner());
+            let max_cursor = owners.fold(last_timestamp, |limit, timestamp| {
+                limit.min(timestamp - Duration::from_nanos(1)).max(previous_cursor)
+            });
             let (cursor, settlements) =
-                self.scheduler.borrow_mut().take_settled(last_timestamp, MAX_COMMIT_BYTES);
+                self.scheduler.borrow_mut().take_settled(max_cursor, MAX_COMMIT_BYTES);
             self.buffer_signal.notify_one();
             let is_due = !settlements.is_empty()
                 || cursor == last_timestamp

@@ -6,14 +6,8 @@ use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
 use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
-use crate::concurrent::{Contention, EffectState, ScreenedRequest};
+use crate::concurrent::{Contention, ScreenedRequest};
 use crate::routes::list_targets;
-
-/// Whether the sides may have differed from each other in the concurrent replay.
-fn may_differ(screened: &ScreenedRequest) -> bool {
-    let is_unpaired = |found: &Contention| found.effect.state.get() == EffectState::Unpaired;
-    screened.screening.do_sides_differ() || screened.contentions.iter().any(is_unpaired)
-}
 
 impl Partition {
     /// Settles `suspect` with its `lane_result`, or returns it if its session has to be replayed too.
@@ -24,18 +18,26 @@ impl Partition {
         reexecution: Reexecution,
     ) -> Option<Box<Suspect>> {
         let (comparator, screened) = (&self.context.comparator, &suspect.screened);
-        let has_unpatched_rows = screened.session.has_unpatched_rows.get();
-        let needs_session = match reexecution.get_verdict(comparator) {
-            VerdictKind::Mismatch => has_unpatched_rows || suspect.lacks_own_writes,
+        let has_unpatched_rows = suspect.lacks_own_rows;
+        let needs_session = match self.get_final_verdict(&reexecution) {
+            // The concurrent replay has all of the session's writes.
+            VerdictKind::Mismatch => {
+                (has_unpatched_rows || suspect.lacks_own_writes)
+                    && !reexecution.is_shown_by(&screened.screening)
+            }
             // The cause may be what the session left in memory, or in a row that no patch restores.
             VerdictKind::Match => {
-                screened.screening.find_lone_side() == Some(Side::Candidate)
+                let side = reexecution.find_unreproduced_side(comparator, &screened.screening);
+                side == Some(Side::Candidate)
                     || has_unpatched_rows && screened.screening.do_sides_differ()
-                    || (suspect.lacks_own_writes && need == Need::Suspicion && may_differ(screened))
+                    || (suspect.lacks_own_writes
+                        && need == Need::Suspicion
+                        && screened.may_differ())
+                    || self.plan_row_check(screened)
             }
             VerdictKind::Inconclusive(_) => {
                 reexecution.record_failure(comparator);
-                if need != Need::Suspicion {
+                if need != Need::Suspicion && !reexecution.has_unexplained_deviation() {
                     self.settle_screened(*suspect, None);
                     return None;
                 }
@@ -46,12 +48,24 @@ impl Partition {
             self.settle_reexecuted(*suspect, need, reexecution, Stage::PointInTime);
             return None;
         }
-        // A lane that lacks some of the candidate's writes shows no mismatch.
-        let is_void =
-            has_unpatched_rows && reexecution.get_verdict(comparator) == VerdictKind::Mismatch;
-        suspect.is_lane_void = is_void;
-        suspect.lane_result = (!is_void).then_some(reexecution);
+        suspect.lane_result = Some(reexecution);
         Some(suspect)
+    }
+
+    /// Whether to replay the session of a request that matches in a lane, and whose rows differed in the
+    /// concurrent replay. The cause is usually a race, but may be in a cookie or in memory.
+    fn plan_row_check(&self, screened: &ScreenedRequest) -> bool {
+        let mut routes = self.context.routes.borrow_mut();
+        let checks = &mut routes.get_mut(screened.route).row_checks;
+        !screened.is_first && screened.list_own_effects().next().is_some() && checks.try_acquire()
+    }
+
+    /// Returns the verdict of `reexecution`, in which an accepted mismatch is a match.
+    fn get_final_verdict(&self, reexecution: &Reexecution) -> VerdictKind {
+        match reexecution.is_accepted(&self.context.comparator) {
+            true => VerdictKind::Match,
+            false => reexecution.get_verdict(&self.context.comparator),
+        }
     }
 
     /// Settles `suspect` with its inconclusive lane result if replaying sessions does not help its route.
@@ -89,65 +103,90 @@ impl Partition {
         use VerdictKind::{Inconclusive, Match, Mismatch};
         let comparator = &self.context.comparator;
         let Some(mut lane_result) = suspect.lane_result.take() else {
-            return match result {
-                Ok(result) => match result.get_verdict(comparator) {
-                    Inconclusive(_) if need != Need::Suspicion => {
-                        self.settle_screened(*suspect, None)
-                    }
-                    _ => {
-                        self.settle_reexecuted(*suspect, need, result, Stage::Session);
-                    }
-                },
-                Err(reason) => {
-                    self.settle_screened(*suspect, (need == Need::Suspicion).then_some(reason))
-                }
-            };
+            return self.weigh_only_session_result(*suspect, need, result);
         };
-        let lane_verdict = lane_result.get_verdict(comparator);
+        let has_unpatched_rows = suspect.lacks_own_rows;
+        let lane_verdict = self.get_final_verdict(&lane_result);
+        // A match clears the lane's difference only if its state led the control to the same place.
+        let is_cleared = result.as_ref().is_ok_and(|result| {
+            lane_verdict == Mismatch
+                && self.get_final_verdict(result) == Match
+                && lane_result.is_control_repeated_by(comparator, result)
+        });
         let is_decisive =
-            |result: &Reexecution| match (lane_verdict, result.get_verdict(comparator)) {
+            |result: &Reexecution| match (lane_verdict, self.get_final_verdict(result)) {
                 (Mismatch, Mismatch) => true,
-                // The lane may have differed for its missing writes, or for other writers' rows.
-                (Mismatch, Match) => false,
+                // A lane that lacks a store's writes may also have differed for other writers' rows.
+                (Mismatch, Match) => is_cleared && has_unpatched_rows,
                 // Only production's own path shows what the candidate would have done there.
                 (_, Mismatch) => {
                     result.is_reproduced()
-                        || lane_verdict == Match
-                            && suspect.screened.session.has_unpatched_rows.get()
+                        || lane_verdict == Match && has_unpatched_rows
                         || self.context.run.spec.control.is_none() && lane_verdict != Match
                 }
-                (Match, _) | (_, Inconclusive(_)) => false,
-                (_, Match) => true,
+                (Mismatch, _) => false,
+                (_, Inconclusive(reason)) => reason == InconclusiveReason::NotReproduced,
+                (Match, _) => false,
+                (_, Match) => !lane_result.has_unexplained_deviation(),
             };
-        if matches!(lane_verdict, Inconclusive(_)) {
-            let mut routes = self.context.routes.borrow_mut();
-            routes
-                .get_mut(suspect.screened.route)
-                .session_replays
-                .record_attempt(result.as_ref().is_ok_and(is_decisive));
+        let was_useful = result.as_ref().is_ok_and(is_decisive);
+        match (lane_verdict, self.context.routes.borrow_mut().get_mut(suspect.screened.route)) {
+            (Inconclusive(_), history) => history.session_replays.record_attempt(was_useful),
+            (Match, history) => history.row_checks.record_attempt(was_useful),
+            (Mismatch, _) => {}
         }
         match result {
             Ok(result) if is_decisive(&result) => {
                 self.settle_reexecuted(*suspect, need, result, Stage::Session);
             }
             result => {
-                let caveat = match lane_verdict {
-                    Mismatch => Some(Caveat::Unequal(InconclusiveReason::State)),
-                    Match
-                        if suspect.lacks_own_writes
-                            && !result.is_ok_and(|it| it.are_sides_equal()) =>
-                    {
-                        Some(Caveat::Unverified(InconclusiveReason::State))
+                let reason = match (lane_verdict, result) {
+                    (Mismatch, Err(InconclusiveReason::Budget)) => Some(InconclusiveReason::Budget),
+                    (Mismatch, _) if self.context.run.spec.control.is_none() => {
+                        Some(InconclusiveReason::State)
                     }
+                    (Mismatch, _) => Some(InconclusiveReason::NotReproduced),
+                    (Match, Err(InconclusiveReason::Budget)) => Some(InconclusiveReason::Budget),
+                    (Match, result) => (suspect.lacks_own_writes
+                        && !result
+                            .is_ok_and(|it| it.are_sides_equal() || it.is_accepted(comparator)))
+                    .then_some(InconclusiveReason::State),
                     _ => None,
                 };
-                if let Some(caveat) = caveat {
-                    lane_result.caveats.insert(0, caveat);
-                    lane_result.update_decision(comparator);
-                }
+                reason.into_iter().for_each(|reason| lane_result.withhold_verdict(reason));
                 self.settle_reexecuted(*suspect, need, lane_result, Stage::PointInTime);
             }
         }
+    }
+
+    /// Settles a `suspect` for which no lane has a result.
+    fn weigh_only_session_result(
+        &self,
+        suspect: Suspect,
+        need: Need,
+        result: Result<Reexecution, InconclusiveReason>,
+    ) {
+        let mut result = match result {
+            Ok(result) => result,
+            Err(reason) => return self.settle_screened(suspect, Some(reason)),
+        };
+        let needs_lane =
+            self.context.routes.borrow_mut().get_mut(suspect.screened.route).needs_lane;
+        match self.get_final_verdict(&result) {
+            // The session's rows do not show what only a lane has shown.
+            VerdictKind::Match if suspect.has_unfinished_deviation => {
+                result.withhold_verdict(InconclusiveReason::SandboxFailed);
+            }
+            VerdictKind::Match if needs_lane => result.withhold_verdict(InconclusiveReason::State),
+            // The concurrent replay has reproduced production, and these rounds have nothing against it.
+            VerdictKind::Inconclusive(_)
+                if need != Need::Suspicion && !result.has_unexplained_deviation() =>
+            {
+                return self.settle_screened(suspect, None);
+            }
+            _ => {}
+        }
+        self.settle_reexecuted(suspect, need, result, Stage::Session);
     }
 
     /// Settles a request with the result of the concurrent replay: a match, unless there is a `reason`.
@@ -177,6 +216,7 @@ impl Partition {
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
         let history = routes.get_mut(screened.route);
+        reexecution.list_explained_rounds().iter().for_each(|round| history.add_surplus(round));
         let round = reexecution.get_deciding_round();
         let targets: Vec<_> = round
             .list_observations()
@@ -184,10 +224,41 @@ impl Partition {
             .flat_map(list_targets)
             .collect();
         let is_screened_match = comparator.is_screened_match(&mut screened.screening);
+        let verdict = self.get_final_verdict(&reexecution);
+        let mut lone_side = reexecution.find_unreproduced_side(comparator, &screened.screening);
+        let lacks_other_rows = stage == Stage::Session
+            && self.context.run.spec.database.is_some()
+            && !screened.follows_late_work
+            && !screened.follows_write
+            && !screened.session.has_unanswered_request.get();
+        // Only the concurrent replay had other sessions' writes, such as a filled cache. That may be
+        // a race only if the control has such differences too.
+        let has_unreached_effect = screened
+            .list_own_effects()
+            .any(|effect| !effect.targets.iter().any(|target| targets.contains(target)));
+        let is_unreproduced = (history.has_unlogged_access || lacks_other_rows)
+            && !history.has_unreproduced_control
+            && (lone_side == Some(Side::Candidate) || has_unreached_effect)
+            && verdict == VerdictKind::Match;
         for contention in &screened.contentions {
-            if contention.effect.targets.iter().any(|target| targets.contains(target)) {
-                contention.effect.is_explained.set(true);
-            } else if !is_screened_match {
+            let effect = &*contention.effect;
+            let has_target = effect.targets.iter().any(|target| targets.contains(target));
+            let is_surplus = effect.is_surplus();
+            // A request that matches alone has made one effect too many only if that names it.
+            let is_own_surplus = is_surplus
+                && has_target
+                && contention.is_linked
+                && contention.lateness <= history.settle_time;
+            let is_reproduced = history.has_surplus(effect.side, &effect.targets);
+            if is_own_surplus && !is_reproduced && is_screened_match && !effect.is_explained.get() {
+                lone_side = lone_side.or(Some(effect.side));
+            }
+            if is_reproduced
+                || is_own_surplus
+                || has_target && !(is_surplus && reexecution.is_reproduced())
+            {
+                effect.is_explained.set(true);
+            } else if !is_screened_match && (!is_surplus || screened.screening.do_sides_differ()) {
                 // It took another path in the concurrent replay, and may have had the effect there.
                 contention.excuse();
             }
@@ -203,10 +274,9 @@ impl Partition {
             );
         }
         let has_effect_deviation = reexecution.has_effect_deviation();
-        // Only the concurrent replay had other sessions' writes, such as a filled cache.
-        let is_unreproduced = history.has_unlogged_access
-            && screened.screening.find_lone_side() == Some(Side::Candidate)
-            && reexecution.get_verdict(comparator) == VerdictKind::Match;
+        let is_cleared = verdict == VerdictKind::Match
+            || verdict == VerdictKind::Mismatch
+            || reexecution.has_unexplained_deviation();
         reexecution
             .caveats
             .extend(is_unreproduced.then_some(Caveat::Unverified(InconclusiveReason::State)));
@@ -214,18 +284,14 @@ impl Partition {
             reexecution.finish(comparator, &mut screened.session.identifiers.borrow_mut());
         screened.screening.copy_measurements(&mut comparison);
         comparison.stage = stage;
-        match comparison.verdict.kind {
-            kind if (kind == VerdictKind::Match || is_unreproduced)
-                && comparison.verdict.differences.is_empty()
-                && !screened.follows_late_work =>
-            {
-                comparison.unreproduced_sides.extend(screened.screening.find_lone_side());
-            }
-            VerdictKind::Mismatch => {
-                history.is_always_verified |= need != Need::Suspicion;
-                history.has_effect_mismatch |= has_effect_deviation;
-            }
-            _ => {}
+        if is_cleared && !screened.follows_late_work && !screened.shares_failure {
+            history.has_unreproduced_control |= lone_side == Some(Side::Control);
+            comparison.unreproduced_sides.extend(lone_side);
+        }
+        if comparison.verdict.kind == VerdictKind::Mismatch {
+            history.is_always_verified |= need != Need::Suspicion;
+            history.needs_lane |= need != Need::Suspicion && stage == Stage::PointInTime;
+            history.has_effect_mismatch |= has_effect_deviation;
         }
         // Each attempt is counted once, although both stages have seen it.
         refusals.retain(|refusal| !screened.refusals.contains(refusal));

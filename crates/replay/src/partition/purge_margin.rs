@@ -3,7 +3,7 @@
 //! A purge that passes the cursor ends the attempt. The next one starts at the oldest capture, and
 //! on a busy log the next purge comes before its sandboxes are ready, so it would never commit.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shadowtee_capture::{CaptureKind, DropCounts, DropReason, Epoch, Timestamp};
 use shadowtee_log::{Commit, PartitionId, PartitionState, TimeRange};
@@ -16,9 +16,9 @@ const MIN_MARGIN: Duration = Duration::from_secs(4);
 const MAX_MARGIN: Duration = Duration::from_mins(10);
 
 /// How much recorded time to skip after a purge has passed the cursor. The first purge may be the
-/// only one, so it is zero then, and doubles with each further one.
+/// only one, so it is zero then, and doubles with each further one that follows within [`MAX_MARGIN`].
 #[derive(Default)]
-pub(super) struct PurgeMargin(Duration);
+pub(super) struct PurgeMargin(Option<(Duration, Instant)>);
 
 impl PurgeMargin {
     /// Drops the requests within the margin after the cursor as `retention_expired`. It stops at the
@@ -30,8 +30,10 @@ impl PurgeMargin {
         epoch: Epoch,
         state: PartitionState,
     ) -> Result<(), ReplayError> {
-        let through = (state.cursor + self.0).min(state.end.unwrap_or(Timestamp::MAX));
-        self.0 = (self.0 * 2).clamp(MIN_MARGIN, MAX_MARGIN);
+        let recent = self.0.filter(|(_, purged_at)| purged_at.elapsed() < MAX_MARGIN);
+        let margin = recent.map_or(Duration::ZERO, |(margin, _)| margin);
+        let through = (state.cursor + margin).min(state.end.unwrap_or(Timestamp::MAX));
+        self.0 = Some(((margin * 2).clamp(MIN_MARGIN, MAX_MARGIN), Instant::now()));
         let mut previous_cursor = state.cursor;
         let range = TimeRange { after: previous_cursor, through };
         let mut reader = log.client.create_reader(partition.slots, range);

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shadowtee_capture::{SessionId, Timestamp};
+use shadowtee_capture::SessionId;
 use shadowtee_verdict::InconclusiveReason;
 
 use super::Partition;
@@ -72,10 +72,6 @@ impl PendingJob {
     fn get_size(&self) -> (usize, usize) {
         let sizes = self.suspects.iter().map(|entry| entry.0.screened.request.get_decoded_size());
         (self.suspects.len(), sizes.sum())
-    }
-
-    fn get_timestamp(&self) -> Timestamp {
-        self.suspects[0].0.screened.request.timestamp()
     }
 }
 
@@ -182,7 +178,7 @@ impl Partition {
                 continue;
             };
             pending.job.update_decisions(&self.context);
-            if self.is_over_budget(pending.get_timestamp(), Need::Suspicion) {
+            if self.is_over_budget(&pending.suspects[0].0.screened) {
                 pending.job.stop_reason = Some(InconclusiveReason::Budget);
             }
             if !pending.job.is_finished()
@@ -217,6 +213,11 @@ impl Partition {
                 request: suspect.screened.request.clone(),
                 discontinuity: suspect.screened.discontinuity,
                 first_wait: self.plan_first_wait(suspect),
+                were_sides_equal: !suspect.screened.may_differ(),
+                // The concurrent replay has the order of the responses.
+                is_ordered_by_end: !suspect.screened.may_write()
+                    && suspect.screened.screening.is_reproduced(),
+                min_wait: self.plan_min_wait(suspect),
                 measuring: self.plan_measuring(suspect),
             });
             let job = SessionJob::new(&self.context, generation, targets.collect());

@@ -162,10 +162,10 @@ impl Supervisor {
             tracing::warn!("starting again on new overlays: {}", format_error_chain(&error));
             self.status.send_modify(|status| status.phase = PartitionPhase::Starting);
             drop(tasks);
-            if let ReplayError::CursorMoved(moved_to) = error {
+            if let ReplayError::CursorMoved(_) = error {
                 let state = log.fetch_partition(id).await?;
-                // Otherwise it was the run's end that moved.
-                if moved_to <= state.cursor {
+                // Otherwise the run's end has moved, or a commit of the previous attempt was in flight.
+                if log.is_purged(slots, state.cursor).await? {
                     purge_margin.skip_requests(&log, id, epoch, state).await?;
                 }
             }

@@ -9,40 +9,36 @@ use shadowtee_verdict::InconclusiveReason;
 use super::Partition;
 use super::session_queue::Order;
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
+use crate::routes::add_wait_margin;
 
-/// How many of a route's first matches are executed again in a lane. A stale row can make both sides
-/// skip a branch that the response does not show.
-const LANE_VERIFICATION_COUNT: u64 = 256;
-/// The same without lanes, of the matches with a value that only equal inputs can check.
-const SESSION_VERIFICATION_COUNT: u64 = 32;
 /// A few executions of each writing route wait this long, to find its late effects.
 const PROBE_WAIT: Duration = Duration::from_millis(250);
 
 /// A request that waits to be executed again.
 pub(super) struct Suspect {
     pub screened: ScreenedRequest,
-    /// Why it is executed again even if the concurrent replay shows a match.
-    pub verification: Option<Need>,
+    /// Whether it is executed again even if the concurrent replay shows a match.
+    pub is_verified: bool,
     /// Its execution in a lane, if that leaves the verdict open.
     pub lane_result: Option<Reexecution>,
     /// Whether a lane has failed while it executed the request.
     pub has_failed_lane: bool,
-    /// Whether a lane has shown a mismatch, but without all of the session's writes.
-    pub is_lane_void: bool,
+    /// Whether the sides have differed in a lane that then failed.
+    pub has_unfinished_deviation: bool,
     /// Whether it follows every write of its session that it overlaps.
     pub is_ordered_by_end: bool,
     /// The time of the patches from a first execution that is to be repeated.
     pub provisional_commit: Option<Timestamp>,
     /// Whether its lane used a store that lacks the writes of the session's earlier requests.
     pub lacks_own_writes: bool,
+    /// Whether its lane may have lacked a row that the candidate wrote for those requests.
+    pub lacks_own_rows: bool,
 }
 
 /// Why a request is executed again.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The concurrent replay shows a match, and this is one of a random few.
-    Sample,
-    /// It shows a match, but too little is known about the route or the request to rely on that.
+    /// The concurrent replay shows a match, but that is not relied on for this request.
     Verification,
     Suspicion,
 }
@@ -54,11 +50,12 @@ impl Suspect {
             screened,
             is_ordered_by_end,
             provisional_commit: None,
-            verification: None,
+            is_verified: false,
             lane_result: None,
             has_failed_lane: false,
-            is_lane_void: false,
+            has_unfinished_deviation: false,
             lacks_own_writes: false,
+            lacks_own_rows: false,
         }
     }
 
@@ -80,7 +77,11 @@ impl Partition {
                 return;
             }
             // It was compared before this attempt. A lane can only restore its patches.
-            if !has_lanes || !screened.may_need_patches() {
+            // The concurrent replay does not show them where it lacks the row.
+            let routes = self.context.routes.borrow();
+            let may_have_patches = screened.may_write()
+                && (!routes.is_known(screened.route) || routes.has_patches(screened.route));
+            if !has_lanes || !(screened.may_need_patches() || may_have_patches) {
                 return screened.record_missing_patches();
             }
         }
@@ -103,20 +104,21 @@ impl Partition {
             self.settle_screened(*suspect, Some(InconclusiveReason::ProductionFailed));
             return None;
         }
-        let (id, timestamp) = (screened.request.record.header.id, screened.request.timestamp());
+        let header = screened.request.record.header;
         let mut routes = context.routes.borrow_mut();
         let has_contention = |state| {
             (screened.contentions.iter()).any(|found| {
                 found.effect.state.get() == state && found.is_plausible(screened.route, &routes)
             })
         };
-        // A write may replace a row in which the session has a value of a column that production lacks.
+        // A write may replace a row in which the session has a value that production lacks.
         let may_outdate_patch = screened.may_write()
-            && (screened.session.patches.borrow().list_extended_tables())
+            && (screened.session.patches.borrow().list_tables())
                 .any(|table| routes.has_targets(screened.route, &[table]));
-        let has_other_columns =
-            may_outdate_patch || has_contention(EffectState::PairedWithOtherColumns);
-        let is_suspected = suspect.is_lane_void
+        let has_other_columns = may_outdate_patch
+            || has_contention(EffectState::PairedWithOtherColumns)
+            || (has_lanes && routes.has_patches(screened.route));
+        let is_suspected = suspect.has_unfinished_deviation
             || has_contention(EffectState::Unpaired)
             || screened.may_lack_call
             || !context.comparator.is_screened_match(&mut screened.screening);
@@ -138,36 +140,49 @@ impl Partition {
         // Nor is it where a late effect may have had no contender, because the settle time was unknown.
         let is_suspected = is_suspected
             || (has_lanes && history.is_always_verified)
+            || history.needs_lane
             || (history.has_effect_mismatch && history.settle_time > screened.settle_time * 2);
-        let mut select_match = |first_count| {
-            let is_first = history.select_for_verification(id, first_count)?;
-            Some(if is_first { Need::Verification } else { Need::Sample })
+        suspect.is_verified = suspect.is_verified
+            || has_other_columns
+            || screened.is_overtaken_by_retry
+            || screened.sequence.is_none()
+            || (!is_suspected
+                && (has_lanes || may_be_unchecked)
+                && history.select_for_verification(&header, has_lanes));
+        let need = match (is_suspected, suspect.is_verified) {
+            (true, _) => Some(Need::Suspicion),
+            (false, is_verified) => is_verified.then_some(Need::Verification),
         };
-        suspect.verification = suspect.verification.or_else(|| match has_lanes {
-            _ if has_other_columns || screened.is_overtaken_by_retry => Some(Need::Verification),
-            _ if is_suspected => None,
-            true => select_match(LANE_VERIFICATION_COUNT),
-            false if may_be_unchecked => select_match(SESSION_VERIFICATION_COUNT),
-            false => None,
-        });
+        let is_over_budget = self.is_over_budget(screened);
+        if need == Some(Need::Verification) && is_over_budget {
+            history.cancel_verification(has_lanes);
+        }
         drop(routes);
-        let need = if is_suspected { Some(Need::Suspicion) } else { suspect.verification };
-        if let Some(need) = need.filter(|&need| !self.is_over_budget(timestamp, need)) {
+        if let Some(need) = need.filter(|_| !is_over_budget) {
             return Some((suspect, need));
         }
         if is_suspected || has_other_columns {
             screened.record_missing_patches();
+            screened.session.has_unpatched_rows.update(|had_them| had_them || has_other_columns);
         }
-        self.settle_screened(*suspect, is_suspected.then_some(InconclusiveReason::Budget));
+        self.settle_screened(*suspect, need.map(|_| InconclusiveReason::Budget));
         None
     }
 
-    /// Whether a live run is too far behind to execute the request at `timestamp` again.
-    pub(super) fn is_over_budget(&self, timestamp: Timestamp, need: Need) -> bool {
-        let run = &self.context.run;
-        let divisor = if need == Need::Sample { 8 } else { 2 };
-        let max_lag = run.spec.replay.max_lag.min(self.context.host.retention_age / 2);
-        run.is_live && self.get_lag(timestamp) > run.spec.replay.call_window + max_lag / divisor
+    /// Whether a live run has fallen too far behind to execute `screened` again.
+    pub(super) fn is_over_budget(&self, screened: &ScreenedRequest) -> bool {
+        let (run, lag) = (&self.context.run, self.get_lag(screened.request.timestamp()));
+        let max_lag = (run.spec.replay.max_lag / 2).saturating_add(screened.initial_lag);
+        let max_lag = max_lag.min(self.context.host.retention_age / 4);
+        run.is_live && lag > run.spec.replay.call_window + max_lag
+    }
+
+    /// Returns how long each round of `suspect` waits, because it is known to have made a call that late.
+    pub(super) fn plan_min_wait(&self, suspect: &Suspect) -> Duration {
+        let screened = &suspect.screened;
+        let delay = screened.call_delay.filter(|_| screened.screening.has_call_deviation());
+        let wait = delay.map_or(Duration::ZERO, |delay| add_wait_margin(delay) + PROBE_WAIT);
+        wait.min(self.context.run.spec.replay.call_window)
     }
 
     /// Counts an execution of `suspect`, and returns how long the first round waits for late effects.
@@ -176,6 +191,10 @@ impl Partition {
         let mut routes = self.context.routes.borrow_mut();
         let plausible =
             screened.contentions.iter().filter(|found| found.is_plausible(screened.route, &routes));
+        // An effect that was read just after the response may have come from a short timer.
+        let surplus = plausible.clone().filter(|found| found.effect.is_surplus());
+        let short_wait = (surplus.map(|found| found.max_delay).max())
+            .map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(PROBE_WAIT));
         let lateness = plausible.map(|found| found.lateness).max().unwrap_or_default();
         let history = routes.get_mut(screened.route);
         history.execution_count += 1;
@@ -189,7 +208,7 @@ impl Partition {
                 lateness + lateness / 4 + PROBE_WAIT
             }
             false if is_probe => PROBE_WAIT,
-            false => Duration::ZERO,
+            false => short_wait,
         };
         wait.min(self.context.run.spec.replay.call_window)
     }

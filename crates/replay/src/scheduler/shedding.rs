@@ -23,16 +23,21 @@ impl LagLimit {
         Self { max_lag, initial_lag: Duration::MAX }
     }
 
+    /// Returns the least lag that a request has had. The run began with that much.
+    pub fn get_least_lag(&self) -> Duration {
+        self.initial_lag
+    }
+
     /// Whether to shed the request and the rest of its session.
     ///
     /// A bottleneck is shed before it costs any other session. New sessions are next, so that the
     /// sessions that are compared stay whole.
     pub fn should_shed(&mut self, backlog: &Backlog) -> bool {
         self.initial_lag = self.initial_lag.min(backlog.lag);
-        if self.initial_lag <= self.max_lag {
-            self.initial_lag = Duration::ZERO;
-        }
-        let lag = backlog.lag - self.initial_lag;
+        let lag = match self.initial_lag <= self.max_lag {
+            true => backlog.lag,
+            false => backlog.lag - self.initial_lag,
+        };
         if backlog.is_bottleneck {
             lag > self.max_lag / 4 * 3
         } else if backlog.is_first_of_session {

@@ -127,6 +127,19 @@ fn each_uncompared_effect_of_either_side_fails_the_gate_until_its_waiver_is_past
 }
 
 #[test]
+fn one_request_whose_difference_is_unexplained_or_unexamined_fails_the_gate() {
+    use shadowtee_verdict::InconclusiveReason::{Budget, NotReproduced, State};
+    for (reason, is_passing) in [(State, true), (NotReproduced, false), (Budget, false)] {
+        let mut results = build_results(100);
+        let route = results.summary.routes.keys().next().unwrap().clone();
+        let mut comparison = build_comparison(1, &route, Vec::new());
+        comparison.verdict.kind = VerdictKind::Inconclusive(reason);
+        results.summary.add(&comparison);
+        assert_eq!(build_report(&results, "").gate.passed, is_passing, "{reason}");
+    }
+}
+
+#[test]
 fn a_refusal_of_either_side_is_shown_in_every_format_and_fails_the_gate() {
     for &side in Side::ALL {
         let mut results = build_results(10);

@@ -20,7 +20,7 @@ pub struct RowPatch {
     pub control: Option<ColumnValue>,
     /// What the candidate wrote.
     pub candidate: ColumnValue,
-    /// Whether that is the default of a column that only it has, and so only outdates an earlier patch.
+    /// Whether production's row has that value too, so that the patch only outdates an earlier one.
     pub is_default: bool,
 }
 
@@ -35,7 +35,10 @@ impl Pair<'_> {
         to_production: impl Fn(&str) -> String,
     ) -> Option<Vec<RowPatch>> {
         let pairs = self.pair_rows(control, candidate);
-        if self.findings.deviations.drain(..).any(|deviation| deviation.is_structural()) {
+        // A rule decides what is a difference. The session must read its own write regardless.
+        if self.findings.deviations.drain(..).any(|deviation| deviation.is_structural())
+            || self.scope.notes.take().relies_on_rule
+        {
             return None;
         }
         let mut patches = Vec::new();
@@ -55,8 +58,12 @@ impl Pair<'_> {
                         ReuseCheck::Full,
                     );
                 }
-                if !std::mem::take(&mut self.findings.deviations).is_empty() {
-                    columns.push((column, Some(values.0.map(String::from)), right, false));
+                let is_different = !std::mem::take(&mut self.findings.deviations).is_empty()
+                    | !self.scope.notes.take().used_rules.is_empty();
+                let replaces_patch = values.0 == values.1
+                    && control.get_old_value(left) != candidate.get_old_value(right);
+                if is_different || replaces_patch {
+                    columns.push((column, Some(values.0.map(String::from)), right, !is_different));
                 }
             }
             for (column, control_value, index, is_default) in columns {

@@ -189,6 +189,8 @@ impl Session {
             has_new_processes: repetition.needs_new_processes,
             is_clock_exact: true,
             has_full_wait: repetition.needs_full_wait,
+            follows_requests: false,
+            has_running_clock: repetition.needs_running_clock,
         }
     }
 
@@ -210,7 +212,12 @@ impl Session {
         };
         let mut caveats = self.caveats.clone();
         caveats.extend(is_lane.then_some(Caveat::Shared(InconclusiveReason::State)));
-        let limits = RoundLimits { max_round_count, measuring: Measuring::IfDue, shown_fields };
+        let limits = RoundLimits {
+            max_round_count,
+            measuring: Measuring::IfDue,
+            shown_fields,
+            were_sides_equal: self.is_screened_match,
+        };
         let round = execute_round(self, 0, Repetition::default());
         let mut reexecution = Reexecution::new(&self.comparator, round, caveats, limits);
         let mut round_count = 1;

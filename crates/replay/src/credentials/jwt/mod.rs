@@ -34,11 +34,6 @@ const MAX_CACHE_BYTES: usize = 16 << 20;
 /// How every JWT starts: `{"` in base64.
 const JWT_PREFIX: &[u8] = b"eyJ";
 
-/// Returns the claims of the token in an `Authorization: Bearer` value, as JSON text.
-pub(crate) fn decode_jwt_claims(header_value: &[u8]) -> Option<Vec<u8>> {
-    BASE64_URL_SAFE_NO_PAD.decode(header_value.split(|&byte| byte == b'.').nth(1)?).ok()
-}
-
 struct SignedToken {
     text: Rc<str>,
     /// `exp` before and after the shift.

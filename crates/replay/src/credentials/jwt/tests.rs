@@ -65,7 +65,7 @@ fn has_valid_signature(signer: &JwtSigner, token: &str) -> bool {
 }
 
 fn get_claims(token: &str) -> Value {
-    serde_json::from_slice(&decode_jwt_claims(token.as_bytes()).unwrap()).unwrap()
+    serde_json::from_slice(&shadowtee_diff::decode_jwt_claims(token.as_bytes()).unwrap()).unwrap()
 }
 
 fn split_signature(token: &str) -> (&[u8], Vec<u8>) {

@@ -3,7 +3,7 @@
 //! `crates/shadowtee/tests/database/conformance.rs` checks every implementation against this contract.
 
 mod postgresql;
-mod redis;
+pub(crate) mod redis;
 
 use std::any::Any;
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! One database of a PostgreSQL store: its change stream, and the sessions that undo its rows.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shadowtee_capture::{RowChange, TableSchema};
@@ -31,7 +32,9 @@ pub(super) struct Database {
     sessions: OnceCell<Sessions>,
     /// What has been written since the baseline.
     written_rows: RefCell<Vec<RowChange>>,
-    has_schema_change: Cell<bool>,
+    /// The DDL statements since the baseline, and those before it.
+    schema_changes: RefCell<BTreeSet<String>>,
+    startup_schema_changes: RefCell<BTreeSet<String>>,
 }
 
 fn replace_schema(table: &TableSchema, schema: String) -> Arc<TableSchema> {
@@ -45,7 +48,8 @@ impl Database {
             changes: Mutex::new(database.open_change_stream().await?),
             sessions: OnceCell::new(),
             written_rows: RefCell::default(),
-            has_schema_change: Cell::new(false),
+            schema_changes: RefCell::default(),
+            startup_schema_changes: RefCell::default(),
         })
     }
 
@@ -79,8 +83,7 @@ impl Database {
             for mut transaction in batch.transactions {
                 if self.sessions.initialized() {
                     self.written_rows.borrow_mut().extend_from_slice(&transaction.changes);
-                    self.has_schema_change
-                        .update(|had_one| had_one || !transaction.schema_changes.is_empty());
+                    self.schema_changes.borrow_mut().extend(transaction.schema_changes.clone());
                 }
                 let statements = transaction.schema_changes.iter();
                 commits
@@ -107,7 +110,12 @@ impl Database {
     /// Makes the writes that have been read a part of the baseline.
     pub fn clear_writes(&self) {
         self.written_rows.take();
-        self.has_schema_change.set(false);
+        self.startup_schema_changes.borrow_mut().extend(self.schema_changes.take());
+    }
+
+    pub fn keep_startup_schema(&self) {
+        let known = self.startup_schema_changes.borrow();
+        self.schema_changes.borrow_mut().retain(|statement| !known.contains(statement));
     }
 
     pub fn has_writes(&self) -> bool {
@@ -115,7 +123,7 @@ impl Database {
     }
 
     pub async fn undo_writes(&self) -> Result<(), StoreError> {
-        if self.has_schema_change.get() {
+        if !self.schema_changes.borrow().is_empty() {
             let cause = "the service changed the schema, which cannot be undone";
             return Err(StoreError::Failed(cause.into()));
         }

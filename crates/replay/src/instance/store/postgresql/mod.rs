@@ -143,6 +143,11 @@ impl PostgresqlStore {
         self.databases[0].apply_logged(transactions).await
     }
 
+    /// Lets the next undo succeed if all DDL since the baseline has also preceded that.
+    pub fn keep_startup_schema(&self) {
+        self.databases.iter().for_each(Database::keep_startup_schema);
+    }
+
     /// Writes those of `rows` that are this server's until the next undo.
     pub async fn write_rows(&self, rows: &[RowChange]) -> Result<(), StatementError> {
         for database in &self.databases {

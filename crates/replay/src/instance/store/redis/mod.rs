@@ -32,7 +32,7 @@ use self::state_effects::{WriteTracker, get_own_operation};
 use super::{Commits, SavedWrites, Store, StoreError, StoreImage, StoreMigration};
 
 /// The operation of every change of a key, so that a command and a net change have one label.
-const WRITE_OPERATION: &str = "write";
+pub(crate) const WRITE_OPERATION: &str = "write";
 
 impl From<RedisError> for StoreError {
     fn from(error: RedisError) -> Self {

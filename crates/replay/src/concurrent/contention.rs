@@ -1,0 +1,133 @@
+//! An effect without an equal counterpart, and the requests that may have made it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use shadowtee_capture::Timestamp;
+use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
+
+use crate::routes::{RouteKey, Routes};
+
+/// What has become of an effect that had no equal counterpart in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EffectState {
+    Unpaired,
+    /// Its counterpart is equal, except for columns that only one side has or that a rule covers.
+    PairedWithOtherColumns,
+    Paired,
+}
+
+/// An effect with contenders. If the last reference is dropped before one has explained it, the
+/// summary gets it.
+pub(crate) struct ContendedEffect {
+    pub side: Side,
+    /// `None` for a refusal.
+    pub(super) kind: Option<UncomparedKind>,
+    pub targets: Vec<String>,
+    pub state: Cell<EffectState>,
+    pub is_explained: Cell<bool>,
+    /// An unpaired effect of the other side on the same targets. The two differ only in values, as
+    /// the writes of requests that ran in another order do.
+    pub(super) opposite: RefCell<Option<Weak<Self>>>,
+    /// Whether an execution alone has one net change in place of any number of such effects.
+    pub(super) is_folded: bool,
+    /// The routes of the contenders that were in progress, each with whether one shares a value.
+    pub(super) active_routes: Vec<(RouteKey, bool)>,
+    pub(super) summary: Rc<RefCell<RunSummary>>,
+    pub(super) timestamp: Timestamp,
+}
+
+impl ContendedEffect {
+    /// Whether its side has made one effect more on these targets than the other side.
+    pub fn is_surplus(&self) -> bool {
+        self.state.get() == EffectState::Unpaired
+            && !self.is_folded
+            && self.opposite.borrow().is_none()
+    }
+
+    pub(super) fn set_opposites([left, right]: [&Rc<Self>; 2]) {
+        left.opposite.replace(Some(Rc::downgrade(right)));
+        right.opposite.replace(Some(Rc::downgrade(left)));
+    }
+
+    /// Records that two effects have turned out to be equal. One without contenders is `None`.
+    pub(super) fn set_paired(effects: [Option<&Rc<Self>>; 2], state: EffectState) {
+        let opposites = effects.map(|effect| {
+            let effect = effect?;
+            effect.state.set(state);
+            effect.is_explained.set(true);
+            effect.opposite.take()
+        });
+        for (own, other) in [(0, 1), (1, 0)] {
+            if let Some(opposite) = opposites[own].as_ref().and_then(Weak::upgrade) {
+                opposite.opposite.replace(opposites[other].clone());
+            }
+        }
+    }
+}
+
+impl Drop for ContendedEffect {
+    fn drop(&mut self) {
+        let mut summary = self.summary.borrow_mut();
+        for target in self.targets.iter().filter(|_| !self.is_explained.get()) {
+            match self.kind {
+                None => summary.add_refusal(self.side, target, None, self.timestamp),
+                Some(kind) if self.state.get() == EffectState::Unpaired => {
+                    summary.add_uncompared_effect(self.side, kind, target, 1);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+/// One request's claim to an effect.
+pub(crate) struct Contention {
+    pub effect: Rc<ContendedEffect>,
+    /// These three are those of its [`super::windows::Contender`].
+    pub lateness: Duration,
+    pub max_delay: Duration,
+    pub is_linked: bool,
+}
+
+impl Contention {
+    /// Keeps the effect from being reported as uncompared. A refusal is always reported.
+    pub fn excuse(&self) {
+        self.effect.is_explained.update(|is_explained| is_explained || self.effect.kind.is_some());
+    }
+
+    /// Whether the effect is unpaired, and shares a rare value only with requests of `route`, such as this one.
+    pub fn is_only_link(&self, route: RouteKey) -> bool {
+        let mut linked_routes = self.effect.active_routes.iter().filter(|entry| entry.1);
+        self.effect.state.get() == EffectState::Unpaired
+            && self.is_linked
+            && self.lateness.is_zero()
+            && linked_routes.all(|entry| entry.0 == route)
+    }
+
+    /// Whether a request of `route` has to be executed again, by what is known about routes now.
+    pub fn is_plausible(&self, route: RouteKey, routes: &Routes) -> bool {
+        let effect = &*self.effect;
+        // That a route writes to a table does not make it the owner of a write too many.
+        let is_usual_owner = |route| match effect.is_surplus() {
+            true => routes.has_surplus(route, effect.side, &effect.targets),
+            false => routes.has_targets(route, &effect.targets),
+        };
+        let has_usual_owner = || {
+            let mut active_routes = effect.active_routes.iter();
+            active_routes
+                .any(|&(other, is_linked)| (is_linked || !self.is_linked) && is_usual_owner(other))
+        };
+        match effect.state.get() {
+            EffectState::Paired => false,
+            _ if routes.has_targets(route, &effect.targets)
+                && self.lateness <= routes.get_settle_time(route) =>
+            {
+                true
+            }
+            _ if !self.lateness.is_zero() => !has_usual_owner(),
+            _ => !routes.is_known(route) || !has_usual_owner(),
+        }
+    }
+}

@@ -1,0 +1,8 @@
+# A lane lacked what the session wrote to a sandbox service (RECORD-13)
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** 10 of 10 correct reads were mismatches.
+- **Cause:** Only named stores marked a lane as incomplete.
+- **Fix:** Traffic to a sandbox service does too. **Partly open:** the reads are then `not_reproduced`, so the gate
+  still fails. A clean session replay cannot tell them from a regression on another writer's rows.
+- **Test:** `tests/cases/promises/lane_lacks_sandbox_service_write.py`, which still fails for its gate.

@@ -1,0 +1,12 @@
+# A double charge that depended on another session was a match (RECORD-4)
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** Without a change log, one session marked a restaurant as busy, and the candidate then charged
+  twice. 12 of 12 matched.
+- **Cause:** The session replay lacks other sessions' rows, was clean, and decided.
+- **Fix:** If only the candidate differed in the concurrent replay, a clean session replay gives `state`, until the
+  control has had such a difference on the route. **Partly open:** within `call_window` after a write of the same
+  session it stays a counted match, because overtaking that write's late work looks the same.
+- **Rejected:** Applying it to every request made six existing tests of pauses and late writes inconclusive.
+- **Cost:** The first races of a route are inconclusive.
+- **Test:** `tests/cases/promises/other_sessions_write_hides_regression.py`
