@@ -1,7 +1,7 @@
 //! Where a request goes, and the few changes that the proxy makes to it.
 
 use std::borrow::Cow;
-use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use http::StatusCode;
@@ -55,11 +55,15 @@ impl Origin {
         let host = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
         (!host.is_empty()).then_some(Self { scheme, host, port })
     }
-}
 
-impl fmt::Display for Origin {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.host, self.port)
+    /// Returns the host without its subdomains, which can name a customer.
+    pub fn redact_host(&self) -> String {
+        match self.host.rmatch_indices('.').nth(1) {
+            Some((index, _)) if self.host.parse::<IpAddr>().is_err() => {
+                format!("*{}", &self.host[index..])
+            }
+            _ => self.host.clone(),
+        }
     }
 }
 
@@ -167,6 +171,13 @@ fn add_forwarded_headers(client: &Client, fields: &mut Fields) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_redacted_host_has_no_subdomain() {
+        let hosts = ["a.morwenna.hooks.test", "hooks.test", "192.0.2.1"]
+            .map(|host| Origin::parse(Scheme::Http, host.as_bytes()).unwrap().redact_host());
+        assert_eq!(hosts, ["*.hooks.test", "hooks.test", "192.0.2.1"]);
+    }
 
     #[test]
     fn parses_base_urls() {

@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Chain, Join, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Chain, Join, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 pub(crate) trait Transport: AsyncRead + AsyncWrite + Unpin {
@@ -56,6 +57,18 @@ pub(crate) struct Socket(Rc<RefCell<dyn Transport>>);
 impl Socket {
     pub fn new(transport: impl Transport + 'static) -> Self {
         Self(Rc::new(RefCell::new(transport)))
+    }
+
+    /// Ends the output, and discards the input until the peer closes or is silent for `idle_timeout`,
+    /// for up to `max_duration`. Input on a closed socket causes a reset, which destroys the
+    /// undelivered output.
+    pub async fn close_lingering(&mut self, idle_timeout: Duration, max_duration: Duration) {
+        let _ = timeout(idle_timeout, self.shutdown()).await;
+        let mut buffer = vec![0; 16 << 10];
+        let discard_input = async {
+            while let Ok(Ok(1..)) = timeout(idle_timeout, self.read(&mut buffer)).await {}
+        };
+        let _ = timeout(max_duration, discard_input).await;
     }
 
     /// Returns a socket whose input starts with `prefix`, which has already been read from this one.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair,
+    SigningKey,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -21,6 +22,7 @@ use crate::server::Mode;
 use crate::socket::{Socket, Transport};
 
 const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
+const HTTP10_PROTOCOL: &[u8] = b"http/1.0";
 const HTTP2_PROTOCOL: &[u8] = b"h2";
 const MAX_ISSUED_COUNT: usize = 1024;
 
@@ -74,7 +76,7 @@ fn build_acceptor((chain, key): Identity) -> Result<TlsAcceptor, rustls::Error> 
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
-    config.alpn_protocols = vec![HTTP2_PROTOCOL.into(), HTTP1_PROTOCOL.into()];
+    config.alpn_protocols = [HTTP2_PROTOCOL, HTTP1_PROTOCOL, HTTP10_PROTOCOL].map(Vec::from).into();
     Ok(Arc::new(config).into())
 }
 
@@ -151,6 +153,18 @@ pub(crate) async fn accept_tls(
     Ok((Socket::new(TlsStream::from(stream)), is_http2))
 }
 
+fn split_der_sequence(der: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+    Ok(yasna::parse_der(der, |reader| reader.collect_sequence_of(|reader| reader.read_der()))?)
+}
+
+fn join_der_sequence(elements: &[Vec<u8>]) -> Vec<u8> {
+    yasna::construct_der(|writer| {
+        writer.write_sequence(|writer| {
+            elements.iter().for_each(|element| writer.next().write_der(element))
+        });
+    })
+}
+
 impl CertificateAuthority {
     fn load(files: &KeyPairFiles) -> Result<Self, StartError> {
         let (chain, key) = load_identity(files)?;
@@ -164,6 +178,23 @@ impl CertificateAuthority {
             leaf_key: KeyPair::generate().map_err(blame_file(&files.key_file))?,
             issued: Mutex::default(),
         })
+    }
+
+    /// Signs `leaf` again with the CA's exact subject as its issuer. rcgen keeps one value for each
+    /// attribute type, so it garbles a name such as `DC=test, DC=shop`.
+    fn correct_issuer_name(&self, leaf: &[u8]) -> io::Result<CertificateDer<'static>> {
+        let parse = |der| x509_parser::parse_x509_certificate(der).map_err(io::Error::other);
+        let (garbled_name, name) = (parse(leaf)?.1, parse(&self.chain[0])?.1);
+        let mut parts = split_der_sequence(leaf)?;
+        let mut fields = split_der_sequence(&parts[0])?;
+        let issuer = fields.iter_mut().find(|field| *field == garbled_name.issuer().as_raw());
+        *issuer.ok_or(io::ErrorKind::InvalidData)? = name.subject().as_raw().into();
+        parts[0] = join_der_sequence(&fields);
+        let signature = self.issuer.key().sign(&parts[0]).map_err(io::Error::other)?;
+        parts[2] = yasna::construct_der(|writer| {
+            writer.write_bitvec_bytes(&signature, signature.len() * 8)
+        });
+        Ok(join_der_sequence(&parts).into())
     }
 
     /// Returns an acceptor with a certificate for `host`.
@@ -180,7 +211,8 @@ impl CertificateAuthority {
         // Some clients reject two certificates with one issuer and serial number.
         parameters.serial_number = Some(rand::random::<u64>().into());
         let leaf = parameters.signed_by(&self.leaf_key, &self.issuer).map_err(io::Error::other)?;
-        let chain = [leaf.der().clone()].into_iter().chain(self.chain.iter().cloned()).collect();
+        let leaf = self.correct_issuer_name(leaf.der())?;
+        let chain = [leaf].into_iter().chain(self.chain.iter().cloned()).collect();
         let key = PrivateKeyDer::Pkcs8(self.leaf_key.serialize_der().into());
         let acceptor = build_acceptor((chain, key)).map_err(io::Error::other)?;
         if issued.len() == MAX_ISSUED_COUNT {

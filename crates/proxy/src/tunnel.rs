@@ -39,7 +39,7 @@ pub(crate) async fn serve_connect(
     let is_readable = settings.tls.authority.is_some() || origin.port == HTTP_PORT;
     if is_readable && !matches_host(&config.tunnel_hosts, &origin.host) {
         if let Err(error) = intercept(&client, connection, origin.clone()).await {
-            tracing::debug!(%origin, %error, "a tunnel ended before its first request");
+            tracing::debug!(host = origin.redact_host(), %error, "a tunnel ended before its first request");
         }
         return;
     }

@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::Scheme;
-use tokio::net::TcpStream;
-use tokio::time::{timeout, timeout_at};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::route::Origin;
 use crate::server::Settings;
@@ -21,6 +23,8 @@ const MAX_UNUSED_ORIGIN_COUNT: usize = 1024;
 const PROBE_DURATION: Duration = Duration::from_secs(1);
 /// How long after its response a probe must stay open to get a request that cannot be repeated.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a connection attempt runs before the next address is tried too (RFC 8305).
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 struct Connections {
     http1: IdlePool<Box<http1::Connection>>,
@@ -124,7 +128,8 @@ impl Pool {
 
     async fn connect(&self, origin: &Origin, is_http2: bool) -> io::Result<Socket> {
         let connect = async {
-            let stream = TcpStream::connect((origin.host.as_str(), origin.port)).await?;
+            let addresses = lookup_host((origin.host.as_str(), origin.port)).await?;
+            let stream = connect_to_any(addresses).await?;
             stream.set_nodelay(true)?;
             match origin.scheme {
                 Scheme::Http => Ok(Socket::new(stream)),
@@ -132,5 +137,45 @@ impl Pool {
             }
         };
         timeout(self.settings.config.connect_timeout, connect).await?
+    }
+}
+
+/// Returns the first connection that one of `addresses` accepts, or the last error.
+async fn connect_to_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.peekable(), JoinSet::new());
+    let mut last_error = io::Error::other("the host has no address");
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        tokio::select! {
+            result = attempts.join_next() => match result.transpose()? {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = sleep(ATTEMPT_DELAY), if addresses.peek().is_some() => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_does_not_hide_the_next() {
+        // A full accept queue drops SYNs.
+        let full_listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        full_listener.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        full_listener.listen(0).unwrap();
+        let silent_address = full_listener.local_addr().unwrap().as_socket().unwrap();
+        let _queued = TcpStream::connect(silent_address).await.unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let addresses =
+            [shadowtee_testing::allocate_address(), silent_address, listener.local_addr().unwrap()];
+        let result =
+            timeout(shadowtee_testing::TIMEOUT, connect_to_any(addresses.into_iter())).await;
+        assert!(result.unwrap().is_ok());
     }
 }

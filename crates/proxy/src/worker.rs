@@ -128,7 +128,12 @@ impl Worker {
     pub fn log_upstream_error(&self, origin: &Origin, error: &dyn Display) {
         if self.last_logged_at.get().is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
             self.last_logged_at.set(Some(Instant::now()));
-            tracing::warn!(%origin, %error, "an exchange failed");
+            let host = match self.settings.mode {
+                Mode::ForwardRecorder(_) => origin.redact_host(),
+                _ => origin.host.clone(),
+            };
+            let error = error.to_string().replace(&origin.host, &host);
+            tracing::warn!(origin = %format_args!("{host}:{}", origin.port), %error, "an exchange failed");
         }
     }
 }

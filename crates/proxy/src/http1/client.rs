@@ -175,7 +175,7 @@ mod tests {
             assert_eq!(describe_response(wire, false).await.as_deref(), Some(expected));
         }
         let head = "HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n";
-        assert_eq!(describe_response(head, true).await.as_deref(), Some("200  {} true"));
+        assert_eq!(describe_response(head, true).await.as_deref(), Some("200  {} false"));
     }
 
     #[tokio::test]

@@ -1,5 +1,6 @@
 //! Parses heads, and separates what describes the connection from what is forwarded (RFC 9112).
 
+use std::borrow::Cow;
 use std::mem::MaybeUninit;
 
 use http::{Method, StatusCode};
@@ -45,6 +46,14 @@ fn split_tokens(value: &[u8]) -> impl Iterator<Item = &[u8]> {
     value.split(|&byte| byte == b',').map(<[u8]>::trim_ascii)
 }
 
+/// Replaces the line breaks of a folded value with spaces (RFC 9112, section 5.2).
+fn unfold_value(value: &[u8]) -> Cow<'_, [u8]> {
+    if memchr::memchr(b'\n', value).is_none() {
+        return value.into();
+    }
+    value.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }).collect()
+}
+
 fn parse_content_length(value: &[u8]) -> Option<u64> {
     let digits = Some(value).filter(|value| value.iter().all(u8::is_ascii_digit))?;
     str::from_utf8(digits).ok()?.parse().ok()
@@ -69,7 +78,7 @@ impl<'a> Sorted<'a> {
                     return Err(Refusal::bad_request("the request has more than one Host"));
                 }
             } else if !is_hop_by_hop(name.as_bytes()) {
-                sorted.fields.push(name.as_bytes(), value);
+                sorted.fields.push(name.as_bytes(), &unfold_value(value));
             } else if is_named("connection") {
                 connection_fields
                     .extend(split_tokens(value).filter(|&token| !sorted.take_option(token)));
@@ -198,6 +207,7 @@ pub(super) fn parse_response(
     let mut head = httparse::Response::new(&mut []);
     let result = ParserConfig::default()
         .allow_spaces_after_header_name_in_responses(true)
+        .allow_obsolete_multiline_headers_in_responses(true)
         .parse_response_with_uninit_headers(&mut head, input, &mut headers);
     let Some(byte_count) = get_head_length(result, input)? else { return Ok(None) };
     let is_http10 = head.version == Some(0);
@@ -220,7 +230,7 @@ pub(super) fn parse_response(
             .map(String::from),
         fields: sorted.fields,
         body_size,
-        upgrade: sorted.upgrade.map(Vec::from),
+        upgrade: sorted.upgrade.map(|value| unfold_value(value).into()),
         is_last: !is_keep_alive,
     };
     Ok(Some(Parsed { message, byte_count, is_chunked, is_http10, is_keep_alive }))

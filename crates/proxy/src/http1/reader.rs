@@ -98,13 +98,6 @@ impl Reader {
         Ok(!self.is_closed)
     }
 
-    /// Reads and discards until the peer closes.
-    pub async fn discard_input(&mut self) {
-        while self.receive().await.unwrap_or(false) {
-            self.start = self.buffer.len();
-        }
-    }
-
     fn grow_buffer(&mut self) {
         if self.buffer.capacity() < RETAINED_BUFFER_BYTES {
             self.buffer.reserve_exact(RETAINED_BUFFER_BYTES - self.buffer.len());
@@ -269,6 +262,16 @@ impl RequestSource for Reader {
     }
 }
 
+/// Some servers, such as gunicorn 20, send the body of a response that must have none. The next
+/// request on the connection, which may be another user's, would get it as its response.
+fn may_precede_stray_body(response: &Response, is_head: bool) -> bool {
+    let length = response.fields.get_all("content-length").next();
+    match response.status {
+        http::StatusCode::NO_CONTENT => length.is_some_and(|length| length != b"0"),
+        status => is_head && !status.is_informational() && length != Some(b"0"),
+    }
+}
+
 impl ResponseSource for Reader {
     async fn read_response(&mut self) -> io::Result<Response> {
         loop {
@@ -276,6 +279,7 @@ impl ResponseSource for Reader {
                 && let Some(parsed) = head::parse_response(self.input(), self.is_head)?
             {
                 self.start_body(&parsed, parsed.message.body_size);
+                self.is_keep_alive &= !may_precede_stray_body(&parsed.message, self.is_head);
                 return Ok(parsed.message);
             }
             self.fill().await?;

@@ -18,8 +18,10 @@ use crate::{http2, tunnel};
 
 /// The limit on receiving a head, from its first byte.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Closing with unread input sends a reset, which can destroy the response in the client's buffer.
+/// How long a closing connection waits for its client to send or to take a byte.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a client may go on with its upload after an early response, as in nginx.
+const MAX_LINGER_DURATION: Duration = Duration::from_secs(30);
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n";
 
 enum Next {
@@ -133,13 +135,9 @@ impl Connection {
         if error.is_some() && self.writer.has_responded() {
             return self.writer.abort();
         }
-        let close = async {
-            if let Some(refusal) = refusal {
-                let _ = self.writer.refuse(refusal).await;
-            }
-            let _ = self.writer.half_close().await;
-            self.reader.discard_input().await;
-        };
-        let _ = timeout(LINGER_TIMEOUT, close).await;
+        if let Some(refusal) = refusal {
+            let _ = timeout(LINGER_TIMEOUT, self.writer.refuse(refusal)).await;
+        }
+        self.reader.into_socket().close_lingering(LINGER_TIMEOUT, MAX_LINGER_DURATION).await;
     }
 }

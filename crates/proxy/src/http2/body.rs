@@ -2,12 +2,16 @@
 
 use std::io;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use h2::{RecvStream, SendStream};
 
 use super::convert::{to_fields, to_header_map};
 use crate::message::{BodySize, BodySource, Fields, Frame};
+
+/// How long the last bytes of a body with a length wait for the end of the stream.
+const END_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(super) struct Incoming {
     stream: RecvStream,
@@ -60,8 +64,9 @@ impl BodySource for Incoming {
         // Set before the next wait, which a retry may cancel.
         self.is_data_taken = self.data.is_empty();
         // The last bytes wait for the end, so that a complete body is never seen before its copy.
-        while self.remaining == Some(0) && !self.has_ended {
-            self.receive().await.map_err(io::Error::other)?;
+        if self.remaining == Some(0) && !self.has_ended && !self.is_data_taken {
+            let result = tokio::time::timeout(END_TIMEOUT, self.receive()).await;
+            result.unwrap_or(Ok(None)).map_err(io::Error::other)?;
         }
         Ok(())
     }

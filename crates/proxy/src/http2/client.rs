@@ -1,8 +1,9 @@
 //! A multiplexed connection to an upstream.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use shadowtee_capture::Scheme;
 
 use super::body::{Incoming, Outgoing};
 use super::convert::{from_request, to_response};
-use super::{CONNECTION_WINDOW_BYTES, MAX_STREAM_COUNT, STREAM_WINDOW_BYTES};
+use super::{MAX_UPSTREAM_STREAM_COUNT, STREAM_WINDOW_BYTES};
 use crate::message::{
     BodySink, BodySize, BodySource, Frame, MAX_HEAD_BYTES, Request, RequestSink, Response,
     ResponseSource,
@@ -21,7 +22,15 @@ use crate::socket::Socket;
 
 /// The pool holds one clone, and each exchange another.
 #[derive(Clone)]
-pub(crate) struct Connection(Rc<SendRequest<Bytes>>);
+pub(crate) struct Connection(Rc<Shared>);
+
+struct Shared {
+    sender: SendRequest<Bytes>,
+    /// The response heads and resets that the upstream has sent.
+    answer_count: Cell<u64>,
+    /// Whether a request was given up while the upstream answered none, so that it may be gone.
+    is_retired: Cell<bool>,
+}
 
 pub(crate) struct RequestStream(Outgoing);
 
@@ -29,20 +38,29 @@ pub(crate) struct ResponseStream {
     head: ResponseFuture,
     is_head: bool,
     body: Option<Incoming>,
+    connection: Weak<Shared>,
+    /// The connection's `answer_count` when the request was sent.
+    initial_answer_count: u64,
 }
 
 impl Connection {
     pub async fn handshake(socket: Socket) -> io::Result<Self> {
         let (sender, connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_connection_window_size(MAX_UPSTREAM_STREAM_COUNT * STREAM_WINDOW_BYTES)
+            // Slow clients leave small frames buffered, which must not fail the other exchanges.
+            .data_frame_budget(usize::MAX)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .enable_push(false)
             .handshake(socket)
             .await
             .map_err(io::Error::other)?;
         tokio::task::spawn_local(connection);
-        Ok(Self(Rc::new(sender)))
+        Ok(Self(Rc::new(Shared {
+            sender,
+            answer_count: Cell::new(0),
+            is_retired: Cell::new(false),
+        })))
     }
 
     /// The number of exchanges that use this pooled connection.
@@ -51,13 +69,14 @@ impl Connection {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.count_exchanges() < self.0.current_max_send_streams().min(MAX_STREAM_COUNT as usize)
+        let max_count =
+            self.0.sender.current_max_send_streams().min(MAX_UPSTREAM_STREAM_COUNT as usize);
+        !self.0.is_retired.get() && self.count_exchanges() < max_count
     }
 
     /// Whether the upstream has neither closed the connection nor sent GOAWAY.
     pub fn is_open(&self) -> bool {
-        let readiness =
-            SendRequest::clone(&self.0).poll_ready(&mut Context::from_waker(Waker::noop()));
+        let readiness = self.0.sender.clone().poll_ready(&mut Context::from_waker(Waker::noop()));
         !matches!(readiness, Poll::Ready(Err(_)))
     }
 
@@ -67,10 +86,19 @@ impl Connection {
         scheme: Scheme,
     ) -> io::Result<(RequestStream, ResponseStream)> {
         let has_ended = request.body_size == BodySize::Empty;
-        let (head, stream) = SendRequest::clone(&self.0)
+        let (head, stream) = self
+            .0
+            .sender
+            .clone()
             .send_request(from_request(request, scheme)?, has_ended)
             .map_err(io::Error::other)?;
-        let response = ResponseStream { head, is_head: request.method == Method::HEAD, body: None };
+        let response = ResponseStream {
+            head,
+            is_head: request.method == Method::HEAD,
+            body: None,
+            connection: Rc::downgrade(&self.0),
+            initial_answer_count: self.0.answer_count.get(),
+        };
         Ok((RequestStream(Outgoing::new(stream, has_ended)), response))
     }
 }
@@ -101,6 +129,17 @@ impl RequestSink for RequestStream {
     }
 }
 
+/// A PING would be exact, but gRPC servers close a connection that gets a few of them.
+impl Drop for ResponseStream {
+    fn drop(&mut self) {
+        if let Some(connection) = self.connection.upgrade()
+            && connection.answer_count.get() == self.initial_answer_count
+        {
+            connection.is_retired.set(true);
+        }
+    }
+}
+
 impl BodySource for ResponseStream {
     fn take_frame(&mut self) -> io::Result<Option<Frame<'_>>> {
         self.body.as_mut().ok_or(io::ErrorKind::NotConnected)?.take_frame()
@@ -113,7 +152,11 @@ impl BodySource for ResponseStream {
 
 impl ResponseSource for ResponseStream {
     async fn read_response(&mut self) -> io::Result<Response> {
-        if let Some(interim) = poll_fn(|context| self.head.poll_informational(context)).await {
+        let interim = poll_fn(|context| self.head.poll_informational(context)).await;
+        if let Some(connection) = self.connection.upgrade() {
+            connection.answer_count.update(|count| count + 1);
+        }
+        if let Some(interim) = interim {
             return to_response(&interim.map_err(io::Error::other)?.into_parts().0, false, false);
         }
         let (head, stream) = (&mut self.head).await.map_err(io::Error::other)?.into_parts();

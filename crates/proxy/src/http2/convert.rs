@@ -2,7 +2,7 @@
 
 use std::io;
 
-use http::header::{CONTENT_LENGTH, COOKIE, HOST, TE};
+use http::header::{CONTENT_LENGTH, COOKIE, HOST, TE, TRAILER};
 use http::{HeaderMap, HeaderName, HeaderValue, Uri, request, response};
 use shadowtee_capture::Scheme;
 use shadowtee_tee::is_hop_by_hop;
@@ -55,13 +55,19 @@ pub(super) fn to_request(head: request::Parts, has_ended: bool) -> Result<Reques
         .filter(|target| target.starts_with('/') || *target == "*")
         .ok_or(Refusal::bad_request("the :path is not a path; CONNECT needs HTTP/1.1"))?;
     let is_https = head.uri.scheme_str() == Some("https");
+    let (mut fields, mut body_size) =
+        (to_fields(&head.headers), get_body_size(&head.headers, has_ended)?);
+    if !has_ended && head.headers.contains_key(TRAILER) {
+        fields.remove(CONTENT_LENGTH.as_ref());
+        body_size = BodySize::Unknown;
+    }
     Ok(Request {
         method: head.method,
         scheme: Some(if is_https { Scheme::Https } else { Scheme::Http }),
         authority: authority.into(),
         target: target.into(),
-        fields: to_fields(&head.headers),
-        body_size: get_body_size(&head.headers, has_ended)?,
+        fields,
+        body_size,
         upgrade: None,
         accepts_trailers: head.headers.contains_key(TE),
     })
@@ -95,8 +101,8 @@ pub(super) fn to_response(
         fields.push(CONTENT_LENGTH.as_ref(), b"0");
     }
     let mut body_size = get_body_size(&head.headers, has_ended)?;
-    if body_size == BodySize::Empty && !has_ended {
-        // Trailers may follow, and a head that declares an empty body would end the response.
+    if !has_ended && (body_size == BodySize::Empty || head.headers.contains_key(TRAILER)) {
+        // Trailers may follow, which HTTP/1.1 cannot send after a body with a length.
         fields.remove(CONTENT_LENGTH.as_ref());
         body_size = BodySize::Unknown;
     }

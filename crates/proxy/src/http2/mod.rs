@@ -8,8 +8,9 @@ mod server;
 pub(crate) use client::{Connection, is_unprocessed};
 pub(crate) use server::serve_connection;
 
-/// Per connection, in both directions.
-const MAX_STREAM_COUNT: u32 = 128;
+/// Per connection of a client. A gRPC channel or a load balancer may keep many streams open.
+const MAX_CLIENT_STREAM_COUNT: u32 = 4096;
+/// Per connection to an upstream. Further exchanges get another connection.
+const MAX_UPSTREAM_STREAM_COUNT: u32 = 128;
+/// A connection's window has this much for every stream, so that a stalled one never blocks the others.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// Enough for every stream, so that a stalled one never blocks the others.
-const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAM_COUNT * STREAM_WINDOW_BYTES;

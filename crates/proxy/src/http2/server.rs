@@ -6,6 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::server::SendResponse;
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 
 use super::body::{Incoming, Outgoing};
 use super::convert::{from_response, to_request};
-use super::{CONNECTION_WINDOW_BYTES, MAX_STREAM_COUNT, STREAM_WINDOW_BYTES};
+use super::{MAX_CLIENT_STREAM_COUNT, STREAM_WINDOW_BYTES};
 use crate::error::ExchangeError;
 use crate::exchange::forward_request;
 use crate::message::{
@@ -25,6 +26,9 @@ use crate::message::{
 use crate::socket::Socket;
 use crate::watchdog::Watchdog;
 use crate::worker::{Client, HANDSHAKE_TIMEOUT};
+
+/// The longest expected time between two WINDOW_UPDATE frames of a client that is reading.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `h2` reports a client's reset on the sending side, so the request side needs it too.
 struct Responder {
@@ -40,11 +44,18 @@ struct RequestStream<'a> {
 
 struct ResponseStream<'a>(&'a RefCell<Responder>);
 
-pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
+pub(crate) async fn serve_connection(client: Rc<Client>, mut socket: Socket) {
+    serve_streams(&client, socket.clone()).await;
+    // A client sends WINDOW_UPDATE for as long as it reads the end of a response.
+    socket.close_lingering(LINGER_TIMEOUT, client.worker.settings.config.stream_timeout).await;
+}
+
+async fn serve_streams(client: &Rc<Client>, socket: Socket) {
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_concurrent_streams(MAX_STREAM_COUNT)
+        .initial_connection_window_size(MAX_CLIENT_STREAM_COUNT * STREAM_WINDOW_BYTES)
+        .max_concurrent_streams(MAX_CLIENT_STREAM_COUNT)
+        .max_pending_accept_reset_streams(MAX_CLIENT_STREAM_COUNT as usize)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
         .handshake::<_, Bytes>(socket);
     let Ok(Ok(mut connection)) = timeout(HANDSHAKE_TIMEOUT, handshake).await else { return };

@@ -129,6 +129,7 @@ fn http2_over_tls_between_two_proxies_is_transparent_and_drains() {
     assert_contains(&client.read_head(), "content-length: 4");
 
     client.send(&request);
+    let mut server = upstream.accept();
     server.expect(&request);
     drop(inner.shutdown);
     server.send(&response);
@@ -143,8 +144,10 @@ fn alpn_selects_the_http_version() {
     let [authority, files] = write_certificates(directory.path(), "gateway");
     let proxy = start_tls_provider(&upstream, files);
     let invalid_request = "INVALID CONNECTION PREFACE\r\n\r\n";
-    let mut client = start_tls(proxy.connect(), &proxy, &authority, &["http/1.1"]);
-    client.send(invalid_request).expect("HTTP/1.1 400");
+    for protocol in ["http/1.1", "http/1.0"] {
+        let mut client = start_tls(proxy.connect(), &proxy, &authority, &[protocol]);
+        client.send(invalid_request).expect("HTTP/1.1 400");
+    }
 
     let mut client = start_tls(proxy.connect(), &proxy, &authority, &["h2"]);
     let mut frame_header = [0; 9];

@@ -271,3 +271,20 @@ fn an_upstream_with_an_untrusted_certificate_gets_no_request() {
     options.config.tls = Some(KeyPairFiles { key_file: authority.key_file, ..files });
     assert_contains(&Proxy::bind(options).err().unwrap().to_string(), "provider-ca.key");
 }
+
+#[test]
+fn a_ca_whose_name_repeats_an_attribute_issues_valid_certificates() {
+    let (directory, upstream) = (tempfile::tempdir().unwrap(), Upstream::bind());
+    let [certificate_file, key_file] = ["ca.pem", "ca.key"].map(|name| directory.path().join(name));
+    let mut command = std::process::Command::new("openssl");
+    command.args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split(' '));
+    command.args(["-subj", "/DC=test/DC=shop/CN=recorder", "-keyout"]).arg(&key_file);
+    let pem = command.output().unwrap().stdout;
+    std::fs::write(&certificate_file, ["\u{feff}".as_bytes(), &pem].concat()).unwrap();
+    let authority = KeyPairFiles { certificate_file, key_file };
+    let forward =
+        ForwardProxyConfig { certificate_authority: Some(authority.clone()), ..Default::default() };
+    let recorder = RunningProxy::start(build_options(Mode::ForwardRecorder(forward)));
+    let provider = RunningProxy::start(build_gateway(&upstream.url()));
+    open_tunnel(&recorder, &provider, &authority).send("INVALID\r\n\r\n").expect("HTTP/1.1 400");
+}

@@ -22,7 +22,6 @@ fn messages_pass_unchanged_on_reused_connections() {
             "PURGE //a/../%2f%zz;x?q={\"é\"}|&&#f HTTP/1.1\r\nHost: Shop.test:81\r\nX-A: 1\r\nx-b: \r\nX-a: 2\r\n\r\n",
             "HTTP/1.1 299 Quite Fine\r\nSet-Cookie: a\r\nX: y\r\nSet-Cookie: b\r\nContent-Length: 0\r\n\r\n",
         ),
-        ("HEAD / HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n"),
         (GET, "HTTP/1.1 304 Not Modified\r\nContent-Length: 99\r\n\r\n"),
         ("OPTIONS * HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 204 No Content\r\n\r\n"),
         (POST, &format!("HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n{OK}")),
@@ -35,6 +34,24 @@ fn messages_pass_unchanged_on_reused_connections() {
     client.send(&[POST, GET].concat());
     server.expect(POST).send(OK).expect(GET).send(OK);
     client.expect(OK).expect(OK);
+
+    // The server may still send the body, so its connection gets no further request.
+    let (request, response) =
+        ("HEAD / HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n");
+    client.send(request);
+    server.expect(request).send(response);
+    client.expect(response).send(POST);
+    assert_eq!(server.read_to_close(), "");
+    upstream.accept().expect(POST).send(OK);
+    client.expect(OK);
+}
+
+#[test]
+fn a_folded_response_field_is_unfolded() {
+    let (proxy, upstream) = RunningProxy::start_gateway();
+    let (mut client, mut server) = proxy.open(&upstream, GET);
+    server.expect(GET).send("HTTP/1.1 204 No Content\r\nX-A: one;\r\n two\r\n\r\n");
+    client.expect("HTTP/1.1 204 No Content\r\nX-A: one;   two\r\n\r\n");
 }
 
 #[test]

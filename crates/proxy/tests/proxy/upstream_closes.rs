@@ -1,81 +1,17 @@
 //! Upstreams that close connections which the proxy would reuse.
 
-use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::DropReason;
-use shadowtee_proxy::{Mode, ProxyOptions};
+use shadowtee_proxy::Mode;
 use shadowtee_testing::{assert_contains, wait_until};
 use socket2::{SockFilter, SockRef};
 
+use crate::frames::*;
 use crate::harness::*;
 use crate::support::wait_for_capture;
 use crate::support::wire::{Upstream, Wire};
-
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const RST_STREAM: u8 = 3;
-const SETTINGS: u8 = 4;
-const GOAWAY: u8 = 7;
-const END_STREAM: u8 = 1;
-const END_HEADERS: u8 = 4;
-const REFUSED_STREAM: u32 = 7;
-const INTERNAL_ERROR: u32 = 2;
-/// HPACK for `:status: 204`.
-const NO_CONTENT: u8 = 0x89;
-
-/// An HTTP/2 server that a test drives frame by frame.
-struct Http2Server(Wire);
-
-impl Http2Server {
-    fn accept(upstream: &Upstream) -> Self {
-        let mut server = Self(upstream.accept());
-        server.0.read_until("SM\r\n\r\n");
-        server.send_frame(SETTINGS, 0, 0, b"");
-        server
-    }
-
-    fn send_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
-        let prefix = [0, 0, payload.len() as u8, kind, flags];
-        self.0.0.write_all(&[&prefix[..], &stream_id.to_be_bytes(), payload].concat()).unwrap();
-    }
-
-    fn send_goaway(&mut self, last_stream_id: u32) {
-        self.send_frame(GOAWAY, 0, 0, &[last_stream_id.to_be_bytes(), [0; 4]].concat());
-    }
-
-    fn send_response(&mut self, stream_id: u32) {
-        self.send_frame(HEADERS, END_HEADERS | END_STREAM, stream_id, &[NO_CONTENT]);
-    }
-
-    /// Returns the type, the stream's ID and the payload.
-    fn read_frame(&mut self) -> (u8, u32, Vec<u8>) {
-        let mut prefix = [0; 9];
-        self.0.0.read_exact(&mut prefix).unwrap();
-        let mut payload = vec![0; usize::from(u16::from_be_bytes([prefix[1], prefix[2]]))];
-        self.0.0.read_exact(&mut payload).unwrap();
-        (prefix[3], u32::from_be_bytes(prefix[5..].try_into().unwrap()), payload)
-    }
-
-    /// Reads until a request's body is `expected_body`. Returns its stream's ID.
-    fn read_request(&mut self, expected_body: &str) -> u32 {
-        let mut body = Vec::new();
-        loop {
-            let (kind, stream_id, payload) = self.read_frame();
-            body.extend(payload.iter().filter(|_| kind == DATA));
-            if matches!(kind, DATA | HEADERS) && body.len() >= expected_body.len() {
-                assert_eq!(String::from_utf8(body).unwrap(), expected_body);
-                return stream_id;
-            }
-        }
-    }
-}
-
-fn use_http2(mut options: ProxyOptions) -> ProxyOptions {
-    options.config.upstream_http2 = true;
-    options
-}
 
 /// Sends `POST` on a new connection. Returns that, and the upstream's new connection unless the
 /// request arrived on `idle_server`.
@@ -188,14 +124,14 @@ fn a_stream_above_goaway_is_sent_again_with_its_whole_body() {
         RunningProxy::start_with_tee(use_http2(build_gateway(&upstream.url())));
     let mut accepted_client = proxy.connect();
     accepted_client.send(POST);
-    let mut old_server = Http2Server::accept(&upstream);
+    let mut old_server = Http2Peer::accept(&upstream);
     let accepted_id = old_server.read_request("ping");
     let mut refused_client = proxy.connect();
     refused_client.send(POST.strip_suffix("ng").unwrap());
     old_server.read_request("pi");
     old_server.send_goaway(accepted_id);
 
-    let mut new_server = Http2Server::accept(&upstream);
+    let mut new_server = Http2Peer::accept(&upstream);
     let refused_id = new_server.read_request("pi");
     refused_client.send("ng");
     new_server.read_request("ng");
@@ -217,7 +153,7 @@ fn only_a_safe_request_is_repeated_after_another_http2_failure() {
     let proxy = RunningProxy::start(use_http2(build_gateway(&upstream.url())));
     let mut client = proxy.connect();
     client.send(POST);
-    let mut server = Http2Server::accept(&upstream);
+    let mut server = Http2Peer::accept(&upstream);
     let stream_id = server.read_request("ping");
     server.send_frame(RST_STREAM, 0, stream_id, &INTERNAL_ERROR.to_be_bytes());
     assert_contains(&client.read_to_close(), "HTTP/1.1 502");
@@ -226,7 +162,7 @@ fn only_a_safe_request_is_repeated_after_another_http2_failure() {
     client.send(GET);
     server.read_request("");
     drop(server);
-    let mut server = Http2Server::accept(&upstream);
+    let mut server = Http2Peer::accept(&upstream);
     let stream_id = server.read_request("");
     server.send_response(stream_id);
     client.expect("HTTP/1.1 204");
@@ -239,7 +175,7 @@ fn a_request_that_is_always_refused_fails_and_is_not_saved() {
         RunningProxy::start_with_tee(use_http2(build_gateway(&upstream.url())));
     let mut client = proxy.connect();
     client.send(POST);
-    let mut server = Http2Server::accept(&upstream);
+    let mut server = Http2Peer::accept(&upstream);
     for _ in 0..16 {
         let stream_id = server.read_request("ping");
         server.send_frame(RST_STREAM, 0, stream_id, &REFUSED_STREAM.to_be_bytes());
@@ -256,7 +192,7 @@ fn a_client_keeps_its_connection_when_the_upstream_stops_reading_after_its_respo
     let proxy = RunningProxy::start(use_http2(build_gateway(&upstream.url())));
     let mut client = proxy.connect();
     client.send("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1000002\r\n\r\npi");
-    let mut server = Http2Server::accept(&upstream);
+    let mut server = Http2Peer::accept(&upstream);
     let stream_id = server.read_request("pi");
     server.send_response(stream_id);
     assert_eq!(client.read_head(), "HTTP/1.1 204 No Content\r\n\r\n");
