@@ -73,11 +73,23 @@ pub(super) fn to_request(head: request::Parts, has_ended: bool) -> Result<Reques
     })
 }
 
+/// Escapes the characters that HTTP/1.1 clients send raw, and that `Uri` refuses in a query.
+fn escape_target(target: &[u8]) -> Vec<u8> {
+    let mut escaped = Vec::with_capacity(target.len());
+    for &byte in target {
+        match byte {
+            b'"' | b'<' | b'>' => escaped.extend(format!("%{byte:02X}").bytes()),
+            _ => escaped.push(byte),
+        }
+    }
+    escaped
+}
+
 pub(super) fn from_request(request: &Request, scheme: Scheme) -> io::Result<http::Request<()>> {
     let uri = Uri::builder()
         .scheme(if scheme == Scheme::Https { "https" } else { "http" })
         .authority(request.authority.as_slice())
-        .path_and_query(request.target.as_slice());
+        .path_and_query(escape_target(&request.target));
     let mut converted = http::Request::new(());
     *converted.method_mut() = request.method.clone();
     *converted.uri_mut() = uri.build().map_err(io::Error::other)?;

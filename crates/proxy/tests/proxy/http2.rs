@@ -234,3 +234,14 @@ async fn a_grpc_client_gets_the_reason_of_its_upstreams_reset() {
     call.responder.send_reset(h2::Reason::CANCEL);
     assert_eq!(call.response.await.unwrap_err().reason(), Some(h2::Reason::CANCEL));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raw_query_is_escaped_for_an_http2_upstream() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let proxy = RunningProxy::start(crate::frames::use_http2(build_gateway(&url)));
+    let mut client = proxy.connect();
+    client.send("GET /?q=price>100 HTTP/1.1\r\nHost: a\r\n\r\n");
+    let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+    assert_eq!(connection.accept().await.unwrap().unwrap().0.uri().query(), Some("q=price%3E100"));
+}
