@@ -55,7 +55,8 @@ impl GatewayTracker {
 
     fn may_be_gateway(&self, tee: &TeeReader) -> bool {
         let counters = tee.read_counters();
-        let has_only_calls = counters.inbound.copied == 0 && counters.calls.copied > 0;
+        let has_only_calls =
+            tee.is_outbound_only() || (counters.inbound.copied == 0 && counters.calls.copied > 0);
         !(tee.is_finished() || has_only_calls || self.recorder_names.contains(tee.name()))
     }
 }

@@ -98,6 +98,9 @@ impl Proxy {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let thread_count = (config.thread_count)
             .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), |count| count.get().into());
+        if let (Some(tee), Mode::Recorder(_) | Mode::ForwardRecorder(_)) = (&tee, &mode) {
+            tee.declare_outbound_only();
+        }
         let settings = Arc::new(Settings { mode, config, tee: tee.clone(), tls });
         let workers: io::Result<_> =
             (0..thread_count).map(|_| spawn_worker(settings.clone())).collect();

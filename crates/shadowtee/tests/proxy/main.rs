@@ -69,7 +69,7 @@ fn both_roles_read_their_section_and_copy_to_their_agent() {
         let _proxy = start_proxy(&arguments, address);
         let mut reader = agent.accept(&build_config());
         complete_exchange(address, &upstream);
-        assert_eq!(reader.name(), "edge");
+        assert_eq!((reader.name(), reader.is_outbound_only()), ("edge", role == "recorder"));
         assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
 
         std::fs::write(&path, config.replace("http://", "ftp://")).unwrap();

@@ -249,6 +249,11 @@ impl TeeReader {
         applied_hash != 0 && applied_hash == header.settings.config_hash.load(Relaxed)
     }
 
+    /// Whether the tee's host has declared that it sees no inbound request.
+    pub fn is_outbound_only(&self) -> bool {
+        self.segment.header().is_outbound_only.load(Relaxed) != 0
+    }
+
     /// Whether the tee copies nothing because its ring could be swapped to disk.
     pub fn is_blocked_by_swap(&self) -> bool {
         self.segment.header().is_blocked_by_swap.load(Relaxed) != 0

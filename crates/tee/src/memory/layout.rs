@@ -34,6 +34,8 @@ pub(crate) struct Header {
     pub applied_config_hash: AtomicU64,
     /// Nonzero while the tee copies nothing because its ring could be swapped.
     pub is_blocked_by_swap: AtomicU32,
+    /// Nonzero if the tee's host sees no inbound request.
+    pub is_outbound_only: AtomicU32,
     pub queue: Queue,
     /// Indexed by `Direction`.
     pub counters: [SharedCounters; 2],
@@ -69,7 +71,9 @@ pub(crate) struct Settings {
     pub config: [AtomicU8; MAX_CONFIG_BYTES],
 }
 
-// `is_sole_gateway` is in the padding of the first layout, which tees of release 0.1.0 still use.
+// `is_outbound_only` and `is_sole_gateway` are in the padding of the first layout, which tees of
+// release 0.1.0 still use.
+const _: () = assert!(std::mem::offset_of!(Header, queue) == 64);
 const _: () = assert!(std::mem::offset_of!(Settings, config_hash) == 8216);
 
 /// One published copy.

@@ -151,6 +151,11 @@ impl Tee {
         ExchangeCopy::start(&self.0, Direction::Inbound, head, true)
     }
 
+    /// Tells the agent that this tee is no gateway, and so does not prevent cookie rotation.
+    pub fn declare_outbound_only(&self) {
+        self.0.ring.segment.header().is_outbound_only.store(1, Relaxed);
+    }
+
     /// Marks the counters as exact, as dropping the tee does. For a host that exits without that.
     pub fn record_exit(&self) {
         self.0.write_counter_file(true);
