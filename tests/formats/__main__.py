@@ -40,6 +40,8 @@ def check_fixture(program: Path, scratch_directory: Path, archive: Path) -> None
             if not loss:
                 cluster.run_command("shard split --shard-count 4")
                 loss = find_loss(expected, cluster.read_contents(), f"{name} after a split")
+            cluster.check_fingerprint(expected["fingerprint"])
+            cluster.run_command("apply")
         if loss:
             sys.exit(loss)
         print(f"{archive.name} {name}: {len(expected['captures'])} captures are unchanged")

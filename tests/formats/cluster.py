@@ -46,11 +46,24 @@ class StoredCluster(Cluster):
     def read_lines(self, arguments: str) -> list[Any]:
         return [json.loads(line) for line in self.run_command(arguments).splitlines()]
 
+    def wait_for_status(self, key: str) -> Any:
+        def read_value() -> Any:
+            return json.loads(self.try_command("status --json") or "{}").get(key)
+
+        wait_until(f"`status` has {key}", lambda: bool(read_value()))
+        return read_value()
+
+    def check_fingerprint(self, expected: str) -> None:
+        """Waits until this build's agent computes `expected` from the stored key and policy."""
+        self.start_node("agent", "edge-1", signal.SIGTERM)
+        wait_until(
+            f"the agent has the fingerprint {expected}",
+            lambda: self.wait_for_status("agents")[0]["fingerprint"] == expected,
+        )
+
     def read_contents(self) -> dict[str, Any]:
-        # `apply` activates the fingerprint that this build computes from the stored key and policy.
-        self.run_command("apply")
         contents = {
-            "fingerprint": self.read_json("apply")["fingerprint"],
+            "fingerprint": self.wait_for_status("fingerprint"),
             "captures": self.read_lines("capture export"),
             "generations": self.read_json("snapshot list"),
         }

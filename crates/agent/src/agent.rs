@@ -234,7 +234,6 @@ impl Agent {
                 self.policy_error = Some(format!("cannot use the active policy: {error}"))
             }
         }
-        self.producers.values().for_each(|producer| producer.reader.set_config(&settings.capture));
         tracing::info!(version, fingerprint = ?self.get_fingerprint(), "applied settings");
         if self.get_fingerprint() != Some(settings.policy.fingerprint) {
             tracing::error!(
@@ -258,7 +257,7 @@ impl Agent {
             (self.log.get_slot_table().initial_map(), self.storage.closing_lag);
         let silence_limit = self.storage.producer_timeout.min(closing_lag);
         let heartbeat_interval = MAX_HEARTBEAT_INTERVAL.min(silence_limit / 4);
-        loop {
+        while let Ok(permit) = self.control.new_tees.try_reserve() {
             let reader = match self.listener.accept() {
                 Ok(Some(reader)) => reader,
                 Ok(None) => return,
@@ -266,9 +265,7 @@ impl Agent {
             };
             let id = reader.producer();
             tracing::info!(tee = reader.name(), producer = %id, "a tee connected");
-            if let Some((_, settings)) = &self.settings {
-                reader.set_config(&settings.capture);
-            }
+            permit.send(reader.create_config_writer());
             self.producers.remove(&id);
             self.shed_controller.forget_pressure();
             match Producer::attach(reader, shard_map, closing_lag, heartbeat_interval) {

@@ -1,6 +1,7 @@
 //! The agent's second thread, which talks to the controller and measures the clock.
 //!
-//! A clock sample is only as precise as its round trip, so it must not wait behind masking.
+//! A clock sample is only as precise as its round trip, so it must not wait behind masking. Nor must the
+//! kill switch: on a busy host, the main thread may not run for many seconds.
 
 use std::io;
 use std::path::Path;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_log::{ClockEstimate, LogClient};
-use tokio::sync::watch;
+use shadowtee_tee::ConfigWriter;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::clock::follow_cluster_time;
@@ -21,6 +23,8 @@ use crate::gateways::GatewayReporter;
 const FIELD_REPEAT_INTERVAL: u64 = 60;
 /// A restarted agent waits this long for the controller before it uses its cached settings.
 const CACHE_DELAY: Duration = Duration::from_millis(500);
+/// Further tees wait in the socket until the control thread has configured these.
+const MAX_NEW_TEE_COUNT: usize = 1024;
 
 /// Settings, with their version, or 0 if they come from the cache.
 pub(crate) type ReceivedSettings = Option<(u64, Arc<Settings>)>;
@@ -30,6 +34,8 @@ pub(crate) struct Control {
     pub settings: watch::Receiver<ReceivedSettings>,
     pub clock: watch::Receiver<Option<ClockEstimate>>,
     pub heartbeat: watch::Sender<AgentHeartbeat>,
+    /// The tees that the control thread is to configure.
+    pub new_tees: mpsc::Sender<ConfigWriter>,
     /// Whether a gateway that an earlier agent served has connected again.
     pub has_resumed_gateway: Arc<AtomicBool>,
 }
@@ -54,7 +60,9 @@ impl Control {
             ..AgentHeartbeat::default()
         });
         let (running_path, has_resumed_gateway) = (directory.join("running"), Arc::default());
+        let (new_tees, tee_receiver) = mpsc::channel(MAX_NEW_TEE_COUNT);
         let control = Self {
+            new_tees,
             settings,
             clock,
             heartbeat,
@@ -69,6 +77,7 @@ impl Control {
                 );
                 tokio::select! {
                     _ = follow_settings => {}
+                    () = configure_tees(settings_sender.subscribe(), tee_receiver) => {}
                     () = gateway_reporter.report_gateways(&controller) => {}
                     () = track_downtime(log.clone(), &running_path, &has_resumed_gateway) => {}
                     () = follow_cluster_time(&log, &clock_sender, &clock_path, max_clock_wait) => {}
@@ -78,6 +87,29 @@ impl Control {
             });
         })?;
         Ok(control)
+    }
+}
+
+/// Sends `[capture]` to each new tee, and to every tee when the settings change.
+async fn configure_tees(
+    mut settings: watch::Receiver<ReceivedSettings>,
+    mut new_tees: mpsc::Receiver<ConfigWriter>,
+) {
+    let mut tees = Vec::new();
+    loop {
+        tees.retain(ConfigWriter::is_open);
+        let start_index = tokio::select! {
+            Ok(()) = settings.changed() => 0,
+            tee = new_tees.recv() => {
+                let Some(tee) = tee else { return };
+                tees.push(tee);
+                tees.len() - 1
+            }
+        };
+        let received = settings.borrow().clone();
+        if let Some((_, settings)) = received {
+            tees[start_index..].iter().for_each(|tee| tee.set_config(&settings.capture));
+        }
     }
 }
 
@@ -136,5 +168,42 @@ async fn fall_back_to_cache(settings: &watch::Sender<ReceivedSettings>, path: &P
     {
         tracing::info!(path = %path.display(), "using cached settings");
         settings.send_replace(Some((0, Arc::new(cached))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::Fingerprint;
+    use shadowtee_cluster::ActivePolicy;
+    use shadowtee_config::CaptureConfig;
+    use shadowtee_tee::{Tee, TeeListener, TeeOptions};
+    use shadowtee_testing::wait_until_ok;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn configures_the_tees_without_the_main_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket = directory.path().join("tee.sock");
+        let mut listener = TeeListener::bind(&socket).unwrap();
+        let (settings, settings_receiver) = watch::channel(None);
+        let (tees, tee_receiver) = mpsc::channel(MAX_NEW_TEE_COUNT);
+        tokio::spawn(configure_tees(settings_receiver, tee_receiver));
+        let mut connect_tee = async || {
+            let tee = Tee::start(TeeOptions::new("tee", socket.clone())).unwrap();
+            let reader =
+                wait_until_ok(async || listener.accept().unwrap().ok_or("no tee".into())).await;
+            tees.try_send(reader.create_config_writer()).ok().unwrap();
+            tokio::task::yield_now().await;
+            (tee, reader)
+        };
+        let early = connect_tee().await;
+        let policy = ActivePolicy { text: String::new(), fingerprint: Fingerprint([0; 16]) };
+        let capture = CaptureConfig { allow_swap: true, ..CaptureConfig::default() };
+        settings.send_replace(Some((1, Arc::new(Settings { policy, capture }))));
+        for (_tee, reader) in [early, connect_tee().await] {
+            wait_until_ok(async || reader.is_configured().then_some(()).ok_or("no config".into()))
+                .await;
+        }
     }
 }

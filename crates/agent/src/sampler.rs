@@ -59,6 +59,13 @@ impl TeeSampler {
                 let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
                 let error = EncodeError { reason: DropReason::Late, route: None };
                 outbox.state.count_drop(is_inbound, error);
+                // Only the key gives a session's ID, so its gap cannot name it.
+                if is_inbound && outbox.state.known_timeline.is_some() {
+                    let Accounts { routing, untraced_drop_counts, .. } = &mut outbox.state;
+                    for shard in routing.table.shards() {
+                        *untraced_drop_counts.entry(shard.0.into()).or_default() += 1;
+                    }
+                }
                 captures.push(capture);
             }
             outbox.state.cursor = reader.cursor();

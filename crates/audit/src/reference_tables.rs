@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use shadowtee_masking::{
-    Sensitivity, classify_path, is_common_name, names_people, split_name_words,
+    Sensitivity, classify_path, classify_table, is_common_name, names_people, split_name_words,
 };
 use shadowtee_snapshot::{ConstraintKind, QualifiedName, Table};
 
 use crate::DatabaseSample;
+use crate::database::get_policy_name;
 
 /// Words of tables that record what somebody did, even if no column says who.
 const ACTIVITY_WORDS: &[&str] = &[
@@ -70,6 +71,7 @@ fn has_neutral_names(table: &Table) -> bool {
     };
     (is_common_name(name) || is_extension(table))
         && classify_path(&[name]) == Sensitivity::Unknown
+        && classify_table(&get_policy_name(&table.name)) == Sensitivity::Unknown
         && (is_kind
             || !(words.iter().any(|word| names_people(word)) || has_word(&words, ACTIVITY_WORDS)))
         && table.columns.iter().all(|column| is_neutral_column(&column.name))

@@ -1,6 +1,6 @@
 //! Searches stored data for values that masking should have removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use shadowtee_capture::Capture;
 use shadowtee_database::Snapshot;
 use shadowtee_masking::{Masker, find_unmasked_values};
 
+use crate::escapes::Unescaped;
 use crate::{AuditError, read_text};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -21,6 +22,14 @@ const CONTEXT_BYTES: usize = 16 << 10;
 /// Shorter values occur in tokens and binary data by chance.
 const VALUE_LENGTHS: std::ops::RangeInclusive<usize> = 4..=2048;
 const MIN_ENCODED_LENGTH: usize = 8;
+/// A URL in JSON in a JSON string has this many levels of escapes.
+const MAX_ESCAPE_DEPTH: usize = 3;
+/// The WHATWG labels of the usual charsets other than Unicode's.
+const LEGACY_CHARSETS: &str = "big5 euc-jp euc-kr gbk iso-8859-2 iso-8859-5 iso-8859-7 iso-8859-15 \
+    koi8-r shift_jis windows-874 windows-1250 windows-1251 windows-1252 windows-1253 windows-1254 \
+    windows-1255 windows-1256 windows-1257";
+/// The error of the zstd decoder when a frame is followed by other data.
+const NO_FRAME_MESSAGE: &str = "Unknown frame descriptor";
 const MAX_LEAK_COUNT: usize = 1000;
 
 /// The occurrences of one value, or one kind of value, in one file or record.
@@ -138,7 +147,13 @@ impl Scanner {
                 self.scan_stream(&location, flate2::bufread::MultiGzDecoder::new(file))
             }
             [0x28, 0xb5, 0x2f, 0xfd, ..] => {
-                self.scan_stream(&location, zstd::Decoder::with_buffer(file)?)
+                match self.scan_stream(&location, zstd::Decoder::with_buffer(&mut file)?) {
+                    // A tiered object continues with sections that are no frames.
+                    Err(error) if error.to_string() == NO_FRAME_MESSAGE => {
+                        self.scan_stream(&location, file)
+                    }
+                    result => result,
+                }
             }
             _ => self.scan_stream(&location, file),
         }
@@ -146,13 +161,16 @@ impl Scanner {
 
     fn scan_stream(&mut self, location: &str, mut input: impl Read) -> io::Result<()> {
         let (mut window, mut window_offset, mut start) = (Vec::new(), 0, 0);
-        while input.by_ref().take(CHUNK_BYTES).read_to_end(&mut window)? as u64 == CHUNK_BYTES {
+        loop {
+            let result = input.by_ref().take(CHUNK_BYTES).read_to_end(&mut window);
+            if !result.as_ref().is_ok_and(|&byte_count| byte_count as u64 == CHUNK_BYTES) {
+                self.scan_window(location, &window, start..window.len(), window_offset);
+                return result.map(drop);
+            }
             self.scan_window(location, &window, start..window.len() - CONTEXT_BYTES, window_offset);
             window_offset += window.drain(..window.len() - 2 * CONTEXT_BYTES).len() as u64;
             start = CONTEXT_BYTES;
         }
-        self.scan_window(location, &window, start..window.len(), window_offset);
-        Ok(())
     }
 
     /// Searches every part of a saved capture.
@@ -177,6 +195,25 @@ impl Scanner {
         self.scan_window(location, bytes, 0..bytes.len(), 0);
     }
 
+    /// Returns the start and the line number of each listed value in `bytes`, behind up to
+    /// `escape_depth` levels of escapes.
+    fn find_listed_values(&self, bytes: &[u8], escape_depth: usize) -> BTreeSet<(usize, usize)> {
+        let matches = self.searcher.find_iter(bytes);
+        let mut found = BTreeSet::from_iter(
+            matches.map(|it| (it.start(), self.line_numbers[it.pattern().as_usize()])),
+        );
+        if escape_depth > 0
+            && !self.line_numbers.is_empty()
+            && let Some(unescaped) = Unescaped::decode(bytes)
+        {
+            let inner = self.find_listed_values(&unescaped.bytes, escape_depth - 1).into_iter();
+            found.extend(
+                inner.map(|(start, line_number)| (unescaped.get_input_index(start), line_number)),
+            );
+        }
+        found
+    }
+
     /// Records the matches in `window` that start in `range`.
     fn scan_window(
         &mut self,
@@ -186,12 +223,9 @@ impl Scanner {
         window_offset: u64,
     ) {
         self.byte_count += range.len() as u64;
-        let describe_line =
-            |index: usize| format!("the value on line {}", self.line_numbers[index]);
-        let listed = self
-            .searcher
-            .find_iter(window)
-            .map(|found| (found.start(), describe_line(found.pattern().as_usize())));
+        let listed = self.find_listed_values(window, MAX_ESCAPE_DEPTH).into_iter();
+        let listed =
+            listed.map(|(start, line_number)| (start, format!("the value on line {line_number}")));
         let ascii: String =
             window.iter().map(|&byte| if byte.is_ascii() { byte.into() } else { '\0' }).collect();
         let detected =
@@ -220,28 +254,20 @@ impl Scanner {
     }
 }
 
-/// Returns `value` as text, URLs, forms, JSON, XML, UTF-16, hexadecimal and base64 write it.
+/// Returns `value` as text, forms, legacy charsets, UTF-16, hexadecimal and base64 write it, without escapes.
 fn list_encodings(value: &str) -> Vec<Vec<u8>> {
-    let form: String = form_urlencoded::byte_serialize(value.as_bytes()).collect();
-    let json = serde_json::json!(value).to_string();
-    let json = &json[1..json.len() - 1];
-    let escape_unit = |unit: u16| {
-        if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") }
-    };
-    let texts = [
-        value.into(),
-        value.to_uppercase(),
-        value.to_lowercase(),
-        form.replace('+', "%20"),
-        form,
-        json.into(),
-        json.encode_utf16().map(escape_unit).collect(),
-        value.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
-    ];
+    let texts = [value.into(), value.to_uppercase(), value.to_lowercase(), value.replace(' ', "+")];
     let mut derived = vec![
         hex::encode(value).into_bytes(),
         value.encode_utf16().flat_map(u16::to_le_bytes).collect(),
     ];
+    let charsets = LEGACY_CHARSETS
+        .split_whitespace()
+        .filter_map(|label| encoding_rs::Encoding::for_label(label.as_bytes()));
+    let encoded = charsets.flat_map(|charset| texts.iter().map(|text| charset.encode(text)));
+    derived.extend(
+        encoded.filter(|(.., has_errors)| !has_errors).map(|(bytes, ..)| bytes.into_owned()),
+    );
     if !value.contains(char::is_alphabetic) {
         derived.push(value.bytes().filter(u8::is_ascii_digit).collect());
     }

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::format::json_reader::needs_escape;
 use crate::format::protocol::Grammar;
 use crate::policy::{Cursor, Origin, Step};
+use crate::sensitivity::{SafeKind, find_safe_kind};
 use crate::token::{TokenCache, WordCache};
 
 const MAX_STEP_COUNT: usize = 3584;
@@ -62,13 +63,25 @@ pub struct Caches {
     predicted_index: usize,
     /// Kept texts in which the detectors found nothing.
     pub clean_texts: TextSet,
-    /// The paths of GraphQL arguments whose names are not safe, and of those whose names are.
-    pub argument_paths: [TextSet; 2],
+    /// The results of [`find_safe_kind`] for the paths of GraphQL arguments.
+    argument_kinds: FxHashMap<String, Option<SafeKind>>,
     /// Protocol headers' values that need no masking, by [`Grammar`].
     pub clean_headers: [TextSet; Grammar::COUNT],
 }
 
 impl Caches {
+    /// Returns the kind of the GraphQL argument at `keys`.
+    pub fn get_argument_kind(&mut self, keys: &[&str]) -> Option<SafeKind> {
+        let (path, classify) = (keys.join("."), || find_safe_kind(keys, |_| false));
+        if path.len() > MAX_CLEAN_TEXT_LENGTH {
+            return classify();
+        }
+        if self.argument_kinds.len() == MAX_STEP_COUNT {
+            self.argument_kinds.clear();
+        }
+        *self.argument_kinds.entry(path).or_insert_with(classify)
+    }
+
     /// Does the same as [`Cursor::compute_step`].
     #[inline(always)]
     pub fn get_step(&mut self, parent: &Cursor, key: &str) -> Step {

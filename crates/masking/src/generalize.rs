@@ -140,3 +140,14 @@ impl Grid {
         }
     }
 }
+
+/// Whether `value` is coordinates, as text or a PostGIS value, in another unit than degrees.
+pub fn exceeds_degrees(value: &str) -> bool {
+    let round_value = |step| {
+        let (grid, mut output) = (Grid { step, decimal_count: 0 }, String::new());
+        _ = grid.write_geometry(value, &mut output) || grid.write_coordinates(value, &mut output);
+        output
+    };
+    // Both grids round everything from -360 to 360 to zero.
+    round_value(721.0) != round_value(1e15)
+}

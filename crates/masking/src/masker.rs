@@ -26,8 +26,6 @@ use crate::{
     ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
 };
 
-/// Increment this whenever a token changes. Masking more than before needs no new version.
-const ALGORITHM_VERSION: u32 = 3;
 /// An append and a read carry at least one whole record, in a message of at most 64 MiB.
 const MAX_RECORD_BYTES: usize = 48 << 20;
 const STANDARD_METHODS: &[&str] =
@@ -104,7 +102,8 @@ impl Masker {
         // The alphabets of non-ASCII tokens come from the standard library's Unicode tables.
         let (major, minor, _) = char::UNICODE_VERSION;
         let rules = policy.describe_rules().join("\n");
-        let description = format!("fingerprint {ALGORITHM_VERSION} {major}.{minor}\n{rules}");
+        let version = policy.get_algorithm_version();
+        let description = format!("fingerprint {version} {major}.{minor}\n{rules}");
         let fingerprint = Fingerprint(tokenizer.compute_hash(description.as_bytes()));
         Self {
             tokenizer,
@@ -340,8 +339,10 @@ impl<'a> Walker<'a> {
         let mut target = String::with_capacity(request.target.len());
         self.write_text(&request.method, true, &mut method)?;
         self.write_authority(&request.authority, &mut authority)?;
-        self.write_target(route, &request.target, &mut target)?;
         let call = self.policy.detect_call(request);
+        self.query_call = call.clone().filter(|_| request.method == "GET");
+        self.write_target(route, &request.target, &mut target)?;
+        self.query_call = None;
         if call.as_ref().is_some_and(Call::is_declared) {
             restore_method_name(request, &mut target);
         }

@@ -18,8 +18,6 @@ const SECRET_SUFFIXES: &[&str] = &[
     "privatekey",
     "cvc",
     "cvv",
-    "cvc2",
-    "cvv2",
     "securitycode",
 ];
 /// Last words of names of credentials and personal data, in lower case and without punctuation.
@@ -72,6 +70,12 @@ const PERSONAL_WORDS: &[&str] = &[
     "zip",
     "zipcode",
 ];
+/// Fields that hold their parent's value, as in a `StringValue` or a `Struct` of Protocol Buffers.
+const WRAPPER_KEYS: &[&str] = &["value", "string_value", "number_value"];
+/// Fields of a form that asks for a password more than once. Other fields below such a name, as in
+/// `changePassword.user`, are not secrets.
+const REPETITION_KEYS: &[&str] =
+    &["first", "second", "confirm", "confirmation", "repeat", "current", "new", "old"];
 /// Common words that also end the names of hosts and files.
 const DOMAIN_AND_FILE_SUFFIXES: &[&str] = &[
     "app", "blog", "cloud", "com", "css", "dev", "email", "html", "internal", "json", "link",
@@ -90,8 +94,9 @@ const MAX_ENDING_LENGTH: usize = 32;
 const MIN_DATA_DIGIT_COUNT: usize = 7;
 
 /// What a field's name says about its value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NameClass {
+    #[default]
     Ordinary,
     /// Personal data or a credential.
     Personal,
@@ -99,8 +104,10 @@ pub enum NameClass {
     Secret,
 }
 
-/// Classifies `name` by its last words, in any of the usual casing conventions.
+/// Classifies `name` by its last words, in any of the usual casing conventions. A number after
+/// them, as in `password2`, does not count.
 pub fn classify_name(name: &str) -> NameClass {
+    let name = name.trim_end_matches(|symbol: char| symbol.is_ascii_digit());
     let bytes = &name.as_bytes()[name.len().saturating_sub(MAX_ENDING_LENGTH)..];
     let (mut buffer, mut start) = ([0; MAX_ENDING_LENGTH], MAX_ENDING_LENGTH);
     let mut class = NameClass::Ordinary;
@@ -120,6 +127,16 @@ pub fn classify_name(name: &str) -> NameClass {
     }
     let is_secret = SECRET_SUFFIXES.iter().any(|suffix| buffer.ends_with(suffix.as_bytes()));
     if is_secret { NameClass::Secret } else { class }
+}
+
+/// Returns the class that the field `key` takes from its parent, whose class is `parent_class`.
+pub fn inherit_name_class(parent_class: NameClass, key: &str) -> NameClass {
+    let is_any = |keys: &[&str]| keys.iter().any(|other| other.eq_ignore_ascii_case(key));
+    match parent_class {
+        NameClass::Secret if is_any(REPETITION_KEYS) => parent_class,
+        _ if is_any(WRAPPER_KEYS) => parent_class,
+        _ => NameClass::Ordinary,
+    }
 }
 
 /// Whether `name` is that of a password or a card security code.

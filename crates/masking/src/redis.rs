@@ -14,6 +14,8 @@ type PublicResult<T> = std::result::Result<T, MaskError>;
 pub struct RedisKeyMasker<'a> {
     walker: Walker<'a>,
     root: Cursor<'a>,
+    /// At `value`, which the key's name describes as a field's name does.
+    value: Cursor<'a>,
     name: &'a str,
     template: Option<&'a KeyTemplate>,
 }
@@ -56,9 +58,12 @@ impl Masker {
         let root = Cursor::new(get_automaton(shared), get_automaton(section));
         // Nobody has reviewed an undeclared key, and the fields of `online:users` are user names.
         let may_have_user_names = section.is_none() || name.split(':').any(is_keyed_by_people);
+        let root = if may_have_user_names { root.require_key_list() } else { root };
+        let value_name = section.map_or(name, |(template, _)| &template.literal_text);
         Ok(RedisKeyMasker {
             walker: Walker::new(&self.tokenizer, policy, None).with_caches(&mut self.caches),
-            root: if may_have_user_names { root.require_key_list() } else { root },
+            root,
+            value: root.apply_step(root.compute_named_step("value", value_name).into_root("value")),
             name,
             template: section.map(|(template, _)| template),
         })
@@ -135,12 +140,13 @@ impl<'a> RedisKeyMasker<'a> {
     }
 
     /// Masks a string, an element or a member, or else the content of `field`. Binary content fails,
-    /// unless it is a MessagePack map or array or a rule keeps or redacts it.
+    /// unless it is a MessagePack map or array or a rule redacts it or keeps it by name.
     pub fn mask_content(&mut self, field: Option<&[u8]>, content: &[u8]) -> PublicResult<Vec<u8>> {
-        let mut cursor = self.walker.enter_root(self.root, "value");
-        if let Some(field) = field {
-            cursor = self.walker.enter_field(cursor, require_text(field, "field name")?);
-        }
+        let field = field.map(|field| require_text(field, "field name")).transpose()?;
+        self.walker.path.clear();
+        let cursor = field.map_or(self.value, |field| self.walker.enter_field(self.value, field));
+        // No detector reads a pickle or compressed data, so a wildcard does not keep it.
+        let is_named = field.is_none_or(|field| self.value.has_rule_for(field));
         self.walker.max_nested_bytes += 4 * content.len();
         if let Some(text) = to_text(content) {
             return self.write_string(|walker, _, output| walker.write_value(cursor, text, output));
@@ -155,7 +161,7 @@ impl<'a> RedisKeyMasker<'a> {
                 Ok(get_constant(cursor).unwrap_or(crate::REDACTED_TEXT).into())
             }
             (None, Action::Keep)
-                if !crate::has_sensitive_value(&String::from_utf8_lossy(content)) =>
+                if is_named && !crate::has_sensitive_value(&String::from_utf8_lossy(content)) =>
             {
                 Ok(content.into())
             }
@@ -203,6 +209,33 @@ mod tests {
             let masked = masker.create_redis_masker(name.as_bytes()).unwrap().mask_name().unwrap();
             assert_eq!(String::from_utf8(masked).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn the_name_of_a_key_protects_its_value() {
+        let mut masker = create_masker("redis.'user:{id}:is_pregnant' = {}\nredis.'cvc:{id}' = {}");
+        for (name, value, expected) in [
+            ("user:7:is_pregnant", "true", "false"),
+            ("cvc:7", "737", "111"),
+            ("user:7:password", "hunter2secret", crate::REDACTED_TEXT),
+            ("user:7:is_active", "true", "true"),
+        ] {
+            let mut key_masker = masker.create_redis_masker(name.as_bytes()).unwrap();
+            assert_eq!(
+                key_masker.mask_content(None, value.as_bytes()).unwrap(),
+                expected.as_bytes(),
+                "{name}"
+            );
+        }
+    }
+
+    #[test]
+    fn only_a_rule_that_names_a_field_keeps_its_binary_content() {
+        let mut masker = create_masker("redis.cart.keep = ['value.*', 'value.bitmap']");
+        let mut key_masker = masker.create_redis_masker(b"cart").unwrap();
+        let is_kept =
+            |field: &str| key_masker.mask_content(Some(field.as_bytes()), b"\x01\xff").is_ok();
+        assert_eq!(["data", "bitmap"].map(is_kept), [false, true]);
     }
 
     #[test]

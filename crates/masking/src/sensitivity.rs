@@ -5,7 +5,9 @@
 
 use crate::names::{NameClass, classify_name};
 use crate::token::{SpanKind, split_spans};
-use crate::vocabulary::{IDENTITY, NEUTRAL, PERSONAL, SPECIAL_CATEGORY, split_name_words};
+use crate::vocabulary::{
+    IDENTITY, NEUTRAL, PEOPLE, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
+};
 
 /// Objects whose fields are all about a person's whereabouts or means of contact.
 const CONTACT_WORDS: &str = "address contact coordinate geo geolocation";
@@ -29,7 +31,7 @@ const IDENTITY_PAIRS: &[(&str, &str)] = &[
 ];
 const IDENTIFIER_WORDS: &str = "id sku uuid";
 /// A number with one of these last words is money or goods, whatever its other words are.
-const MONEY_WORDS: &str = "cents cost fee pence price qty quantity stock subtotal";
+pub(crate) const MONEY_WORDS: &str = "cents cost fee pence price qty quantity stock subtotal";
 const AMOUNT_WORDS: &str = "amount attempts available balance bytes capacity captured charged count \
     credit days delay depth discount distance due duration eta factor first gross hand \
     hours index items km last length limit max maximum meters metres millis min minimum minutes \
@@ -87,27 +89,47 @@ pub enum SafeKind {
     Other,
 }
 
-fn is_listed(list: &str, word: &str) -> bool {
+pub(crate) fn is_listed(list: &str, word: &str) -> bool {
     let spellings = [Some(word), word.strip_suffix('s'), word.strip_suffix("es")];
     let is_spelling =
         |listed: &str| spellings.iter().flatten().any(|it| listed.eq_ignore_ascii_case(it));
     list.split_ascii_whitespace().any(is_spelling)
 }
 
+/// Returns the known words of which `word` consists, as in Django's `medicalrecord`.
+fn split_compound(word: &str, max_word_count: usize) -> Option<Vec<&str>> {
+    const MIN_WORD_LENGTH: usize = 3;
+    const MAX_COMPOUND_LENGTH: usize = 64;
+    let lists = [&NEUTRAL, &PERSONAL, &IDENTITY, &SPECIAL_CATEGORY, &PEOPLE, &PROTOCOL];
+    let is_known =
+        |word: &str| word.len() >= MIN_WORD_LENGTH && lists.iter().any(|list| list.contains(word));
+    if is_known(word) {
+        return Some(vec![word]);
+    }
+    (max_word_count > 1 && word.is_ascii() && word.len() <= MAX_COMPOUND_LENGTH).then_some(())?;
+    let mut splits = (1..word.len()).map(|index| word.split_at(index)).filter(|it| is_known(it.0));
+    splits.find_map(|(first, rest)| {
+        Some([vec![first], split_compound(rest, max_word_count - 1)?].concat())
+    })
+}
+
 fn classify_key(key: &str, previous_word: &str) -> Sensitivity {
-    let words: Vec<_> = std::iter::once(previous_word).chain(split_name_words(key)).collect();
+    const MAX_WORD_COUNT: usize = 4;
+    let own_words = split_name_words(key)
+        .flat_map(|word| split_compound(word, MAX_WORD_COUNT).unwrap_or(vec![word]));
+    let words: Vec<_> = std::iter::once(previous_word).chain(own_words).collect();
     let has_word = |test: &dyn Fn(&str) -> bool| words[1..].iter().any(|word| test(word));
     let is_identity_pair = |pair: &[&str]| {
         IDENTITY_PAIRS.iter().any(|(first, seconds)| {
             first.eq_ignore_ascii_case(pair[0]) && is_listed(seconds, pair[1])
         })
     };
-    let name_class = classify_name(key.trim_end_matches(|symbol: char| symbol.is_ascii_digit()));
+    let name_class = classify_name(key).max(classify_name(&words[1..].join("_")));
     if has_word(&|word| SPECIAL_CATEGORY.contains(word)) {
         Sensitivity::SpecialCategory
     } else if has_word(&|word| IDENTITY.contains(word))
         || words.windows(2).any(is_identity_pair)
-        || classify_name(key) == NameClass::Secret
+        || name_class == NameClass::Secret
     {
         Sensitivity::Identity
     } else if name_class != NameClass::Ordinary || has_word(&|word| is_listed(CONTACT_WORDS, word))
@@ -151,7 +173,11 @@ pub fn find_safe_kind(
             || is_listed("account card comment message note", word)
     };
     let is_neutral_name = qualifiers.iter().all(is_neutral);
-    let parent_word = parents.last().and_then(|parent| split_name_words(parent.as_ref()).last());
+    // The root `response` owns nothing: the code at the top of a body can be a gift card's.
+    let has_root = parents.first().is_some_and(|root| root.as_ref() == "response");
+    let parent_word = parents[usize::from(has_root)..]
+        .last()
+        .and_then(|parent| split_name_words(parent.as_ref()).last());
     let owner = qualifiers.last().copied().or(parent_word).unwrap_or_default();
     let kind = match [AMOUNT_WORDS, ENUM_WORDS].map(|list| is_listed(list, last_word)) {
         _ if classify_path(keys) > Sensitivity::Doubtful => return None,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use shadowtee_capture::DropReason;
+use shadowtee_grpc::Call;
 
 use crate::budget::count_step;
 use crate::cache::Caches;
@@ -41,6 +42,8 @@ pub struct Walker<'a> {
     pub base: (Direction, &'a str),
     /// The GraphQL operation of the request. Empty if its name is missing or tokenized.
     pub operation_name: Option<String>,
+    /// The unary Connect call whose message is in the query string that is being masked.
+    pub query_call: Option<Call>,
     depth: usize,
     /// How many bytes may be decoded from nested encodings, or added to values by masking.
     pub max_nested_bytes: usize,
@@ -62,6 +65,7 @@ impl<'a> Walker<'a> {
             caches: None,
             path: String::new(),
             operation_name: None,
+            query_call: None,
             depth: 0,
             max_nested_bytes: MAX_BODY_BYTES,
             nested_bytes: 0,
@@ -234,9 +238,8 @@ impl<'a> Walker<'a> {
                 Ok(true)
             }
             Action::MaskAsUrl => self.write_nested_url(text, output).map(|()| true),
-            _ if cursor.is_special_category() && text.eq_ignore_ascii_case("true") => {
-                output.push_str("false");
-                Ok(true)
+            _ if cursor.is_special_category() => {
+                self.write_text(&clear_booleans(text), false, output).map(|()| true)
             }
             _ => self.mask_text(text, false, output),
         }
@@ -473,6 +476,12 @@ fn write_rest(text: &str, copied_length: usize, output: &mut String) -> bool {
         output.push_str(&text[copied_length..]);
     }
     copied_length > 0
+}
+
+/// Returns `text` with `false` for each word `true`, which is its own token.
+fn clear_booleans(text: &str) -> String {
+    let clear_word = |word| if str::eq_ignore_ascii_case(word, "true") { "false" } else { word };
+    split_plain_words(text).flat_map(|(word, _, separator)| [clear_word(word), separator]).collect()
 }
 
 /// Whether `text` starts like a JSON object or array.

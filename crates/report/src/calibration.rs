@@ -13,7 +13,7 @@ use shadowtee_config::{CompareRule, RuleAction};
 use shadowtee_diff::{is_quantity_name, matches_pattern, split_name};
 use shadowtee_masking::{
     Direction, FieldSample, Key, Masker, Policy, SafeKind, Sensitivity, classify_path,
-    find_safe_kind, format_selector, is_label, scrub_key,
+    classify_section, find_safe_kind, format_selector, is_label, scrub_key,
 };
 use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
 
@@ -271,7 +271,9 @@ fn list_path_keys(field: &MaskedField) -> Vec<&str> {
 
 /// Whether `field` is an input of the service whose name does not suggest personal data.
 pub(crate) fn may_be_kept(field: &MaskedField) -> bool {
-    is_input(field) && classify_path(&list_path_keys(field)) == Sensitivity::Unknown
+    is_input(field)
+        && classify_section(&field.section) == Sensitivity::Unknown
+        && classify_path(&list_path_keys(field)) == Sensitivity::Unknown
 }
 
 fn is_input(field: &MaskedField) -> bool {
@@ -291,7 +293,7 @@ fn is_safe_to_propose(field: &MaskedField) -> bool {
         }
         Some(_) => !field.selector.contains('*'),
     };
-    is_safe && is_input(field)
+    is_safe && is_input(field) && classify_section(&field.section) == Sensitivity::Unknown
 }
 
 pub(crate) fn list_tokenized_fields(policy: &Policy) -> impl Iterator<Item = MaskedField> {

@@ -22,7 +22,7 @@ mod swap;
 pub mod tower;
 
 pub use clock::read_monotonic_clock;
-pub use consumer::{Cursor, TeeListener, TeeReader};
+pub use consumer::{ConfigWriter, Cursor, TeeListener, TeeReader};
 pub use counter_file::{CounterFile, CounterRecord};
 pub use counters::{TeeCounters, TrafficCounters};
 pub use dropped::DroppedRequest;

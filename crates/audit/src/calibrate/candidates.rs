@@ -6,8 +6,9 @@ use heck::ToSnakeCase;
 use serde::Serialize;
 use shadowtee_capture::{Capture, CaptureKind};
 use shadowtee_masking::{
-    Action, Direction, FieldSample, Masker, Sensitivity, classify_path, find_safe_kind,
-    format_selector, has_sensitive_value, is_common_name, is_label, names_people,
+    Action, Direction, FieldSample, Masker, SafeKind, Sensitivity, classify_path, classify_section,
+    find_safe_kind, fits_kind, format_selector, has_precise_number, has_sensitive_value,
+    is_common_name, is_label, names_people,
 };
 use shadowtee_snapshot::ConstraintKind;
 
@@ -17,8 +18,8 @@ use crate::suggest::build_field;
 
 /// Text with more distinct values than this is data, on which a service does not branch.
 const MAX_LABEL_COUNT: usize = 256;
-/// A number with more decimals can be a coordinate that identifies a building.
-const MAX_DECIMAL_COUNT: usize = 3;
+/// Shorter numbers are often equal by chance.
+const MIN_DISTINCT_NUMBER_LENGTH: usize = 5;
 
 /// A field or column of the policy.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -68,15 +69,6 @@ fn is_number(text: &str) -> bool {
     text.parse::<f64>().is_ok()
 }
 
-/// Whether `text`, which may be a list as in `51.5074,-0.1278`, has a number with more than
-/// `MAX_DECIMAL_COUNT` decimals. Trailing zeros do not count.
-fn has_precise_number(text: &str) -> bool {
-    let parts = text.split([',', ';', '|', '/', '_', '(', ')', '[', ']']);
-    parts.filter_map(|part| part.parse::<f64>().ok()).any(|number| {
-        number.to_string().split_once('.').is_some_and(|(_, it)| it.len() > MAX_DECIMAL_COUNT)
-    })
-}
-
 impl Inputs {
     /// Records a value of the field at `keys`, whose names `path` has. `value` is `None` if its
     /// token is that of an email address, a card or the like.
@@ -91,11 +83,16 @@ impl Inputs {
         let input = self.0.entry(InputField { section: section.into(), selector });
         let input = input.or_insert_with(|| {
             let (may_be_kept, is_known_safe) = judge_names();
-            let may_be_kept = may_be_kept && !keys.iter().any(|key| key == "*");
+            let may_be_kept = may_be_kept
+                && classify_section(section) == Sensitivity::Unknown
+                && !keys.iter().any(|key| key == "*");
             Input { keys: keys.into(), tokens: BTreeSet::new(), may_be_kept, is_known_safe }
         });
         input.may_be_kept &= value
             .is_some_and(|it| is_label(it) && !has_sensitive_value(it) && !has_precise_number(it));
+        let (kind, name) = (find_safe_kind(keys, |_| false), &keys[keys.len() - 1]);
+        input.is_known_safe &=
+            kind.zip(value).is_some_and(|(kind, it)| it.is_empty() || fits_kind(kind, name, it));
         // A boolean and an empty text are their own tokens.
         input.tokens.extend((value != Some(&token)).then_some(token));
     }
@@ -125,7 +122,6 @@ impl Inputs {
         for sample in &database.tables {
             let table = &sample.table;
             let section = build_field(&table.name, "").section;
-            let is_personal_table = classify_path(&[&table.name.name]) > Sensitivity::Doubtful;
             for (column, values) in sample.list_columns().filter(|(it, _)| !it.is_generated) {
                 // A tokenized key belongs to a table of personal data.
                 let is_key = table.constraints.iter().any(|constraint| {
@@ -137,7 +133,7 @@ impl Inputs {
                 for leaf in leaves.filter(|leaf| leaf.action == Action::Tokenize) {
                     let judge_names = || {
                         let (may_be_kept, is_known_safe) = judge_names(&leaf.keys);
-                        let is_personal = is_personal_table || (is_key && is_number(&leaf.value));
+                        let is_personal = is_key && is_number(&leaf.value);
                         (may_be_kept && !is_personal, is_known_safe)
                     };
                     let token = masker.tokenize_text(&leaf.value);
@@ -151,9 +147,19 @@ impl Inputs {
 /// Returns whether the field at `keys` may be kept, and whether it is known to be safe.
 fn judge_names(keys: &[String]) -> (bool, bool) {
     let Some(name) = keys.last() else { return (false, false) };
-    // The value of `owner` is a person.
-    let may_be_kept = classify_path(keys) == Sensitivity::Unknown && !names_people(name);
-    (may_be_kept, is_common_name(name) && find_safe_kind(keys, |_| false).is_some())
+    let kind = find_safe_kind(keys, |_| false);
+    // The value of `owner` is a person, and `owner.slug` can be that person's name.
+    let may_name_person =
+        keys.iter().any(|key| names_people(key)) && kind.is_none_or(|kind| kind == SafeKind::Other);
+    let may_be_kept =
+        classify_path(keys) == Sensitivity::Unknown && !names_people(name) && !may_name_person;
+    (may_be_kept, is_common_name(name) && kind.is_some())
+}
+
+/// Whether `personal_tokens` has one of the texts among `tokens`, or most of them if they are numbers.
+fn shares_values(tokens: &BTreeSet<String>, personal_tokens: &BTreeSet<String>) -> bool {
+    let shared = Vec::from_iter(tokens.intersection(personal_tokens));
+    shared.iter().any(|token| !is_number(token)) || shared.len() * 2 > tokens.len()
 }
 
 /// Lists the candidates among the inputs that `masker` tokenizes in the masked `captures` and in
@@ -176,7 +182,9 @@ pub fn list_candidates(
         let is_dated =
             links.iter().all(|text| text.starts_with(char::is_numeric) && text.contains(':'));
         if !input.may_be_kept || (links.len() > MAX_LABEL_COUNT && !is_dated) {
-            personal_tokens.append(&mut links);
+            let is_distinct =
+                |token: &String| !is_number(token) || token.len() >= MIN_DISTINCT_NUMBER_LENGTH;
+            personal_tokens.extend(input.tokens.into_iter().filter(is_distinct));
             continue;
         }
         if links.is_empty() {
@@ -191,7 +199,9 @@ pub fn list_candidates(
         }
         groups.push((members, links));
     }
-    groups.retain(|(_, links)| links.is_disjoint(&personal_tokens));
+    groups.retain(|(members, _)| {
+        members.iter().all(|(_, input)| !shares_values(&input.tokens, &personal_tokens))
+    });
     let to_candidate = |(members, _): (Vec<(InputField, Input)>, _)| Candidate {
         value_count: BTreeSet::from_iter(members.iter().flat_map(|(_, it)| &it.tokens)).len(),
         is_known_safe: members.iter().all(|(_, input)| input.is_known_safe),

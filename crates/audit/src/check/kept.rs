@@ -1,11 +1,12 @@
 //! Finds the fields that a policy keeps although they are personal.
 
 use shadowtee_masking::{
-    Policy, Sensitivity, classify_path, find_safe_kind, format_selector, is_label, is_uuid,
-    split_name_words,
+    Policy, SafeKind, Sensitivity, classify_path, find_safe_kind, fits_kind, format_selector,
+    has_precise_number, is_label, is_time, is_uuid, split_name_words,
 };
 
 use super::{Finding, FindingKind};
+use crate::owners::{is_safe_in_owner, is_serial};
 
 /// Fields with these last words hold what a person typed.
 const FREE_TEXT_WORDS: &[&str] =
@@ -57,10 +58,11 @@ pub fn check_keep_rules(policy: &Policy) -> impl Iterator<Item = Finding> {
     })
 }
 
-/// Judges a sampled `value` of the kept field at `keys`. `table` is empty for an exchange.
+/// Judges a sampled `value` of the kept field at `keys`. `owner` is that of its route or table.
 pub fn check_kept_value(
     subject: &str,
-    table: &str,
+    owner: Sensitivity,
+    is_column: bool,
     keys: &[String],
     value: &str,
 ) -> Option<Finding> {
@@ -70,25 +72,44 @@ pub fn check_kept_value(
     let is_note = words.last().is_some_and(|word| FREE_TEXT_WORDS.contains(&word.as_str()));
     let is_prose =
         value.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count() >= 3;
-    let is_personal_table = classify_path(&[table]) == Sensitivity::Personal
-        || classify_path(&[table]) == Sensitivity::SpecialCategory;
+    let kind = match find_safe_kind(keys, |_| true) {
+        Some(SafeKind::AmountOrEnum | SafeKind::EnumOrText) if !is_number => Some(SafeKind::Enum),
+        Some(SafeKind::Other) | None if is_time(value) && !is_number => Some(SafeKind::Time),
+        kind => kind,
+    };
+    let own_keys = &keys[usize::from(!is_column)..];
+    let is_safe =
+        is_safe_in_owner(owner, own_keys, kind.unwrap_or(SafeKind::Other), is_serial(value));
     match classify_path(keys) {
+        // A wildcard can select what `check_keep_rules` does not see in the selector.
+        Sensitivity::SpecialCategory => check_name(subject, keys, is_column),
         _ if matches!(value, "" | "true" | "false") => None,
-        // `check_keep_rules` has reported these.
-        Sensitivity::SpecialCategory | Sensitivity::Identity => None,
+        Sensitivity::Identity => check_name(subject, keys, is_column),
         Sensitivity::Personal if is_number && has_word(&["id"]) => None,
         Sensitivity::Personal => Some(build_finding(
             !has_word(COARSE_WORDS),
             subject,
             "it is named like personal data, or is below such a field",
         )),
-        _ if is_personal_table
-            && find_safe_kind(keys, |_| true).is_none()
-            && !has_word(COARSE_WORDS) =>
-        {
-            Some(build_finding(!is_number, subject, "its table is named like personal data"))
+        _ if !is_safe && (owner != Sensitivity::Personal || !has_word(COARSE_WORDS)) => {
+            // A number or a UUID can be a foreign key, under any name.
+            let is_error =
+                !is_number || (owner == Sensitivity::Identity && words == ["id"] && !is_column);
+            let owner_name = if is_column { "table" } else { "route" };
+            Some(build_finding(
+                is_error,
+                subject,
+                &format!("its {owner_name} is named like personal data or a credential"),
+            ))
         }
         _ if is_prose => Some(build_finding(is_note, subject, "it holds free text")),
+        _ if kind.is_some_and(|kind| {
+            (matches!(kind, SafeKind::Time) || has_precise_number(value))
+                && !fits_kind(kind, &keys[keys.len() - 1], value)
+        }) =>
+        {
+            Some(build_finding(false, subject, "a value does not fit its name"))
+        }
         _ if keys[0] == "cookie" && !is_label(value) => {
             Some(build_finding(false, subject, "its value is like a credential"))
         }

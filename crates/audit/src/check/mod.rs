@@ -9,8 +9,8 @@ pub(crate) use constraints::{Requirement, Violation, is_enum_check, list_violati
 pub(crate) use kept::is_credential_reference;
 use serde::Serialize;
 use shadowtee_masking::{
-    Action, ColumnType, Direction, Key, Masker, Policy, RuleUsage, SampledFields, UnusedRule,
-    format_selector, format_table_name, scrub_key,
+    Action, ColumnType, Direction, Key, Masker, Policy, RuleUsage, SampledFields, Sensitivity,
+    UnusedRule, classify_route, classify_table, format_selector, format_table_name, scrub_key,
 };
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
@@ -189,7 +189,10 @@ impl Checker {
 
     fn check_leaves(&mut self, sample: &Sample, route: &str, fields: &SampledFields) {
         let (policy, request) = (self.masker.policy().clone(), &sample.exchange.request);
+        let route_owner = classify_route(&policy.get_route_template(sample.direction, request));
         for leaf in &fields.leaves {
+            let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
+            let owner = if is_shared { Sensitivity::Unknown } else { route_owner };
             let name = format!("{} of {route}", format_scrubbed_selector(&leaf.keys));
             let joined_field = (name.clone(), leaf.action);
             self.joins.add_field(&joined_field, &leaf.raw_keys);
@@ -197,7 +200,8 @@ impl Checker {
                 self.joins.add_value(&joined_field, &leaf.value);
             }
             if leaf.action == Action::Keep
-                && let Some(finding) = kept::check_kept_value(&name, "", &leaf.keys, &leaf.value)
+                && let Some(finding) =
+                    kept::check_kept_value(&name, owner, false, &leaf.keys, &leaf.value)
                 && !policy.is_reviewed(sample.direction, request, &leaf.raw_keys)
             {
                 self.findings.insert(finding);
@@ -230,12 +234,12 @@ impl Checker {
         }
         let own_keys = [sample.table.name.name.clone(), column.name.clone()];
         self.joins.add_field(&(name, masker.action()), &own_keys);
-        let rows = list_fields(&mut masker, column, values);
+        let (rows, owner) = (list_fields(&mut masker, column, values), classify_table(&table));
         for leaf in rows.iter().flat_map(|row| &row.leaves) {
             let name = format!("{table}.{}", format_scrubbed_selector(&leaf.keys));
             if leaf.action == Action::Keep
                 && let Some(finding) =
-                    kept::check_kept_value(&name, &own_keys[0], &leaf.keys, &leaf.value)
+                    kept::check_kept_value(&name, owner, true, &leaf.keys, &leaf.value)
                 && !self.masker.policy().is_column_reviewed(&table, &leaf.raw_keys)
             {
                 self.findings.insert(finding);

@@ -14,6 +14,7 @@ use crate::{AuditError, Sample, read_text};
 pub const ENUM_PLACEHOLDER: &str = "enumerated";
 /// The placeholder of any other string.
 pub const TEXT_PLACEHOLDER: &str = "text";
+const TIME_PLACEHOLDER: &str = "2001-02-03T04:05:06Z";
 const UUID_PLACEHOLDER: &str = "3f2b8c1e-9a4d-4e6f-8b2a-1c3d5e7f9a0b";
 const METHODS: &[&str] = &["get", "put", "post", "delete", "options", "head", "patch"];
 const MAX_DEPTH: usize = 12;
@@ -199,6 +200,9 @@ impl<'a> Description<'a> {
             (Some("boolean"), ..) => json!(true),
             _ if schema["format"] == "email" => "user@example.test".into(),
             _ if schema["format"] == "uuid" => UUID_PLACEHOLDER.into(),
+            _ if matches!(schema["format"].as_str(), Some("date" | "date-time" | "time")) => {
+                TIME_PLACEHOLDER.into()
+            }
             _ => TEXT_PLACEHOLDER.into(),
         }
     }

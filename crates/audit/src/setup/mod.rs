@@ -11,7 +11,7 @@ use toml_edit::{Array, DocumentMut, InlineTable, Value};
 
 use crate::Sample;
 use crate::editing::{append_to_list, get_table};
-use crate::suggest::{find_jwt_algorithm, find_variable};
+use crate::suggest::{TenantHosts, find_jwt_algorithm, find_variable};
 
 /// Adds what `config` lacks to its `document`, and returns one sentence for each addition or gap.
 pub fn complete_config(
@@ -40,7 +40,11 @@ pub fn complete_config(
     let declared =
         Vec::from_iter(config.egress.origins.iter().filter_map(|url| Origin::parse(url)));
     let is_new = |url: &String| Origin::parse(url).is_some_and(|it| !declared.contains(&it));
-    for url in list_origins(samples).into_iter().filter(is_new) {
+    let tenant_hosts = TenantHosts::collect(samples);
+    notes.extend(tenant_hosts.list_patterns().map(|pattern| {
+        format!("The hosts {pattern} look like customers', so egress.origins lacks them. Add each that is a provider's")
+    }));
+    for url in list_origins(samples, &tenant_hosts).into_iter().filter(is_new) {
         append_to_list(get_table(document, &["egress"]), "origins", &url, "");
         notes.push(format!("egress.origins has {url}"));
     }
@@ -54,14 +58,20 @@ pub fn complete_config(
     notes
 }
 
-fn list_origins(samples: &[Sample]) -> BTreeSet<String> {
+fn list_origins(samples: &[Sample], tenant_hosts: &TenantHosts) -> BTreeSet<String> {
     let calls = samples.iter().filter(|sample| sample.direction == Direction::Outbound);
     let format_origin = |sample: &Sample| {
         let request = &sample.exchange.request;
         let scheme = if request.scheme == Scheme::Https { "https" } else { "http" };
         format!("{scheme}://{}", request.authority.to_ascii_lowercase())
     };
-    calls.map(format_origin).collect()
+    let is_provider =
+        |sample: &&Sample| tenant_hosts.find_pattern(&sample.exchange.request.authority).is_none();
+    calls.filter(is_provider).map(format_origin).collect()
+}
+
+fn is_jwks_url(text: &str) -> bool {
+    text.contains("jwks") && ["http://", "https://"].iter().any(|scheme| text.starts_with(scheme))
 }
 
 /// Sets the key of `[replay.jwt]` that the services' environment suggests for `algorithm`.
@@ -71,7 +81,7 @@ fn add_jwt_key(config: &Config, algorithm: &str, document: &mut DocumentMut) -> 
     let setting = if algorithm.starts_with("HS") {
         find_variable(&variables, &["jwt", "token", "auth"], "secret")
             .map(|name| ("secret_variable", Value::from(name)))
-    } else if let Some((_, url)) = environment.find(|(_, value)| value.contains("jwks")) {
+    } else if let Some((_, url)) = environment.find(|(_, value)| is_jwks_url(value)) {
         Some(("jwks_urls", Array::from_iter([url]).into()))
     } else {
         find_variable(&variables, &["jwt"], "public")
@@ -89,4 +99,15 @@ fn add_jwt_key(config: &Config, algorithm: &str, document: &mut DocumentMut) -> 
 pub fn list_variables(config: &Config) -> Vec<String> {
     let names = config.services.values().flat_map(|service| service.environment.keys().cloned());
     Vec::from_iter(BTreeSet::from_iter(names))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_is_no_jwks_url() {
+        let values = ["/etc/shop/jwks.json", "https://login.shop.test/jwks.json"];
+        assert_eq!(values.map(is_jwks_url), [false, true]);
+    }
 }

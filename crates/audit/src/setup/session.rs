@@ -8,6 +8,8 @@ use crate::Sample;
 
 /// Words of keys that stay the same across a user's logins and devices.
 const USER_WORDS: &[&str] = &["account", "customer", "sub", "uid", "user"];
+/// Last words with which such a key still identifies the user, unlike `user_lang`.
+const IDENTIFIER_WORDS: &[&str] = &["email", "guid", "id", "key", "name", "number", "uuid"];
 /// Words of keys that last for one login or one browser.
 const LOGIN_WORDS: &[&str] = &["auth", "authorization", "sid", "token", "visitor"];
 /// Words of values that accompany a session, or that many users share.
@@ -32,9 +34,12 @@ fn rank_name(name: &str) -> Option<u8> {
     let words = Vec::from_iter(split_name_words(name).map(str::to_lowercase));
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
     let is_session = words.iter().any(|word| word.contains("sess"));
+    let names_user = words
+        .last()
+        .is_some_and(|word| USER_WORDS.contains(&&**word) || IDENTIFIER_WORDS.contains(&&**word));
     match () {
         () if has_word(EXCLUDED_WORDS) => None,
-        () if has_word(USER_WORDS) && !is_session => Some(2),
+        () if has_word(USER_WORDS) && names_user && !is_session => Some(2),
         () => (is_session || has_word(LOGIN_WORDS)).then_some(1),
     }
 }
@@ -87,7 +92,23 @@ pub fn choose_session_key(samples: &[Sample]) -> Option<Choice> {
         .into_iter()
         .filter(|(_, choice)| choice.coverage >= COMPETITIVE_RATIO * best_coverage);
     let best = competitive.max_by(|(left_rank, left), (right_rank, right)| {
-        left_rank.cmp(right_rank).then(left.coverage.total_cmp(&right.coverage))
+        // A constant is chosen only for a sample with one user.
+        let [left_order, right_order] = [
+            (left.session_count > 1 && *left_rank > 0, left_rank),
+            (right.session_count > 1 && *right_rank > 0, right_rank),
+        ];
+        left_order.cmp(&right_order).then(left.coverage.total_cmp(&right.coverage))
     });
     best.map(|(_, choice)| choice)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attribute_of_a_user_is_no_session_key() {
+        let names = ["user_lang", "user_verified", "x-customer-id", "sub", "user_session"];
+        assert_eq!(names.map(rank_name), [None, None, Some(2), Some(2), Some(1)]);
+    }
 }

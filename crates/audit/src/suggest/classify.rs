@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use shadowtee_masking::{
-    Action, SafeKind, Sensitivity, classify_path, find_safe_kind, has_sensitive_value,
-    is_common_name, is_label, is_plain_name, is_secret_name, is_uuid, names_people,
-    split_name_words,
+    Action, SafeKind, Sensitivity, classify_path, exceeds_degrees, find_safe_kind, fits_kind,
+    has_precise_number, has_sensitive_value, identifies_person, is_common_name, is_label,
+    is_plain_name, is_secret_name, is_uuid, split_name_words,
 };
 
+use crate::owners::{is_safe_in_owner, is_serial};
 use crate::sample::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
 
 const COORDINATE_WORDS: &[&str] =
@@ -47,6 +48,9 @@ pub const UNKNOWN: Suggestion = Suggestion(
 pub const REFERENCE: Suggestion =
     Suggestion(Action::Keep, "a code or a number in a table that is not about people");
 pub const USER_NAME: Suggestion = Suggestion(Action::Tokenize, "its values are like user names");
+pub const AMOUNT: Suggestion = Suggestion(Action::Keep, "amount");
+pub const MISFIT: Suggestion = Suggestion(Action::Tokenize, "its values do not fit its name");
+const SPECIAL_BOOLEAN: Suggestion = Suggestion(Action::Redact, "special-category data");
 const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 
 /// A field with more distinct values than this is no enum.
@@ -57,14 +61,22 @@ const MAX_UNREPEATED_VALUE_COUNT: usize = 32;
 const MIN_LABEL_SAMPLE_COUNT: usize = 8;
 /// A shorter word of an identifier is a prefix, or part of random text.
 const MIN_NAME_LENGTH: usize = 5;
-/// A longer number can be one that an authority issued.
-const MAX_SERIAL_DIGIT_COUNT: usize = 7;
+/// More labels than this that hardly repeat must be words, and not generated codes.
+const MAX_ARBITRARY_LABEL_COUNT: usize = 8;
 
 /// What the sampled values of a field have in common.
 #[derive(Default)]
 pub struct ValueSummary {
     /// At most one more than an enum may have.
     distinct_values: BTreeSet<String>,
+    /// The kind that the field's name promises, and that name.
+    promise: Option<(SafeKind, String)>,
+    /// How many of the values, other than placeholders for text, are not of that kind.
+    misfit_count: usize,
+    serial_count: usize,
+    has_precise_number: bool,
+    /// Whether some value is a number that is too large to be in degrees.
+    pub exceeds_degrees: bool,
     value_count: usize,
     placeholder_count: usize,
     number_count: usize,
@@ -89,6 +101,16 @@ pub struct ValueSummary {
 }
 
 impl ValueSummary {
+    /// Starts the summary of the field at `keys`.
+    pub fn new(keys: &[String]) -> Self {
+        // Whatever is above the field can make it unsafe, but does not change its kind.
+        let name = keys.last().cloned().unwrap_or_default();
+        Self {
+            promise: find_safe_kind(&[&name], |_| true).map(|kind| (kind, name)),
+            ..Self::default()
+        }
+    }
+
     pub fn add_value(&mut self, value: &str) {
         if value.is_empty() {
             return;
@@ -96,12 +118,18 @@ impl ValueSummary {
         if self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT {
             self.distinct_values.insert(value.into());
         }
-        let is_serial = value.len() <= MAX_SERIAL_DIGIT_COUNT && value.parse::<u32>().is_ok();
+        let is_misfit = |(kind, name): &(SafeKind, String)| {
+            value != TEXT_PLACEHOLDER && !fits_kind(*kind, name, value)
+        };
+        self.misfit_count += usize::from(self.promise.as_ref().is_some_and(is_misfit));
+        self.serial_count += usize::from(is_serial(value));
+        self.has_precise_number |= has_precise_number(value);
+        self.exceeds_degrees |= exceeds_degrees(value);
         self.value_count += 1;
         self.placeholder_count += usize::from(value == TEXT_PLACEHOLDER);
         self.number_count += usize::from(value.parse::<f64>().is_ok());
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
-        self.generated_key_count += usize::from(is_serial || is_uuid(value));
+        self.generated_key_count += usize::from(is_serial(value) || is_uuid(value));
         self.has_enumeration |= value == ENUM_PLACEHOLDER;
         self.has_sensitive_value |= has_sensitive_value(value);
         self.name_count += usize::from(has_unknown_word(value));
@@ -143,17 +171,48 @@ impl ValueSummary {
 
     fn has_only_labels(&self) -> bool {
         let distinct_count = self.distinct_values.len();
+        let has_only_words = !self.has_non_code && self.number_count == self.serial_count;
+        let max_unrepeated_count =
+            if has_only_words { MAX_UNREPEATED_VALUE_COUNT } else { MAX_ARBITRARY_LABEL_COUNT };
         !self.has_non_label
             && distinct_count <= MAX_ENUM_VALUE_COUNT
-            && (distinct_count <= MAX_UNREPEATED_VALUE_COUNT
-                || distinct_count * 2 <= self.value_count)
+            && (distinct_count <= max_unrepeated_count || distinct_count * 2 <= self.value_count)
+    }
+
+    /// Whether every value is a word of the vocabulary, or words such as `flat-rate`.
+    pub fn has_only_common_words(&self) -> bool {
+        self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT
+            && self.distinct_values.iter().all(|value| {
+                value
+                    .split([',', '.', ':', '_', '-'])
+                    .all(|word| !word.contains(char::is_alphabetic) || is_common_name(word))
+            })
     }
 }
 
-/// Whether the word before the last of `keys` is one for a person, as in `user_id` or `owners.id`.
-pub fn identifies_person(keys: &[String]) -> bool {
-    let words = Vec::from_iter(keys.iter().flat_map(|key| split_name_words(key)));
-    matches!(words[..], [.., owner, _] if names_people(owner))
+/// Keeps less in a route or table of addresses, credentials or diagnoses. `keys` has no root.
+pub fn restrict_by_owner(
+    owner: Sensitivity,
+    keys: &[String],
+    values: &ValueSummary,
+    suggestion: Suggestion,
+) -> Suggestion {
+    let kind = match suggestion {
+        IDENTIFIER => SafeKind::Identifier,
+        TIMESTAMP => SafeKind::Time,
+        _ if suggestion.is_enum() => SafeKind::Enum,
+        _ => SafeKind::Other,
+    };
+    let has_serials = values.value_count > 0 && values.serial_count == values.value_count;
+    let is_boolean = values.value_count > 0 && values.boolean_count == values.value_count;
+    match owner {
+        Sensitivity::SpecialCategory if is_boolean => SPECIAL_BOOLEAN,
+        _ if suggestion.0 > Action::Generalize && !suggestion.is_undecided() => suggestion,
+        _ if is_safe_in_owner(owner, keys, kind, has_serials) => suggestion,
+        Sensitivity::Personal if suggestion == COORDINATE => suggestion,
+        Sensitivity::Personal => PERSONAL,
+        _ => SENSITIVE,
+    }
 }
 
 /// Whether `value` has a word that is neither a program's, nor random, nor a prefix as in `cus_7`.
@@ -178,7 +237,7 @@ fn is_code(value: &str) -> bool {
 /// Suggests the action on a boolean at `keys`. It has no token, so only `redact` hides it.
 pub fn classify_boolean(keys: &[String]) -> Suggestion {
     match classify_path(keys) {
-        Sensitivity::SpecialCategory => Suggestion(Action::Redact, "special-category data"),
+        Sensitivity::SpecialCategory => SPECIAL_BOOLEAN,
         _ if find_safe_kind(keys, |_| false).is_some() => Suggestion(Action::Keep, "boolean"),
         _ => Suggestion(
             Action::Tokenize,
@@ -204,6 +263,9 @@ pub fn classify_field(
     let (sensitivity, kind) = (classify_path(keys), find_safe_kind(keys, is_known_word));
     let is_number = values.number_count == values.value_count;
     let has_enough_labels = values.value_count - values.placeholder_count >= MIN_LABEL_SAMPLE_COUNT;
+    let is_coordinate = COORDINATE_WORDS.contains(&last_word.as_str());
+    // A word of the vocabulary, as in `sort.created_at = "desc"`, can still be an enum's value.
+    let may_be_enum = values.number_count == 0 && values.has_only_common_words();
     let keep = |reason| Suggestion(Action::Keep, reason);
     match kind {
         _ if is_all(values.boolean_count) => classify_boolean(keys),
@@ -217,19 +279,32 @@ pub fn classify_field(
         }
         _ if sensitivity >= Sensitivity::Identity => SENSITIVE,
         _ if is_all(values.link_count) => Suggestion(Action::MaskAsUrl, "a link to this service"),
-        _ if COORDINATE_WORDS.contains(&last_word.as_str()) && !values.has_prose => COORDINATE,
+        _ if is_coordinate && values.exceeds_degrees => MISFIT,
+        _ if is_coordinate && !values.has_prose => COORDINATE,
         None if sensitivity > Sensitivity::Unknown => PERSONAL,
         Some(_) if values.has_enumeration => keep("enum"),
+        Some(SafeKind::Time | SafeKind::Amount) if values.misfit_count > 0 && !values.has_prose => {
+            if may_be_enum {
+                NEUTRAL
+            } else {
+                MISFIT
+            }
+        }
+        Some(_) if values.misfit_count > 0 && values.has_precise_number => MISFIT,
         Some(SafeKind::Identifier) if values.has_user_names(keys) => USER_NAME,
         Some(SafeKind::Identifier) if !values.has_free_text => IDENTIFIER,
-        Some(SafeKind::Amount | SafeKind::AmountOrEnum) if is_number => keep("amount"),
+        Some(SafeKind::Amount | SafeKind::AmountOrEnum) if is_number => AMOUNT,
         Some(SafeKind::Enum | SafeKind::AmountOrEnum) if values.has_only_labels() => {
             keep("named like an enum")
         }
         Some(SafeKind::EnumOrText) if values.has_only_labels() && has_enough_labels => {
             keep("its name and its values are like an enum's")
         }
-        Some(SafeKind::Time) if !values.has_prose => TIMESTAMP,
+        Some(SafeKind::Time)
+            if values.misfit_count == 0 && values.value_count > values.placeholder_count =>
+        {
+            TIMESTAMP
+        }
         _ if values.has_prose || (values.has_free_text && values.has_non_label) => FREE_TEXT,
         Some(_) => NEUTRAL,
         None => UNKNOWN,
@@ -241,9 +316,9 @@ mod tests {
     use super::*;
 
     fn classify(path: &str, values: &[&str]) -> Suggestion {
-        let mut summary = ValueSummary::default();
-        values.repeat(MIN_LABEL_SAMPLE_COUNT).iter().for_each(|value| summary.add_value(value));
         let keys = Vec::from_iter(path.split('.').map(String::from));
+        let mut summary = ValueSummary::new(&keys);
+        values.repeat(MIN_LABEL_SAMPLE_COUNT).iter().for_each(|value| summary.add_value(value));
         classify_field(&keys, &summary, &BTreeSet::from(["gizmo".into()]))
     }
 
@@ -262,6 +337,53 @@ mod tests {
         assert_eq!(classify("request.user_id", &["margaret.lee"]), USER_NAME);
         assert_eq!(classify("request.user_id", &["usr_17", "customer-9"]), IDENTIFIER);
         assert_eq!(classify("request.is_pregnant", &["true"]).0, Action::Redact);
+    }
+
+    #[test]
+    fn a_field_whose_values_do_not_fit_its_name_is_not_kept() {
+        for (paths, values) in [
+            ("gift_from ordered_for name.first start", &["Jowan", "Elowen"][..]),
+            ("pickup_at route.start shipped_from", &["14 Harbour Road, Gullane"]),
+            ("route.end view place_id size", &["56.031217,-2.821243"]),
+            ("route.end courier.position points bounds.max", &["55.971229", "-2.811257"]),
+            ("position lat end", &["55971234"]),
+            ("created_at", &["2026-01-31", "Jowan"]),
+            ("created_at", &[TEXT_PLACEHOLDER]),
+        ] {
+            for path in paths.split(' ') {
+                assert_eq!(
+                    classify(&format!("request.{path}"), values).0,
+                    Action::Tokenize,
+                    "{path}"
+                );
+            }
+        }
+        assert_eq!(classify("response.code", &["GC-1F3A-77B0", "483920"]), UNKNOWN);
+        assert_eq!(classify("request.coordinates", &["348213.5"]), MISFIT);
+        assert_eq!(classify("request.coordinates", &["-2.81", "POINT(-2.81 55.97)"]), COORDINATE);
+    }
+
+    #[test]
+    fn a_time_is_kept_in_each_usual_notation() {
+        let times = [
+            "2026-01-31T12:00:00.123456+01:00",
+            "2026-01-31 12:00:00 +0100",
+            "2026-01-31",
+            "20260131",
+            "31/01/2026",
+            "Sat, 31 Jan 2026 12:00:00 GMT",
+            "9:30 am",
+            "1769860800",
+            "1769860800123",
+            "1769860800.123456",
+            "0",
+            "30",
+            "86400",
+            "infinity",
+        ];
+        for time in times {
+            assert_eq!(classify("request.expires_at", &[time]), TIMESTAMP, "{time}");
+        }
     }
 
     #[test]

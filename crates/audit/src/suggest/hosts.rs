@@ -11,6 +11,44 @@ use crate::Sample;
 /// A domain with a smaller share of the samples can be a customer's own.
 const MIN_DOMAIN_RATIO: f64 = 0.05;
 
+/// This many called hosts with unknown names under one domain are those of customers.
+const MIN_TENANT_COUNT: usize = 3;
+/// A shorter label, such as `sqs`, is a provider's abbreviation.
+const MIN_TENANT_LABEL_LENGTH: usize = 4;
+
+/// The domains in which the service calls one subdomain for each customer.
+pub struct TenantHosts(BTreeSet<String>);
+
+/// Returns the first label of `authority` and `*.REST`, unless that label is a common or short name.
+fn split_unknown_label(authority: &str) -> Option<(&str, String)> {
+    let (label, rest) = authority.split_once('.').filter(|(_, rest)| rest.contains('.'))?;
+    (label.len() >= MIN_TENANT_LABEL_LENGTH && !is_common_name(label))
+        .then(|| (label, format!("*.{}", rest.to_ascii_lowercase())))
+}
+
+impl TenantHosts {
+    pub fn collect(samples: &[Sample]) -> Self {
+        let mut labels = BTreeMap::<_, BTreeSet<_>>::new();
+        let calls = samples.iter().filter(|sample| sample.direction == Direction::Outbound);
+        for (label, pattern) in
+            calls.filter_map(|it| split_unknown_label(&it.exchange.request.authority))
+        {
+            labels.entry(pattern).or_default().insert(label);
+        }
+        labels.retain(|_, labels| labels.len() >= MIN_TENANT_COUNT);
+        Self(labels.into_keys().collect())
+    }
+
+    /// Returns the pattern `*.DOMAIN` that stands for `authority`, if that is a customer's.
+    pub fn find_pattern(&self, authority: &str) -> Option<&String> {
+        self.0.get(&split_unknown_label(authority)?.1)
+    }
+
+    pub fn list_patterns(&self) -> impl Iterator<Item = &String> {
+        self.0.iter()
+    }
+}
+
 /// A provider's preset.
 pub struct Provider {
     pub name: &'static str,

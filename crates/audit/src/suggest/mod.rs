@@ -14,6 +14,7 @@ mod tables;
 mod templates;
 
 use draft::Draft;
+pub(crate) use hosts::TenantHosts;
 pub(crate) use signatures::{find_jwt_algorithm, find_variable};
 pub(crate) use tables::build_field;
 

@@ -16,6 +16,12 @@ const MAX_ITERATION_COUNT: u32 = 10_000_000;
 const MAX_MEMORY_KIB: u32 = 1 << 20;
 const MAX_PASS_COUNT: u32 = 64;
 
+/// Returns a salt of at most `sampled_length` bytes, so that the hash fits the column.
+fn get_salt(sampled_length: usize) -> &'static str {
+    const MIN_SALT_LENGTH: usize = 8;
+    SALT.get(..sampled_length).filter(|salt| salt.len() >= MIN_SALT_LENGTH).unwrap_or(SALT)
+}
+
 /// Returns the hash of [`REDACTED_TEXT`] with the algorithm and parameters of `sampled_hash`. A
 /// service rewrites a hash with other parameters at each login. Nothing else of the sample is used.
 pub fn hash_redacted_password(sampled_hash: &str) -> Option<String> {
@@ -32,41 +38,43 @@ pub fn hash_redacted_password(sampled_hash: &str) -> Option<String> {
                 parameters.m_cost() <= MAX_MEMORY_KIB && parameters.t_cost() <= MAX_PASS_COUNT
             })?;
             let (algorithm, version) = (Some(sampled.algorithm), sampled.version);
-            let salt = SaltString::encode_b64(SALT.as_bytes()).ok()?;
+            let salt =
+                SaltString::encode_b64(get_salt(sampled.salt?.len() * 3 / 4).as_bytes()).ok()?;
             let hash = argon2::Argon2::default()
                 .hash_password_customized(password, algorithm, version, parameters, &salt);
             Some(format!("{prefix}{}", hash.ok()?))
         }
         // Django
         ["pbkdf2_sha256", count, _, _] => {
-            let digest = STANDARD.encode(derive_pbkdf2(count)?);
+            let digest = STANDARD.encode(derive_pbkdf2(count, SALT)?);
             Some(format!("pbkdf2_sha256${count}${SALT}${digest}"))
         }
         // Werkzeug
-        [method, _, _] => {
+        [method, sampled_salt, _] => {
+            let salt = get_salt(sampled_salt.len());
             let digest = match Vec::from_iter(method.split(':'))[..] {
-                ["pbkdf2", "sha256", count] => derive_pbkdf2(count)?.to_vec(),
+                ["pbkdf2", "sha256", count] => derive_pbkdf2(count, salt)?.to_vec(),
                 ["scrypt", cost, "8", "1"] => {
                     let cost: u32 = cost.parse().ok().filter(|cost| *cost <= MAX_MEMORY_KIB)?;
                     let parameters = scrypt::Params::new(cost.checked_ilog2()? as u8, 8, 1, 64);
                     let mut digest = vec![0; 64];
-                    scrypt::scrypt(password, SALT.as_bytes(), &parameters.ok()?, &mut digest)
+                    scrypt::scrypt(password, salt.as_bytes(), &parameters.ok()?, &mut digest)
                         .ok()?;
                     digest
                 }
                 _ => return None,
             };
-            Some(format!("{method}${SALT}${}", hex::encode(digest)))
+            Some(format!("{method}${salt}${}", hex::encode(digest)))
         }
         _ => None,
     }
 }
 
-fn derive_pbkdf2(iteration_count: &str) -> Option<[u8; 32]> {
+fn derive_pbkdf2(iteration_count: &str, salt: &str) -> Option<[u8; 32]> {
     let count: NonZeroU32 = iteration_count.parse().ok()?;
     let mut digest = [0; 32];
     (count.get() <= MAX_ITERATION_COUNT).then(|| {
-        let (salt, password) = (SALT.as_bytes(), REDACTED_TEXT.as_bytes());
+        let (salt, password) = (salt.as_bytes(), REDACTED_TEXT.as_bytes());
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, count, salt, password, &mut digest);
         digest
     })
@@ -94,6 +102,10 @@ mod tests {
         {
             let hash = hash_redacted_password(&format!("{method}$salt$00")).unwrap();
             assert!(hash.starts_with(&format!("{method}${SALT}${digest}")), "{hash}");
+        }
+        let werkzeug_hash = format!("pbkdf2:sha256:10${}${}", "s".repeat(16), "0".repeat(64));
+        for sampled in [sampled, werkzeug_hash] {
+            assert_eq!(hash_redacted_password(&sampled).unwrap().len(), sampled.len(), "{sampled}");
         }
         for text in ["$5 or $10", "$2b$31$digest", "pbkdf2_sha256$0$salt$digest"] {
             assert_eq!(hash_redacted_password(text), None);

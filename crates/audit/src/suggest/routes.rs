@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_masking::{Action, Direction, Key, Masker, Policy, SampledFields};
+use shadowtee_masking::{Action, Direction, Key, Masker, Policy, SampledFields, classify_section};
 
-use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field};
+use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field, restrict_by_owner};
 use super::draft::{Draft, Field, PRESET_REASON};
-use super::hosts::{Provider, list_known_hosts};
+use super::hosts::{Provider, TenantHosts, list_known_hosts};
 use super::keys::{KeyCounts, PersonalWords};
 use super::links::find_link_target;
 use super::render::{format_presets, quote_string};
@@ -84,7 +84,9 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
             if leaf.is_classified {
                 draft.suggestions.insert(field, Suggestion(leaf.action, PRESET_REASON));
             } else {
-                let summary = summaries.entry(field).or_default();
+                let summary = summaries
+                    .entry(field)
+                    .or_insert_with_key(|field| ValueSummary::new(&field.keys));
                 summary.add_value(&leaf.value);
                 summary.link_count += usize::from(find_link_target(sample, leaf).is_some());
                 summary.secret_count += usize::from(secrets.contains(&&leaf.value));
@@ -105,6 +107,8 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
             continue;
         }
         let suggestion = classify_field(&field.keys, &values, &draft.nouns);
+        let owner = classify_section(&field.section);
+        let suggestion = restrict_by_owner(owner, &field.keys[1..], &values, suggestion);
         // A cookie that holds an ID or a time is often a credential.
         let is_credential =
             field.keys[0] == "cookie" && suggestion.0 == Action::Keep && !suggestion.is_enum();
@@ -128,10 +132,14 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
 /// Adds the route of each sample to `draft`, and returns a policy with only those and the presets.
 fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mut Draft) -> Policy {
     let (providers, mut sections) = (Provider::list_all(), BTreeMap::<_, bool>::new());
+    let tenant_hosts = TenantHosts::collect(samples);
     for (sample, inferred) in samples.iter().zip(infer_templates(samples, personal_words)) {
         let request = &sample.exchange.request;
         let host = match sample.direction {
-            Direction::Outbound => request.authority.to_ascii_lowercase(),
+            Direction::Outbound => tenant_hosts
+                .find_pattern(&request.authority)
+                .unwrap_or(&request.authority)
+                .to_ascii_lowercase(),
             Direction::Inbound => String::new(),
         };
         let preset = providers.iter().find_map(|it| Some((it.name, it.find_template(sample)?)));

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use heck::ToSnakeCase;
 use shadowtee_masking::{
-    Action, ColumnType, Key, Masker, Policy, SampledFields, Sensitivity, classify_path,
-    find_safe_kind, split_name_words,
+    Action, ColumnType, Key, Masker, Policy, SafeKind, SampledFields, Sensitivity, classify_path,
+    classify_table, exceeds_degrees, find_safe_kind, fits_kind, identifies_person,
+    split_name_words,
 };
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{
-    API_KEY, COORDINATE, IDENTIFIER, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE, Suggestion,
-    TIMESTAMP, UNKNOWN, USER_NAME, ValueSummary, classify_boolean, classify_field,
-    identifies_person,
+    AMOUNT, API_KEY, COORDINATE, IDENTIFIER, MISFIT, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE,
+    Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, ValueSummary, classify_boolean, classify_field,
+    restrict_by_owner,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
@@ -24,10 +25,14 @@ use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields
 use crate::migration_history::is_migration_history;
 use crate::reference_tables::list_reference_tables;
 
-/// The first words of the times that a framework writes in every table.
-const BOOKKEEPING_WORDS: &[&str] = &["created", "deleted", "inserted", "modified", "updated"];
-
+/// Parts of the names of tables whose codes are credentials.
+const REDEEMABLE_WORDS: &[&str] =
+    &["card", "coupon", "credit", "discount", "gift", "invit", "promo", "reward", "voucher"];
 const MAX_HASH_ATTEMPT_COUNT: usize = 16;
+const PROJECTED: Suggestion = Suggestion(
+    Action::Redact,
+    "coordinates that are not in degrees: generalize it to a grid in their unit",
+);
 const PASSWORD_HASH: Suggestion =
     Suggestion(Action::Redact, "the hash of a redacted password, so that logins succeed");
 
@@ -96,25 +101,39 @@ fn draft_column(
         for leaf in &row.leaves {
             let field = build_nested_field(&leaf.raw_keys);
             draft.joins.add_value(&field, &leaf.value);
-            fields.entry(field).or_default().add_value(&leaf.value);
+            fields
+                .entry(field)
+                .or_insert_with_key(|field| ValueSummary::new(&field.keys))
+                .add_value(&leaf.value);
         }
     }
     if fields.is_empty() {
         fields.insert(whole_column.clone(), ValueSummary::default());
     }
+    if let Some(values) = fields.get_mut(&whole_column) {
+        let texts = sample
+            .list_columns()
+            .filter(|(other, _)| other.name == column.name)
+            .flat_map(|it| it.1);
+        values.exceeds_degrees |=
+            texts.flatten().any(|text| exceeds_degrees(text.trim_matches(['{', '}'])));
+    }
+    let owner = classify_table(&get_policy_name(&table.name));
     draft.joins.add_field(&whole_column, &[table.name.name.clone(), column.name.clone()]);
     draft.suggestions.insert(whole_column.clone(), NEUTRAL);
     // `channel.code` is as safe as a column `channel_code`, whatever else its table has.
     let is_reference = is_reference
         || (column.name == "code"
+            && owner == Sensitivity::Unknown
             && find_safe_kind(&[format!("{}_code", table.name.name)], |_| false).is_some());
     for (field, values) in fields {
         draft.add_labels(&field, &values);
         let is_reference_data = is_reference && is_reference_data(sample, column, &field, &values);
         let suggestion = match field == whole_column {
-            true => classify_column(table, column, values, draft),
+            true => classify_column(table, owner, column, values, draft),
             false => {
-                restrict_by_table(table, "", classify_field(&field.keys, &values, &draft.nouns))
+                let suggestion = classify_field(&field.keys, &values, &draft.nouns);
+                restrict_by_owner(owner, &field.keys, &values, suggestion)
             }
         };
         let is_kept = is_reference_data && suggestion.0 == Action::Tokenize;
@@ -151,14 +170,23 @@ fn is_reference_data(
         words.into_iter().any(|word| classify_path(&[word]) > Sensitivity::Doubtful)
     };
     let is_setting = split_name_words(name).any(|word| word.eq_ignore_ascii_case("value"));
+    // Whoever knows the code of a voucher can spend it.
+    let is_redeemable = || {
+        let mut words = split_name_words(&sample.table.name.name).map(str::to_lowercase);
+        words.any(|word| REDEEMABLE_WORDS.iter().any(|other| word.contains(other)))
+    };
     // A number can be a one-time code or a PIN.
     let has_only_words = values.has_only_codes() && !values.has_numbers();
     match classify_path(&field.keys) {
         Sensitivity::Unknown if find_safe_kind(&field.keys, |_| false).is_none() => {
-            name == "code" && has_only_words
+            name == "code" && has_only_words && !is_redeemable()
         }
         Sensitivity::Unknown if is_number_or_time => true,
-        Sensitivity::Unknown => values.has_only_codes() && !(is_setting && has_sensitive_key()),
+        // An unknown word can be a password or a user name.
+        Sensitivity::Unknown if is_setting => {
+            values.has_only_codes() && values.has_only_common_words() && !has_sensitive_key()
+        }
+        Sensitivity::Unknown => values.has_only_codes(),
         // A column `name` can be a sole trader's. In a document, it names a parameter.
         Sensitivity::Doubtful if name == "key" || (name == "name" && field.keys.len() > 1) => {
             has_only_words
@@ -172,30 +200,10 @@ pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
     Field { section, keys: vec![column_name.into()] }
 }
 
-/// Keeps less in a table of addresses, credentials or diagnoses.
-fn restrict_by_table(table: &Table, column_name: &str, suggestion: Suggestion) -> Suggestion {
-    let first_word = split_name_words(column_name).next().unwrap_or_default();
-    let is_bookkeeping = suggestion == TIMESTAMP && BOOKKEEPING_WORDS.contains(&first_word);
-    match classify_path(&[&table.name.name]) {
-        _ if is_bookkeeping
-            || (suggestion.0 > Action::Generalize && !suggestion.is_undecided()) =>
-        {
-            suggestion
-        }
-        Sensitivity::SpecialCategory => SENSITIVE,
-        // A session must expire, and an outbox has a status.
-        Sensitivity::Identity if suggestion == TIMESTAMP || suggestion.is_enum() => suggestion,
-        Sensitivity::Identity => SENSITIVE,
-        Sensitivity::Personal if suggestion == TIMESTAMP || suggestion == COORDINATE => suggestion,
-        Sensitivity::Personal if column_name == "status" || column_name == "id" => suggestion,
-        Sensitivity::Personal => PERSONAL,
-        Sensitivity::Doubtful | Sensitivity::Unknown => suggestion,
-    }
-}
-
 /// Decides by a column's name and values, and then by its type and constraints.
 fn classify_column(
     table: &Table,
+    owner: Sensitivity,
     column: &Column,
     mut values: ValueSummary,
     draft: &Draft,
@@ -213,8 +221,18 @@ fn classify_column(
     let full_keys = [table.name.name.clone(), column.name.clone()];
     let may_have_names =
         matches!(column_type, ColumnType::Text { .. }) && identifies_person(&full_keys);
+    let fits_type = || match &column_type {
+        ColumnType::Integer => true,
+        ColumnType::Numeric => fits_kind(SafeKind::Amount, &column.name, "1.5"),
+        other => matches!(other, ColumnType::Other(name) if name == "interval"),
+    };
     let by_name = match classify_field(keys, &values, &draft.nouns) {
-        _ if column_type == ColumnType::Boolean => return classify_boolean(keys),
+        _ if column_type == ColumnType::Boolean => {
+            return classify_boolean(keys);
+        }
+        // Without values, the type must fit the name.
+        AMOUNT if values.count_distinct_values() == 0 && !fits_type() => NEUTRAL,
+        COORDINATE if column_type == ColumnType::Integer => MISFIT,
         Suggestion(Action::Keep, _) if is_binary && values.count_distinct_values() == 0 => NEUTRAL,
         IDENTIFIER if values.has_user_names(&full_keys) => USER_NAME,
         IDENTIFIER if may_have_names && values.count_distinct_values() == 0 => UNKNOWN,
@@ -242,13 +260,19 @@ fn classify_column(
     let is_neutral = by_name.is_undecided() && find_safe_kind(keys, |_| false).is_some();
     let by_type = match &column_type {
         ColumnType::Other(name) if ["point", "geometry", "geography"].contains(&&**name) => {
-            COORDINATE
+            if values.exceeds_degrees {
+                PROJECTED
+            } else {
+                COORDINATE
+            }
         }
-        ColumnType::DateTime if is_neutral || by_name.0 == Action::Keep => TIMESTAMP,
+        ColumnType::DateTime if is_neutral || by_name.0 == Action::Keep || by_name == MISFIT => {
+            TIMESTAMP
+        }
         ColumnType::DateTime if column.name.to_snake_case().starts_with("last_login") => TIMESTAMP,
         _ if is_neutral && column.is_partition_key => Suggestion(Action::Keep, "partition key"),
         _ if is_neutral && is_short && is_primary_key => Suggestion(Action::Keep, "primary key"),
         _ => by_name,
     };
-    restrict_by_table(table, &column.name, by_type)
+    restrict_by_owner(owner, keys, &values, by_type)
 }

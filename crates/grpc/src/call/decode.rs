@@ -12,7 +12,7 @@ use super::metadata::{
     MAX_METADATA_BYTES, METADATA_SIZE_ERROR, decode_fields, parse_trailer_lines, push_trailer,
 };
 use super::status::{ConnectEnd, DETAILS_FIELD, MESSAGE_FIELD, STATUS_FIELD, Status};
-use super::{BodyFormat, Call};
+use super::{BodyFormat, Call, UNKNOWN_PAYLOAD};
 use crate::schema::{ANY_TYPE, ValueType};
 use crate::{Document, Result};
 
@@ -67,6 +67,15 @@ impl Call {
             Some(_) => Err(CodecError::Invalid("status frame in a request")),
             None => Ok(Some(decoded)),
         }
+    }
+
+    /// Decodes the request's message `json`, which a `GET` request has in its query string.
+    pub fn decode_json_request(&self, json: &str) -> Result<Document> {
+        let payload = self.method.map_or(UNKNOWN_PAYLOAD, |method| method.request);
+        let format = BodyFormat { protocol: None, message_format: Format::Json, payload };
+        let mut document = Document::default();
+        document.is_verbatim = true;
+        self.decode_message(format, json.as_bytes(), &mut document).map(|()| document)
     }
 
     /// Like [`Self::decode_request`], for the call's `response`.

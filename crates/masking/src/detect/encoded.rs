@@ -45,7 +45,7 @@ pub fn decode_word(word: &str) -> Option<String> {
     String::from_utf8(bytes).ok().filter(is_printable)
 }
 
-/// Iterates over the runs of either base64 alphabet in `text` that encode a sensitive value.
+/// Iterates over the runs of hexadecimal or of either base64 alphabet in `text` that encode a sensitive value.
 pub(super) fn find_sensitive_runs(
     text: &str,
     nesting: Nesting,
@@ -60,6 +60,11 @@ pub(super) fn find_sensitive_runs(
 }
 
 fn is_sensitive_run(run: &[u8], nesting: Nesting) -> bool {
+    // The codecs write binary data in hexadecimal, and it can be a serialized message.
+    let digits = &run[..run.len().min(MAX_ENCODED_LENGTH)];
+    if nesting == Nesting::Outer && digits.iter().all(u8::is_ascii_hexdigit) {
+        return hex::decode(digits).is_ok_and(|bytes| has_sensitive_text(&bytes));
+    }
     // Base64 of this length has both cases. A path, a slug or a hexadecimal ID has one.
     if !run.iter().any(u8::is_ascii_uppercase) || !run.iter().any(u8::is_ascii_lowercase) {
         return false;

@@ -46,7 +46,8 @@ impl<'a> Walker<'a> {
                     return Ok(());
                 }
                 write_encoded(value, dialect, output, |value, output| {
-                    walker.mask_value(field, value, output)
+                    Ok(walker.mask_query_message(field, name, value, output)?
+                        || walker.mask_value(field, value, output)?)
                 })
             })?;
         }

@@ -7,6 +7,7 @@ use shadowtee_capture::{Headers, Request};
 use shadowtee_grpc::{MESSAGE_FIELD, is_protocol_field};
 
 use super::body::MaskedBody;
+use super::charset::is_mostly_utf8;
 use super::percent::{Dialect, write_encoded};
 use crate::REDACTED_TEXT;
 use crate::budget::count_step;
@@ -48,8 +49,11 @@ impl<'a> Walker<'a> {
             }
             masked_name.clear();
             output.clear();
-            let utf8 = str::from_utf8(bytes).ok();
-            let value = utf8.map_or_else(|| decode_latin1(bytes), Into::into);
+            let (value, is_latin1) = match str::from_utf8(bytes) {
+                Ok(text) => (text.into(), false),
+                Err(_) if is_mostly_utf8(bytes) => (String::from_utf8_lossy(bytes), false),
+                Err(_) => (decode_latin1(bytes), true),
+            };
             self.path.clear();
             self.path.push_str("\0header");
             let (mut field, key_kind) = self.enter_key(parent, name);
@@ -61,9 +65,9 @@ impl<'a> Walker<'a> {
                 && self.mask_header(message, field, name, &value, &mut output)?;
             let name =
                 if self.mask_key(key_kind, name, &mut masked_name)? { &masked_name } else { name };
-            match utf8 {
+            match is_latin1 {
                 _ if !is_replaced => masked.push(name, bytes),
-                None if is_str_latin1(&output) => masked.push(name, &encode_latin1_lossy(&output)),
+                true if is_str_latin1(&output) => masked.push(name, &encode_latin1_lossy(&output)),
                 _ => masked.push(name, output.as_bytes()),
             }
         }
@@ -129,7 +133,7 @@ impl<'a> Walker<'a> {
             ("baggage", _) => self.write_pairs(message, field, value, ',', output)?,
             ("location" | "content-location", _) => self.write_url(value, output)?,
             ("content-disposition", _) => {
-                self.write_parameters(value, output, |walker, _, value, output| {
+                self.write_disposition(value, output, |walker, _, value, output| {
                     walker.write_file_name(value, output)
                 })?
             }

@@ -1,6 +1,6 @@
 //! Host names. A subdomain can name a customer, so its unknown words are tokenized.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
 use crate::error::Result;
 use crate::policy::KnownNames;
@@ -14,12 +14,15 @@ const SECOND_LEVEL_LABELS: &[&str] = &["ac", "co", "com", "edu", "gov", "ne", "n
 const MAX_KEPT_DIGIT_COUNT: usize = 3;
 
 impl Walker<'_> {
-    /// Appends `[USER@]HOST[:PORT]`. The user information is tokenized.
+    /// Appends `[USER@]HOST[:PORT]`. The user information, and any text after the port, is tokenized.
     pub(crate) fn write_authority(&mut self, authority: &str, output: &mut String) -> Result<()> {
         let (user, address) = authority.split_at(authority.rfind('@').map_or(0, |index| index + 1));
         self.write_text(user, false, output)?;
-        let has_port = |(_, port): &(&str, &str)| port.parse::<u16>().is_ok();
-        let host = address.rsplit_once(':').filter(has_port).map_or(address, |(host, _)| host);
+        let (padding, address) =
+            address.split_at(address.len() - address.trim_start_matches([' ', '"']).len());
+        output.push_str(padding);
+        let host = match_host(address);
+        let (address, rest) = address.split_at(host.len() + match_port(&address[host.len()..]));
         let names = &self.policy.0.names;
         let (subdomains, domain) = address.split_at(find_kept_suffix(names, host));
         for (word, _, separator) in split_plain_words(subdomains) {
@@ -27,8 +30,28 @@ impl Walker<'_> {
             self.write_text(word, is_kept, output)?;
             output.push_str(separator);
         }
-        self.write_text(domain, true, output)
+        self.write_text(domain, true, output)?;
+        self.write_text(rest, false, output)
     }
+}
+
+/// Returns the name or the address that starts `text`.
+fn match_host(text: &str) -> &str {
+    let literal = text.strip_prefix('[').and_then(|rest| rest.split_once(']'));
+    let length = match literal {
+        Some((address, _)) if address.parse::<Ipv6Addr>().is_ok() => address.len() + 2,
+        _ => text
+            .find(|it: char| !it.is_alphanumeric() && !".-_*".contains(it))
+            .unwrap_or(text.len()),
+    };
+    &text[..length]
+}
+
+/// Returns the length of the colon and the port that start `text`, or 0.
+fn match_port(text: &str) -> usize {
+    let word =
+        text.strip_prefix(':').and_then(|it| it.split(|it: char| !it.is_alphanumeric()).next());
+    word.filter(|word| word.parse::<u16>().is_ok()).map_or(0, |port| port.len() + 1)
 }
 
 /// Returns the index at which the labels of `host` that are always kept start.

@@ -2,6 +2,7 @@
 
 mod binary;
 pub mod body;
+mod charset;
 pub mod coding;
 mod event_stream;
 mod form;

@@ -117,7 +117,7 @@ impl<'a> Walker<'a> {
                 "content-type" => self.write_media_type(value, body.is_transcoded, &mut head)?,
                 "content-transfer-encoding" => head.push_str(&format!(" {transfer_encoding}")),
                 "content-disposition" => {
-                    self.write_parameters(value, &mut head, |walker, name, value, head| {
+                    self.write_disposition(value, &mut head, |walker, name, value, head| {
                         match masked_name.take_if(|_| name == "name") {
                             Some(masked_name) => head.push_str(&masked_name),
                             None => walker.write_file_name(value, head)?,

@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
+use encoding_rs::Encoding;
+
 use super::Rewriter;
+use super::protocol::Grammar;
 use crate::error::Result;
 use crate::names::is_plain_name;
 use crate::walker::Walker;
 
 /// The parameters of a media type that describe its format.
-const KEPT_MEDIA_PARAMETERS: &[&str] = &["charset", "boundary", "type", "profile"];
+const KEPT_MEDIA_PARAMETERS: &[&str] = &["boundary", "type", "profile"];
+const DISPOSITION_TYPES: &[&str] = &["attachment", "file", "form-data", "inline"];
 
 /// Iterates over the parameters of `text`: the name, and the range of the value without quotes.
 /// A parameter without `=` is a value with an empty name.
@@ -41,9 +45,17 @@ pub fn find_parameter<'t>(text: &'t str, name: &str) -> Option<&'t str> {
     Some(text[range].trim())
 }
 
+/// Whether `text` is `TYPE/SUBTYPE` and nothing else.
+fn is_media_type(text: &str) -> bool {
+    let is_name = |name: &str| {
+        name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".+-_*".contains(&byte))
+    };
+    text.split_once('/').is_some_and(|(main_type, subtype)| is_name(main_type) && is_name(subtype))
+}
+
 impl Walker<'_> {
-    /// Appends `text` with each parameter's value replaced by `write_value`, and the detectors
-    /// applied to the rest.
+    /// Appends `text` with each parameter's value replaced by `write_value`. Text that is neither a
+    /// name nor a value is tokenized, and so is all that precedes the first parameter.
     pub(crate) fn write_parameters(
         &mut self,
         text: &str,
@@ -54,12 +66,26 @@ impl Walker<'_> {
         for (name, range) in split_parameters(text) {
             let before = &text[copied_length..range.start];
             let (before, label) = before.split_at(before.rfind(';').unwrap_or(0));
-            self.write_text(before, true, output)?;
+            self.write_text(before, false, output)?;
             self.write_text(label, is_plain_name(name.trim_end_matches('*')), output)?;
             copied_length = range.end;
             write_value(self, &name.to_ascii_lowercase(), &text[range], output)?;
         }
-        self.write_text(&text[copied_length..], true, output)
+        self.write_text(&text[copied_length..], false, output)
+    }
+
+    /// Appends a masked `Content-Disposition`, whose parameters' values `write_value` replaces.
+    pub(crate) fn write_disposition(
+        &mut self,
+        text: &str,
+        output: &mut String,
+        write_value: impl FnMut(&mut Self, &str, &str, &mut String) -> Result<()>,
+    ) -> Result<()> {
+        let name = text.split([';', ',']).next().unwrap_or_default();
+        let is_known = DISPOSITION_TYPES.iter().any(|it| it.eq_ignore_ascii_case(name.trim()));
+        let (name, parameters) = text.split_at(if is_known { name.len() } else { 0 });
+        output.push_str(name);
+        self.write_parameters(parameters, output, write_value)
     }
 
     /// Appends a masked `Content-Type`. If `is_now_utf8`, its charset becomes UTF-8.
@@ -69,10 +95,19 @@ impl Walker<'_> {
         is_now_utf8: bool,
         output: &mut String,
     ) -> Result<()> {
-        self.write_parameters(text, output, |walker, name, value, output| {
+        let (essence, parameters) = text.split_at(text.find(';').unwrap_or(text.len()));
+        if is_media_type(essence.trim()) {
+            self.write_text(essence, true, output)?;
+        } else if !self.mask_protocol_text(Grammar::MediaTypes, essence, output)? {
+            output.push_str(essence);
+        }
+        self.write_parameters(parameters, output, |walker, name, value, output| {
             let value = if name == "charset" && is_now_utf8 { "utf-8" } else { value };
             match name {
-                "version" | "v" => walker.write_protocol_words(value, output),
+                "charset" if Encoding::for_label(value.as_bytes()).is_some() => {
+                    walker.write_text(value, true, output)
+                }
+                "charset" | "version" | "v" => walker.write_protocol_words(value, output),
                 _ => walker.write_text(value, KEPT_MEDIA_PARAMETERS.contains(&name), output),
             }
         })

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
-use encoding_rs::{Encoding, UTF_8_INIT, WINDOWS_1252};
+use encoding_rs::{Encoding, UTF_8, UTF_8_INIT, WINDOWS_1252};
 
+use super::charset::is_mostly_utf8;
 use crate::error::Result;
 
 /// How a component is encoded.
@@ -47,7 +48,7 @@ fn split_units(raw: &[u8], dialect: Dialect) -> impl Iterator<Item = (u8, &[u8])
 }
 
 /// Decodes `raw`, passes it to `mask`, and appends the encoded result if `mask` returns true.
-/// Bytes that are invalid in the dialect's encoding are read as Windows-1252.
+/// Bytes that are invalid in the dialect's encoding are read as Windows-1252, unless most are UTF-8.
 pub fn mask_encoded(
     raw: &str,
     dialect: Dialect,
@@ -70,6 +71,8 @@ pub fn mask_encoded(
     let bytes: Vec<_> = split_units(&raw_bytes, dialect).map(|(byte, _)| byte).collect();
     let (decoded, encoding) =
         match dialect.encoding.decode_without_bom_handling_and_without_replacement(&bytes) {
+            Some(decoded) if !dialect.encoding.is_single_byte() => (decoded, dialect.encoding),
+            _ if is_mostly_utf8(&bytes) => (String::from_utf8_lossy(&bytes), UTF_8),
             Some(decoded) => (decoded, dialect.encoding),
             None => (WINDOWS_1252.decode_without_bom_handling(&bytes).0, WINDOWS_1252),
         };

@@ -42,6 +42,8 @@ pub enum Grammar {
     Products,
     /// Media types, such as `application/vnd.shop+json`.
     MediaTypes,
+    /// The hexadecimal identifiers of a trace.
+    TraceContext,
 }
 
 /// Whether the `http` preset leaves a usual value of the header `name` as it is.
@@ -70,6 +72,7 @@ impl Walker<'_> {
             "accept" | "accept-patch" => Grammar::MediaTypes,
             "accept-language" | "content-language" => Grammar::Languages,
             "user-agent" | "server" | "x-powered-by" => Grammar::Products,
+            "traceparent" => Grammar::TraceContext,
             _ => Grammar::Words,
         };
         self.mask_protocol_text(grammar, value, output)
@@ -133,14 +136,36 @@ fn is_request_id(value: &str) -> bool {
         || (value.bytes().all(is_member) && value.contains(|it: char| it.is_ascii_digit()))
 }
 
+/// Whether the digits of `word` can identify a device or an account, unlike those of `Win64`.
+fn is_identifier(word: &str) -> bool {
+    const MAX_MIXED_LENGTH: usize = 7;
+    const MAX_DIGIT_COUNT: usize = 6;
+    let numbers = word.split(|symbol: char| !symbol.is_ascii_digit()).filter(|it| !it.is_empty());
+    numbers.clone().map(str::len).sum::<usize>() > MAX_DIGIT_COUNT
+        || (word.len() > MAX_MIXED_LENGTH && numbers.count() > 1)
+}
+
 impl Grammar {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 
     fn allows_span(self, text: &str, (range, kind): &(Range<usize>, SpanKind)) -> bool {
         let word = &text[range.clone()];
+        let (before, after) = (&text[..range.start], &text[range.end..]);
+        let is_version = self == Self::Products && before.ends_with('/');
         match kind {
-            SpanKind::Integer | SpanKind::Decimal | SpanKind::DateTime | SpanKind::Uuid => true,
-            SpanKind::Ipv4 => self == Self::Products && text[..range.start].ends_with('/'),
+            SpanKind::Word if self == Self::TraceContext => is_hex_word(word),
+            // Part of a MAC address, which can also read as a time.
+            SpanKind::Word | SpanKind::Integer | SpanKind::DateTime
+                if self == Self::Products
+                    && (word.len() == 2 || *kind == SpanKind::DateTime)
+                    && (before.ends_with(':') || after.starts_with(':'))
+                    && word != "rv" =>
+            {
+                false
+            }
+            SpanKind::Integer if self == Self::Products => is_version || !is_identifier(word),
+            SpanKind::Integer | SpanKind::Decimal | SpanKind::DateTime => true,
+            SpanKind::Ipv4 => is_version,
             SpanKind::Word if word.is_ascii() => {
                 let max_length = if self == Self::Languages { 3 } else { 2 };
                 let is_known = |letters: &str| {
@@ -148,8 +173,8 @@ impl Grammar {
                         || PROTOCOL.contains(letters)
                         || NEUTRAL.contains(letters)
                 };
-                (is_hex_word(word) && word.len() >= 8)
-                    || word.split(|symbol: char| symbol.is_ascii_digit()).all(is_known)
+                (!is_identifier(word)
+                    && word.split(|symbol: char| symbol.is_ascii_digit()).all(is_known))
                     || self.is_in_name(text, range)
             }
             _ => false,
@@ -177,7 +202,7 @@ impl Grammar {
                         || (*name == &text[range.clone()] && after.starts_with('/'))
                 })
             }
-            Self::Words | Self::Languages => false,
+            Self::Words | Self::Languages | Self::TraceContext => false,
         }
     }
 }

@@ -9,7 +9,7 @@ use super::coding::decode_content;
 use super::header::Message;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind, Step};
-use crate::walker::Walker;
+use crate::walker::{Walker, may_be_json};
 use crate::{Action, Policy};
 
 /// The key by which a rule selects all keys of a map.
@@ -79,6 +79,24 @@ impl<'a> Walker<'a> {
         match mask_decoded(self) {
             Err(_) if self.is_redacted(cursor) => Ok(None),
             result => result.map_err(|error| error.add_body_name(root_name)),
+        }
+    }
+
+    /// Masks the `value` of the query parameter `name` if it is the JSON message of a Connect call.
+    pub(super) fn mask_query_message(
+        &mut self,
+        cursor: Cursor<'a>,
+        name: &str,
+        value: &str,
+        output: &mut String,
+    ) -> Result<bool> {
+        let call = self.query_call.as_ref().filter(|_| name == "message" && may_be_json(value));
+        match call.filter(|_| !self.is_redacted(cursor)) {
+            Some(call) => {
+                let document = call.decode_json_request(value)?;
+                self.write_decoded_json(cursor, &document, output).map(|()| true)
+            }
+            None => Ok(false),
         }
     }
 

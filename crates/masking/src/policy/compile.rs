@@ -12,7 +12,7 @@ use super::{
     ANY_TABLE, Automaton, Compiled, Direction, KeyTemplate, KnownNames, Level, Route, RoutePattern,
     Rule, RuleSet,
 };
-use crate::signature::{Scheme, compile_schemes};
+use crate::signature::{DJANGO_AUTH_HASH_KEY, Scheme, compile_schemes};
 
 type Result<T> = std::result::Result<T, InvalidValue>;
 
@@ -33,6 +33,7 @@ pub fn compile_file(file: &PolicyFile, text: &str, version: PresetVersion) -> Re
     let mut names = file.collect_names();
     let signature_schemes = compile_schemes(&file.signature)?;
     names.keys.extend(signature_schemes.iter().flat_map(Scheme::list_cookie_names).cloned());
+    names.keys.extend((!signature_schemes.is_empty()).then(|| DJANGO_AUTH_HASH_KEY.into()));
     for name in &file.presets {
         let preset = version.load_preset(name).ok_or("the presets are http, stripe and twilio");
         let preset = check_result(preset, "presets", name)?;
@@ -178,7 +179,7 @@ impl<'a> Compiler<'a> {
             let rules = section.parse_rules(&name, scope, level)?;
             sections.push((template, self.compile_rules(name, rules, section)?));
         }
-        sections.sort_by_key(|(template, _)| std::cmp::Reverse(template.literal_length));
+        sections.sort_by_key(|(template, _)| std::cmp::Reverse(template.literal_text.len()));
         Ok(sections)
     }
 

@@ -5,8 +5,8 @@ use super::{Action, Decision, Level};
 use crate::detect::has_sensitive_value;
 use crate::generalize::Grid;
 use crate::names::{
-    NameClass, classify_name, is_common_name, is_keyed_by_people, is_plain_name,
-    is_special_category,
+    NameClass, classify_name, inherit_name_class, is_common_name, is_keyed_by_people,
+    is_plain_name, is_special_category,
 };
 
 /// How a key is masked.
@@ -50,6 +50,8 @@ pub struct Step {
 struct KeyScope {
     /// Whether a key on the path names special-category data.
     is_special_category: bool,
+    /// What this field's name says, which also holds for a field that only wraps its value.
+    name_class: NameClass,
     /// Whether `known_keys` does not apply.
     ignores_key_list: bool,
     /// Whether keys are judged as with `known_keys`, even if no section has that list.
@@ -120,6 +122,11 @@ impl<'a> Cursor<'a> {
 
     /// Looks `key` up in the rules, and judges its text.
     pub fn compute_step(&self, key: &str) -> Step {
+        self.compute_named_step(key, key)
+    }
+
+    /// Like [`Self::compute_step`], for a field whose content `name` describes.
+    pub fn compute_named_step(&self, key: &str, name: &str) -> Step {
         let parents = self.get_states(self.last_step.state_indexes);
         let state_indexes = parents
             .map(|state| *state.successors.get(key).unwrap_or(&state.default_successor) as u32);
@@ -131,9 +138,10 @@ impl<'a> Cursor<'a> {
         let inherited = find_strongest(self.last_step.inherited, false);
         // A wildcard also selects fields that were added after the policy was reviewed.
         let is_named = self.get_states(state_indexes).iter().any(|state| state.is_kept_by_name);
-        let name_class = if is_named { NameClass::Ordinary } else { classify_name(key) };
         let mut scope = self.last_step.scope;
-        scope.is_special_category |= is_special_category(key);
+        scope.name_class = classify_name(name).max(inherit_name_class(scope.name_class, name));
+        let name_class = if is_named { NameClass::Ordinary } else { scope.name_class };
+        scope.is_special_category |= is_special_category(name);
         (scope.has_map_name, scope.is_map) = (is_keyed_by_people(key), false);
         let decision = match name_class {
             NameClass::Ordinary if is_named || !scope.is_special_category => {

@@ -9,8 +9,8 @@ pub struct KeyTemplate {
     pub text: String,
     parameters: Vec<String>,
     regex: Regex,
-    /// A template with more literal bytes wins.
-    pub literal_length: usize,
+    /// The text outside the parameters. A template with more of it wins.
+    pub literal_text: String,
 }
 
 impl KeyTemplate {
@@ -19,12 +19,12 @@ impl KeyTemplate {
         const SYNTAX: &str =
             "a parameter must be {name} or {*name}; write {{ or }} for a literal brace";
         let (mut pattern, mut parameters) = (String::from("(?s)^"), Vec::new());
-        let (mut rest, mut literal_length) = (text, 0);
+        let (mut rest, mut literal_text) = (text, String::new());
         while let Some(character) = rest.chars().next() {
             let is_escaped = rest.starts_with("{{") || rest.starts_with("}}");
             if is_escaped || !matches!(character, '{' | '}') {
                 pattern += &regex::escape(&character.to_string());
-                literal_length += character.len_utf8();
+                literal_text.push(character);
                 rest = &rest[character.len_utf8() + usize::from(is_escaped)..];
                 continue;
             }
@@ -41,7 +41,7 @@ impl KeyTemplate {
             rest = suffix;
         }
         let regex = Regex::new(&(pattern + "$")).map_err(|_| "it is too long")?;
-        Ok(Self { text: text.into(), parameters, regex, literal_length })
+        Ok(Self { text: text.into(), parameters, regex, literal_text })
     }
 
     pub fn has_parameter(&self, name: &str) -> bool {

@@ -11,6 +11,7 @@ mod listing;
 mod preset;
 mod route;
 mod selector;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -171,12 +172,12 @@ impl Default for Policy {
 impl Policy {
     /// Compiles the text of a policy file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        Self::compile(Path::new("policy"), text, PresetVersion::Current)
+        Self::compile(Path::new("policy"), version::add_marker(text))
     }
 
-    /// Compiles a [`Policy::text`] that a cluster stored, with the presets that it had then.
+    /// Compiles a [`Policy::text`] that a cluster stored, with the presets and the fingerprint that it had then.
     pub fn parse_stored(text: &str) -> Result<Self, ConfigError> {
-        Self::compile(Path::new("policy"), text, PresetVersion::read_marker(text))
+        Self::compile(Path::new("policy"), text.into())
     }
 
     /// Reads and compiles the policy file at `path`, and its descriptor sets.
@@ -185,24 +186,34 @@ impl Policy {
         let text = std::fs::read_to_string(path).map_err(to_read_error)?;
         let file: PolicyFile = parse_toml(path, &text)?;
         let text = embed_descriptor_sets(path, &file.descriptor_sets, &text)?;
-        Self::compile(path, &text, PresetVersion::Current)
+        Self::compile(path, version::add_marker(&text))
     }
 
-    fn compile(path: &Path, text: &str, version: PresetVersion) -> Result<Self, ConfigError> {
-        let file = parse_toml(path, text)?;
-        let compiled = compile::compile_file(&file, text, version)
+    fn compile(path: &Path, text: String) -> Result<Self, ConfigError> {
+        let file = parse_toml(path, version::remove_marker(&text))?;
+        let compiled = compile::compile_file(&file, &text, PresetVersion::read_marker(&text))
             .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
-        Ok(Self(Arc::new(Compiled { text: version.add_marker(&file, text), ..compiled })))
+        Ok(Self(Arc::new(Compiled { text, ..compiled })))
     }
 
-    /// The text to store: that of the file, with its descriptor sets and the version of its providers' presets.
+    /// The text to store: that of the file, with its descriptor sets and the algorithm's version.
     pub fn text(&self) -> &str {
         &self.0.text
     }
 
-    /// Returns a stored policy's `text` without its encoded descriptor sets.
+    /// Whether this has the rules of `current`, and was activated under an earlier algorithm version.
+    pub fn is_earlier_version_of(&self, current: &Self) -> bool {
+        self.get_algorithm_version() < current.get_algorithm_version()
+            && self.describe_rules() == current.describe_rules()
+    }
+
+    pub(crate) fn get_algorithm_version(&self) -> u32 {
+        version::read_version(&self.0.text)
+    }
+
+    /// Returns a stored policy's `text` without its encoded descriptor sets and its version.
     pub fn get_readable_text(text: &str) -> &str {
-        remove_descriptor_set(text)
+        remove_descriptor_set(version::remove_marker(text))
     }
 
     /// Returns the template that `Capture::route` has for `request`: the declared one, or `/{}/{}`.

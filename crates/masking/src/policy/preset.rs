@@ -5,7 +5,9 @@ use std::path::Path;
 use shadowtee_config::parse_toml;
 
 use super::file::PolicyFile;
+use super::version::{ALGORITHM_VERSION, read_version};
 
+/// Ends a text of algorithm version 3 that has the current presets.
 const VERSION_MARKER: &str = "\n# shadowtee presets version 2\n";
 
 /// Which files the providers' presets have. A fingerprint covers their rules, so the ranges that a
@@ -20,14 +22,8 @@ pub enum PresetVersion {
 impl PresetVersion {
     /// Returns the version of a stored policy's `text`.
     pub fn read_marker(text: &str) -> Self {
-        if text.ends_with(VERSION_MARKER) { Self::Current } else { Self::First }
-    }
-
-    /// Returns the `text` of `file` as it is stored.
-    pub fn add_marker(self, file: &PolicyFile, text: &str) -> String {
-        let has_provider = file.presets.iter().any(|name| name != "http");
-        let needs_marker = has_provider && Self::read_marker(text) != self;
-        [text, if needs_marker { VERSION_MARKER } else { "" }].concat()
+        let is_current = read_version(text) == ALGORITHM_VERSION || text.ends_with(VERSION_MARKER);
+        if is_current { Self::Current } else { Self::First }
     }
 
     pub fn load_preset(self, name: &str) -> Option<PolicyFile> {

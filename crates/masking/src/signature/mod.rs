@@ -14,6 +14,7 @@ mod template;
 mod timestamp;
 
 use shadowtee_capture::Request;
+pub(crate) use sign::DJANGO_AUTH_HASH_KEY;
 
 use self::encoding::Encoding;
 use self::encryption::DecryptionKeys;

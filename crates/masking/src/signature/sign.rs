@@ -18,7 +18,8 @@ use super::{Carrier, Scheme};
 
 const RAILS_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 const RAILS_KEY_BYTES: usize = 64;
-const DJANGO_AUTH_HASH_KEY: &str = "_auth_user_hash";
+/// The signer looks this key up in a masked payload, so every policy with a signature knows it.
+pub(crate) const DJANGO_AUTH_HASH_KEY: &str = "_auth_user_hash";
 const DJANGO_AUTH_HASH_SALT: &str =
     "django.contrib.auth.models.AbstractBaseUser.get_session_auth_hash";
 

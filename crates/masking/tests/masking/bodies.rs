@@ -290,3 +290,16 @@ proptest! {
         prop_assert_eq!(mask_body("", "text/xml", &xml), expected);
     }
 }
+
+#[test]
+fn utf8_with_the_label_of_a_single_byte_charset_is_masked_as_utf8() {
+    assert_body("", "application/json; charset=ISO-8859-1", r#"["«דוד כהן»","«Ольга»"]"#);
+    let encode_form = |name: &str| {
+        form_urlencoded::Serializer::new(String::new()).append_pair("a", name).finish()
+    };
+    let (form, expected) = (encode_form("דוד"), encode_form(&tokenize("דוד")));
+    let content_type = "application/x-www-form-urlencoded";
+    assert_eq!(mask_body("", &format!("{content_type}; charset=ISO-8859-1"), &form), expected);
+    // The text ends in half of a character.
+    assert!(mask_body("", content_type, &format!("{form}%D7")).starts_with(&expected));
+}

@@ -68,6 +68,9 @@ fn a_kept_graphql_document_keeps_only_the_literals_of_safe_arguments() {
         r#"{ order(recipient: \"«Ivo Tarnwick»\", id: \"5\", lat: «55.95», gender: «FEMALE») { total } }"#,
         "{ products(options: { take: 5, sort: { createdAt: DESC } }) { id } }",
         r#"{ a(address: { id: «12» }, status: \"«Ivo Tarnwick»\") }"#,
+        r#"{ a(name: { first: \"«Morwenna»\" }, giftFor: \"«Jowan»\", userId: \"«jowan»\") }"#,
+        r#"{ a(start: \"«55.971234,-2.812345»\", position: [«55.971234»], rate: 0.07125) }"#,
+        r#"{ a(start: \"2026-01-31T12:00:00Z\", first: 20, amount: \"12.50\", userId: \"7\") }"#,
         "mutation Login($password: String!) { login(password: $password) { id } }",
         r#"«{ order(recipient: »\"«Ivo Tarnwick) }»"#,
     ] {

@@ -166,3 +166,13 @@ fn keys_that_look_like_data_are_tokenized_unless_a_rule_selects_them() {
     let policy = r#"shared = { keep = ["body.stock.*.count"], tokenize = ['body."Full Name"'] }"#;
     assert_body(policy, JSON, r#"{"stock":{"90210901":{"count":2}},"Full Name":"«Ann»"}"#);
 }
+
+#[test]
+fn a_value_inside_binary_data_in_hexadecimal_is_found() {
+    let digits = hex::encode(b"\x08\x07\x12\x17morag.quill@example.com\x18\x01");
+    assert_body(
+        "shared.keep = ['body.*']",
+        "application/json",
+        &format!(r##"{{"page":"#«{digits}»"}}"##),
+    );
+}

@@ -146,3 +146,15 @@ fn a_file_that_is_no_descriptor_set_is_an_error_of_the_policy() {
     let error = shop.load_policy("").unwrap_err();
     assert!(error.contains("descriptor_sets") && error.contains("--include_imports"), "{error}");
 }
+
+#[test]
+fn the_map_keys_of_a_message_in_a_query_string_are_tokenized() {
+    let (message, expected) = expand_template(r#"{"labels":{"«barnaby»":"«Ottoline»"}}"#);
+    let query =
+        form_urlencoded::Serializer::new(String::new()).append_pair("message", &message).finish();
+    let exchange = build_exchange(&format!("GET /shop.Shop/Get?{query}"), &[], b"");
+    let masked = Shop::create(PROTO).create_masker("").mask_exchange(Direction::Inbound, &exchange);
+    let target = masked.unwrap().request.target;
+    let mut pairs = form_urlencoded::parse(target.split_once('?').unwrap().1.as_bytes());
+    assert_eq!(pairs.next().unwrap().1, expected);
+}

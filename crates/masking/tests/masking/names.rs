@@ -177,3 +177,61 @@ fn an_object_that_is_named_after_people_has_only_known_keys() {
     assert_body("", JSON, r#"{"users":[{"gizmo":null}],"user":{"gizmo":null}}"#);
     assert_body("shared.tokenize = ['body.users.gizmo']", JSON, r#"{"users":{"gizmo":null}}"#);
 }
+
+#[test]
+fn a_user_agent_keeps_no_identifier_of_a_device() {
+    for identifier in [
+        "«6D92078A-8246-4BA4-AE5B-76104861E7DC»",
+        "«9774d56d682e549c»",
+        "«356938035643809»",
+        "«a4:5e:60:12:34:f1»",
+    ] {
+        assert_header("", "user-agent", &format!("Shop/5.2 (Mobile; {identifier})"));
+    }
+    assert_header("", "user-agent", "Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101");
+}
+
+#[test]
+fn text_that_is_no_part_of_a_headers_syntax_is_tokenized() {
+    for (name, template) in [
+        ("content-disposition", r#"«filename="Morwenna Tregarthen.txt"»"#),
+        ("content-disposition", r#"attachment; filename="«Invoice» "«Jowan Penhallow".txt"»"#),
+        ("content-disposition", "attachment«, filename=Jowan»"),
+        ("content-type", "text/plain «Morwenna»; charset=utf-8, «Jowan»"),
+        ("set-cookie", r#"a=; Max-Age="1"«Morwenna»"#),
+        ("set-cookie", "a=; Domain=shop.test«, customer=Tregarthen»; Path=/"),
+        ("location", "https://shop.test«;jsessionid=8F3A1C9E7B5D2046»"),
+        ("location", "https://shop.test:8443«&customer=Morwenna»"),
+        ("location", "https://shop.test:«Morwenna»/"),
+        ("location", "https://[2001:db8::1]:8443/"),
+    ] {
+        assert_header("", name, template);
+    }
+    let part = "Content-Disposition: form-data; name=\"file\"; filename=\"«CV» \"«Elowen\".txt\"»";
+    assert_body(
+        "",
+        "multipart/form-data; boundary=B",
+        &format!("--B\r\n{part}\r\n\r\n\r\n--B--\r\n"),
+    );
+}
+
+#[test]
+fn a_special_category_boolean_is_redacted_among_other_text() {
+    assert_eq!(mask_body("", FORM, "smoker=true,false"), "smoker=false,false");
+    assert_eq!(
+        mask_body("", "text/xml", "<smoker>\n True\n</smoker>"),
+        "<smoker>\n false\n</smoker>"
+    );
+}
+
+#[test]
+fn a_numbered_repeated_or_wrapped_password_is_redacted() {
+    for policy in ["", "shared.keep = ['body.*', 'body.*.*']"] {
+        for name in ["password1", "new_password_2", "plainPassword[first]", "password[value]"] {
+            let masked = mask_body(policy, FORM, &format!("{name}=Harbour-Light5"));
+            assert_eq!(masked, format!("{name}=Redacted-0000"));
+        }
+        assert_body(policy, JSON, r#"{"first_name":{"value":"«Ottoline»"}}"#);
+    }
+    assert_body("", JSON, r#"{"changePassword":{"status":"«done»"}}"#);
+}

@@ -86,3 +86,26 @@ fn a_policy_that_the_first_release_stored_keeps_its_presets_and_its_fingerprint(
     let restored = create(Policy::parse_stored(current.policy().text()).unwrap());
     assert_eq!(restored.fingerprint(), current.fingerprint());
 }
+
+#[test]
+fn a_policy_that_is_activated_now_has_another_fingerprint_than_a_stored_one() {
+    let key = hex::decode("0f8a0fbf2c9f95aa92a41ae55b8e40f86c53a176d32b19c5da90350f6053b595");
+    let key = Key::from_bytes(key.unwrap().try_into().unwrap());
+    let get_fingerprint = |policy: Policy| Masker::new(&key, &policy).fingerprint();
+    // Both are what the previous release computes.
+    for (text, expected) in [
+        ("", "50acdaf38c5c3280e2302a2311b1cda5"),
+        (
+            "presets = ['stripe']\n\n# shadowtee presets version 2\n",
+            "55060632c527e88f7cccf85ee162c017",
+        ),
+    ] {
+        assert_eq!(get_fingerprint(Policy::parse_stored(text).unwrap()).to_string(), expected);
+        let current = Policy::parse(text).unwrap();
+        assert_eq!(Policy::get_readable_text(current.text()), text);
+        assert!(Policy::parse_stored(text).unwrap().is_earlier_version_of(&current));
+        let restored = Policy::parse_stored(current.text()).unwrap();
+        assert_eq!(get_fingerprint(restored), get_fingerprint(current.clone()));
+        assert_ne!(get_fingerprint(current).to_string(), expected);
+    }
+}

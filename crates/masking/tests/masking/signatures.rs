@@ -375,3 +375,12 @@ fn a_digest_is_correct_after_masking_and_rewriting_exactly_if_it_was_correct() {
         assert_ne!(get_updated_value(mask(r#"{"name":"Ivo"}"#), BODY.as_bytes()), value);
     }
 }
+
+#[test]
+fn a_list_of_known_keys_need_not_have_the_hash_of_djangos_session() {
+    let policy = build_cookie_policy("shared.known_keys = []", "format = 'django'");
+    // The payload is {"_auth_user_hash":null}.
+    let payload = "session=eyJfYXV0aF91c2VyX2hhc2giOm51bGx9:";
+    let masked = mask_cookie(&policy, &format!("{payload}1vQx2a:c2lnbmF0dXJlc2lnbmF0dXJlc2ln"));
+    assert!(get_header(&masked, "cookie").starts_with(payload));
+}

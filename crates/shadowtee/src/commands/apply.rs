@@ -4,9 +4,11 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use serde_json::json;
-use shadowtee_cluster::{ActivePolicy, Settings, SettingsChange, VersionedSettings};
+use shadowtee_cluster::{
+    ActivePolicy, ControllerClient, ControllerError, Settings, SettingsChange, VersionedSettings,
+};
 use shadowtee_config::Config;
-use shadowtee_logging::print_status;
+use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Key, Masker, Policy};
 
 use super::options::{Admin, ConfigOption};
@@ -51,7 +53,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { sample_ratio, disable, enable, .. } = arguments;
     let enabled = (disable || enable).then_some(enable);
     let change = match (enabled, sample_ratio) {
-        (None, None) => SettingsChange::Replace(Box::new(load_settings(&config)?)),
+        (None, None) => {
+            let settings = preserve_live_run(&config, &controller, load_settings(&config)?).await?;
+            SettingsChange::Replace(Box::new(settings))
+        }
         _ => SettingsChange::Adjust { enabled, sample_ratio },
     };
     let VersionedSettings { version, settings } = controller.change_settings(change).await?;
@@ -79,4 +84,32 @@ pub fn load_settings(config: &Config) -> anyhow::Result<Settings> {
         policy: ActivePolicy { text: policy.text().into(), fingerprint },
         capture: config.capture.clone(),
     })
+}
+
+/// Returns `settings` with the policy of a live run that an earlier release started with the same
+/// key and rules. The fingerprint covers the algorithm's version, and no run can span its change.
+pub async fn preserve_live_run(
+    config: &Config,
+    controller: &ControllerClient,
+    settings: Settings,
+) -> Result<Settings, ControllerError> {
+    let has_earlier_version = |policy: &ActivePolicy| {
+        let stored = Policy::parse_stored(&policy.text).ok()?;
+        let key = Key::load(&config.masking.key_file).ok()?;
+        Some(
+            stored.is_earlier_version_of(&Policy::parse_stored(&settings.policy.text).ok()?)
+                && Masker::new(&key, &stored).fingerprint() == policy.fingerprint,
+        )
+    };
+    let mut runs = controller.list_runs().await?.into_iter();
+    let live_run = runs.find(|run| run.is_running() && run.end.is_none());
+    let Some(run) = live_run.filter(|run| has_earlier_version(&run.policy) == Some(true)) else {
+        return Ok(settings);
+    };
+    print_diagnostic!(
+        "Run {0} keeps the snapshots of an earlier release, which masked less. To replace them, use \
+         `shadowtee run stop {0} --wait` and `shadowtee apply`.",
+        run.id
+    );
+    Ok(Settings { policy: run.policy, ..settings })
 }

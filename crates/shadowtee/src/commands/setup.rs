@@ -1,5 +1,7 @@
 //! `shadowtee setup`
 
+use std::fs::File;
+use std::io::Write;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -120,6 +122,36 @@ pub fn read_document(path: &Path) -> anyhow::Result<toml_edit::DocumentMut> {
     parse().with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
+/// Writes the proposed version of the file at `path`, with that file's mode: it can hold a password.
+pub fn write_proposal(path: &Path, text: &str) -> anyhow::Result<()> {
+    let proposal_path = get_proposal_path(path);
+    let write = || {
+        let mut file = File::create(&proposal_path)?;
+        file.set_permissions(path.metadata()?.permissions())?;
+        file.write_all(text.as_bytes())
+    };
+    write().with_context(|| format!("cannot write {}", proposal_path.display()))
+}
+
+fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_proposal_has_the_mode_of_its_original() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("shadowtee.toml");
+        File::create(&path).unwrap().set_permissions(PermissionsExt::from_mode(0o640)).unwrap();
+        write_proposal(&path, "").unwrap();
+        assert_eq!(
+            get_proposal_path(&path).metadata().unwrap().permissions().mode() & 0o777,
+            0o640
+        );
+    }
 }

@@ -1,6 +1,6 @@
 //! What `setup` and `calibrate` read from production's tables, and which columns they would keep.
 
-use shadowtee_audit::{DatabaseSample, list_candidates, suggest_policy};
+use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, list_candidates, suggest_policy};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy};
 use shadowtee_testing::wait_until_ok;
@@ -44,12 +44,43 @@ async fn a_draft_keeps_only_the_safe_columns_of_tables_without_personal_data() {
 }
 
 #[tokio::test]
+async fn a_draft_keeps_nothing_that_its_table_or_its_values_show_to_be_sensitive() {
+    let schema = "
+        CREATE SCHEMA medical;
+        CREATE TABLE medical.records AS SELECT 'leukaemia' AS category;
+        CREATE TABLE clinic_medicalrecord AS SELECT 'schizophrenia' AS category, now() AS created_at;
+        CREATE TABLE clinic_insulinpump AS SELECT 'basal' AS mode;
+        CREATE TABLE accounts_usersession AS SELECT md5('x') AS id, now() AS expires_at;
+        CREATE TABLE order_shippingaddress AS SELECT 'Fife' AS state;
+        CREATE TABLE orders AS SELECT 'Jowan' AS gift_from, 55971234 AS lat, point(348213, 682957) AS spot;
+        CREATE TABLE trips (user_id int, position float8[], first text, total numeric);
+        CREATE TABLE vouchers AS SELECT 'ZXKVBNM' AS code;
+        CREATE TABLE settings AS SELECT 'smtp_pw' AS key, 'correcthorse' AS value";
+    let (_production, database) = sample_schema(schema).await;
+    let policy = Policy::parse(&suggest_policy(&[], Some(&database), &[]).await.unwrap()).unwrap();
+    let mut kept_columns = Vec::from_iter(policy.list_kept_fields().map(|(_, keys)| keys[0]));
+    kept_columns.sort_unstable();
+    assert_eq!(
+        kept_columns,
+        ["created_at", "expires_at", "key", "total", "user_id"],
+        "{}",
+        policy.text()
+    );
+    assert!(!policy.text().contains("\ngeneralize"), "{}", policy.text());
+    let policy = Policy::parse("table.'medical.records'.keep = ['category']").unwrap();
+    let findings = check_policy(&policy, &[], Some(&database)).await.unwrap();
+    assert!(findings.iter().any(|it| it.kind == FindingKind::KeptSensitiveData), "{findings:?}");
+}
+
+#[tokio::test]
 async fn calibration_proposes_no_coordinate_one_time_code_or_name() {
     let schema = r#"
         CREATE TABLE orders (details jsonb, position numeric, code int, rate numeric(8, 5), segment text);
         INSERT INTO orders VALUES ('{"location": [-0.12783, 51.50741]}', 48.8584, 493817, 20.5, 'retail');
         CREATE TABLE shops (name text, handle text);
-        INSERT INTO shops VALUES ('Fairweather', 'annlee')"#;
+        INSERT INTO shops VALUES ('Fairweather', 'annlee');
+        CREATE TABLE quotes (zone int, postal_code int, details jsonb);
+        INSERT INTO quotes VALUES (94107, 94107, '{"owner": {"slug": "jane-doe"}}')"#;
     let (_production, database) = sample_schema(schema).await;
     let masker = Masker::new(&Key::generate(), &Policy::default());
     let candidates = list_candidates(&masker, &[], Some(&database));

@@ -73,3 +73,23 @@ async fn requests_before_a_tees_first_configuration_are_a_gap_since_its_start() 
     cluster.spawn("agent-1");
     wait_for_untraced_gap(&cluster, served_at).await;
 }
+
+#[tokio::test]
+async fn the_requests_that_a_sampler_took_are_a_gap() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    let tee = cluster.start_host("agent-1").await;
+    cluster.stop("agent-1", Signal::TERM);
+    let (socket, config) = (cluster.config.get_agent_socket("agent-1"), &cluster.config);
+    let sampler =
+        shadowtee_agent::TeeSampler::bind(&socket, &config.capture, config.cluster.shard_count);
+    let sampler = std::cell::RefCell::new(sampler.unwrap());
+    let served_at = cluster.log.get_shard_status(ShardId(0)).await.unwrap().health.now;
+    copy_request(&tee, 0, 0);
+    wait_until_ok(async || {
+        sampler.borrow_mut().read_captures().unwrap().pop().ok_or("no capture".into())
+    })
+    .await;
+    drop(sampler);
+    cluster.spawn("agent-1");
+    wait_for_untraced_gap(&cluster, served_at).await;
+}

@@ -217,3 +217,57 @@ fn a_draft_declares_signed_cookies_and_webhooks() {
         assert_eq!(find_action(&policy, &selector), Some("keep"), "{policy}");
     }
 }
+
+#[test]
+fn a_draft_and_the_check_judge_a_body_by_its_route() {
+    let workspace = Workspace::create();
+    for (path, field, value, expected) in [
+        ("diagnoses", "type", "leukemia", "tokenize"),
+        ("date-of-birth", "date", "1980-03-21", "tokenize"),
+        ("address", "zone", "ZX1-9QT", "tokenize"),
+        ("sessions", "id", "9f2c7a1be4d04c6f8a3b5e7d1c0f9a62", "tokenize"),
+        ("sessions", "expires_at", "2026-03-21", "keep"),
+        ("mobile/orders", "type", "pickup", "keep"),
+        ("api/health", "status", "up", "keep"),
+    ] {
+        workspace
+            .write_har([build_entry(&format!("https://shop.test/{path}"), &json!({field: value}))]);
+        let policy = workspace.draft_policy("--har a.har");
+        assert_eq!(find_action(&policy, &format!("request.{field}")), Some(expected), "{policy}");
+        workspace
+            .write_file("kept.toml", format!("inbound.'POST /{path}'.keep = ['request.{field}']"));
+        workspace.run_command(
+            "policy check --policy kept.toml --har a.har",
+            (expected != "keep").into(),
+        );
+    }
+}
+
+#[test]
+fn the_check_refuses_a_wildcard_that_keeps_sensitive_data() {
+    let workspace = Workspace::create();
+    workspace.write_file("policy.toml", "inbound.'POST /a'.keep = ['body.**.status', 'request.*']");
+    for (body, status) in [
+        (json!({"status": "new"}), 0),
+        (json!({"status": "new", "hiv": {"status": "positive"}}), 1),
+        (json!({"status": "new", "passport_no": "533380006"}), 1),
+    ] {
+        workspace.write_har([build_entry("https://shop.test/a", &body)]);
+        workspace.run_command("policy check --policy policy.toml --har a.har", status);
+    }
+}
+
+#[test]
+fn a_draft_names_no_customers_host_that_the_service_calls() {
+    let hosts = ["marguerite", "ignatius", "perpetua", "api"];
+    let workspace = Workspace::create();
+    workspace
+        .write_har(hosts.map(|it| build_entry(&format!("https://{it}.shops.test/a"), &json!({}))));
+    let policy = workspace.draft_policy("--outbound-har a.har");
+    assert_eq!(
+        hosts.map(|host| policy.contains(&format!("{host}."))),
+        [false, false, false, true],
+        "{policy}"
+    );
+    assert!(policy.contains("POST *.shops.test/a"), "{policy}");
+}

@@ -82,3 +82,25 @@ fn finds_no_card_among_numbers_that_pass_its_checksum_by_chance() {
         workspace.run_command(&format!("{SCAN} data"), 1);
     }
 }
+
+#[test]
+fn finds_a_listed_value_behind_any_escapes_and_in_a_legacy_charset() {
+    let workspace = Workspace::create();
+    workspace.write_file("values.txt", "O'Rourke & Sons, 2/1+\nJürgen Penhallow");
+    let trailing_data =
+        [&*zstd::encode_all("Jürgen Penhallow".as_bytes(), 1).unwrap(), b"footer"].concat();
+    for content in [
+        &br"O\u0027Rourke \u0026 Sons, 2\/1\u002B"[..],
+        b"O&apos;Rourke &amp; Sons, 2&#x2F;1&#43;",
+        b"O'Rourke%20%26%20Sons,%202/1%2B",
+        br"O%27Rourke+\\u0026+Sons,+2\\/1%252B",
+        b"J\xfcrgen Penhallow",
+        b"J%FCrgen+Penhallow",
+        &trailing_data,
+    ] {
+        workspace.write_file("data", content);
+        let result: Value =
+            serde_json::from_str(&workspace.run_command(&format!("{SCAN} data"), 1)).unwrap();
+        assert_eq!(result["leak_count"], 1, "{}", content.escape_ascii());
+    }
+}

@@ -5,4 +5,4 @@ mod listener;
 mod reader;
 
 pub use listener::TeeListener;
-pub use reader::{Cursor, TeeReader};
+pub use reader::{ConfigWriter, Cursor, TeeReader};

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,7 +54,7 @@ impl Cursor {
 /// with the committed cursor, and so accounts for every capture exactly once.
 pub struct TeeReader {
     connection: OwnedFd,
-    segment: Segment,
+    segment: Arc<Segment>,
     name: String,
     cursor: Cursor,
     released: Cursor,
@@ -67,7 +68,7 @@ impl TeeReader {
     pub(super) fn new(connection: OwnedFd, segment: Segment, name: String) -> Self {
         Self {
             connection,
-            segment,
+            segment: segment.into(),
             name,
             cursor: Cursor::default(),
             released: Cursor::default(),
@@ -226,14 +227,12 @@ impl TeeReader {
     /// Sends the configuration, which the tee applies within 100 ms. Until it has one, the tee
     /// counts every exchange as copied and dropped with `NoLease`.
     pub fn set_config(&self, config: &CaptureConfig) {
-        let json = serde_json::to_vec(config).ok().filter(|json| json.len() <= MAX_CONFIG_BYTES);
-        let Some(json) = json else {
-            return tracing::error!("[capture] does not fit in {MAX_CONFIG_BYTES} bytes of JSON");
-        };
-        let settings = &self.segment.header().settings;
-        settings.config.iter().zip(&json).for_each(|(target, &byte)| target.store(byte, Relaxed));
-        settings.config_length.store(json.len() as u64, Relaxed);
-        settings.config_hash.store(xxh3_64(&json), Release);
+        self.create_config_writer().set_config(config);
+    }
+
+    /// Returns a handle with which another thread can send the configuration.
+    pub fn create_config_writer(&self) -> ConfigWriter {
+        ConfigWriter(Arc::downgrade(&self.segment))
     }
 
     /// Tells the tee whether it sees all of the cluster's inbound requests. If so, it continues
@@ -288,6 +287,29 @@ impl TeeReader {
             let published_at = descriptor.published_at.load(Relaxed);
             Duration::from_nanos(read_monotonic_clock().0.saturating_sub(published_at))
         })
+    }
+}
+
+/// Sends one tee its configuration, for as long as its [`TeeReader`] exists.
+pub struct ConfigWriter(Weak<Segment>);
+
+impl ConfigWriter {
+    /// Whether the reader still exists.
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    /// Does the same as [`TeeReader::set_config`]. Only one thread may configure a tee.
+    pub fn set_config(&self, config: &CaptureConfig) {
+        let Some(segment) = self.0.upgrade() else { return };
+        let json = serde_json::to_vec(config).ok().filter(|json| json.len() <= MAX_CONFIG_BYTES);
+        let Some(json) = json else {
+            return tracing::error!("[capture] does not fit in {MAX_CONFIG_BYTES} bytes of JSON");
+        };
+        let settings = &segment.header().settings;
+        settings.config.iter().zip(&json).for_each(|(target, &byte)| target.store(byte, Relaxed));
+        settings.config_length.store(json.len() as u64, Relaxed);
+        settings.config_hash.store(xxh3_64(&json), Release);
     }
 }
 

@@ -10,6 +10,7 @@ use crate::budget::count_step;
 use crate::error::Result;
 use crate::format::Rewriter;
 use crate::policy::Cursor;
+use crate::safe_values::{fits_kind, identifies_person};
 use crate::sensitivity::{SafeKind, find_safe_kind, is_label};
 use crate::token::{MIN_CARD_LENGTH, TokenBatch};
 use crate::walker::{Walker, may_be_json};
@@ -112,9 +113,12 @@ impl<'a> Walker<'a> {
         if pass.is_kept
             && !cursor.is_classified()
             && is_label(&value)
-            && self.is_safe_argument(&pass.keys, role == Role::String)
+            && self.is_safe_literal(&pass.keys, role, &value)
             && !crate::has_sensitive_value(&value)
         {
+            if let Some(log) = &mut self.log {
+                log.record(&self.path, &value, Action::Keep, true);
+            }
             output.push_str(literal);
             return Ok(());
         }
@@ -149,17 +153,22 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    /// Whether the names on the path `keys` promise a key, an amount, a label or a time.
-    fn is_safe_argument(&mut self, keys: &[&str], is_string: bool) -> bool {
-        let classify = || match find_safe_kind(keys, |_| false) {
-            Some(SafeKind::EnumOrText | SafeKind::Other) => !is_string,
-            kind => kind.is_some(),
+    /// Whether the names on the path `keys` promise a key, an amount, a label or a time, and the
+    /// literal `value` is one.
+    fn is_safe_literal(&mut self, keys: &[&str], role: Role, value: &str) -> bool {
+        let kind = match &mut self.caches {
+            Some(caches) => caches.get_argument_kind(keys),
+            None => find_safe_kind(keys, |_| false),
         };
-        let Some(caches) = &mut self.caches else { return classify() };
-        let path = keys.join(".") + if is_string { "\"" } else { "" };
-        let known_index = caches.argument_paths.iter().position(|paths| paths.contains(&path));
-        let is_safe = known_index.map_or_else(classify, |index| index == 1);
-        caches.argument_paths[usize::from(is_safe)].insert(&path);
-        is_safe
+        let (Some(kind), Some(name)) = (kind, keys.last()) else { return false };
+        match (role, kind) {
+            // The schema lists these values.
+            (Role::Enum | Role::Boolean, _) => true,
+            (Role::String, SafeKind::EnumOrText | SafeKind::Other) => false,
+            (Role::String, SafeKind::Identifier) if identifies_person(keys) => {
+                value.contains(|symbol: char| symbol.is_ascii_digit())
+            }
+            _ => fits_kind(kind, name, value),
+        }
     }
 }

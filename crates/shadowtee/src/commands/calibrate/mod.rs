@@ -16,6 +16,7 @@ use shadowtee_cluster::Run;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_replay::ExperimentRunner;
 use shadowtee_rpc::{Role, Transport};
+use tokio::signal::unix::{SignalKind, signal};
 
 use self::experiments::{Experiments, Findings};
 use self::proposal::Proposal;
@@ -27,6 +28,8 @@ use super::shutdown::listen_for_shutdown;
 
 /// An experiment can unmask only the values of this many rows of each table.
 const SAMPLED_ROW_COUNT: usize = 10_000;
+/// Starts the name of each calibration's directory in `calibrate`, under the data directory.
+pub const OVERLAY_PREFIX: &str = "run-";
 
 /// Finds by experiment what spoils a run's verdicts, and writes a change to review.
 ///
@@ -66,11 +69,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let verdicts = read_first_verdicts(&admin.log, run.id).await?;
     ensure!(!verdicts.is_empty(), "run {} has no verdict yet: see `shadowtee status`", run.id);
     let selection = SessionSelection::new(verdicts, control.config == run.spec.candidate.config);
+    // The overlays have unmasked values, so a closed terminal must also remove them.
+    let mut hangup = signal(SignalKind::hangup())?;
     let findings = match selection.sessions.is_empty() {
         true => Findings::default(),
         false => tokio::select! {
             findings = run_experiments(&admin, &arguments, run, &selection) => findings?,
             () = listen_for_shutdown()? => bail!("interrupted"),
+            _ = hangup.recv() => bail!("interrupted"),
         },
     };
     let mut proposal = Proposal::new(&selection, findings);
@@ -102,9 +108,9 @@ async fn run_experiments(
         Some(database) => Some(DatabaseSample::read(database, SAMPLED_ROW_COUNT).await?),
         None => None,
     };
-    std::fs::create_dir_all(&config.cluster.data_directory)?;
-    let directory =
-        tempfile::TempDir::with_prefix_in("calibrate-", &config.cluster.data_directory)?;
+    let parent_directory = config.cluster.data_directory.join("calibrate");
+    std::fs::create_dir_all(&parent_directory)?;
+    let directory = tempfile::TempDir::with_prefix_in(OVERLAY_PREFIX, parent_directory)?;
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
     let host = (config, &*std::path::absolute(&arguments.config.config)?, &transport);
     let generations = controller.list_generations().await?;

@@ -10,7 +10,7 @@ use shadowtee_verdict::{Comparison, MessageView, VerdictKind};
 
 use super::experiments::{Change, Findings};
 use super::sessions::SessionSelection;
-use crate::commands::setup::{get_proposal_path, read_document, write_file};
+use crate::commands::setup::{get_proposal_path, read_document, write_proposal};
 
 /// At most this many of the symptoms that remain are listed.
 const MAX_SYMPTOM_COUNT: usize = 10;
@@ -111,7 +111,7 @@ impl Proposal {
             }
         }
         for (path, document) in documents {
-            write_file(&get_proposal_path(path), &document.to_string())?;
+            write_proposal(path, &document.to_string())?;
             self.files.push([get_proposal_path(path), path.into()]);
         }
         Ok(())

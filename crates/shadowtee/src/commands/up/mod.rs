@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use self::health::{print_problem_changes, wait_for_replay};
 pub use self::nodes::Nodes;
 use self::nodes::build_own_command;
-use super::apply::load_settings;
+use super::apply::{load_settings, preserve_live_run};
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
@@ -161,9 +161,11 @@ async fn can_follow(admin: &Admin) -> anyhow::Result<bool> {
 
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
-    let mut pending_change = Some(SettingsChange::Replace(Box::new(settings)));
+    let mut pending_change = Some(settings);
     let mut find_problems = async || {
-        if let Some(change) = pending_change.clone() {
+        if let Some(settings) = pending_change.clone() {
+            let settings = preserve_live_run(&admin.config, &admin.controller, settings).await?;
+            let change = SettingsChange::Replace(Box::new(settings));
             match admin.controller.change_settings(change).await {
                 // The remedy is a command that needs the nodes.
                 Err(error @ ControllerError::Refused(_)) => {
