@@ -179,3 +179,23 @@ async fn reads_and_follows_tables_whose_functions_rely_on_the_search_path() {
     lane.apply_logged(&transactions).await;
     assert_eq!(lane.query("SELECT plain FROM users ORDER BY id").await, "e\nu");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_role_is_refused_what_production_refuses_it() {
+    let script = "CREATE ROLE reporting LOGIN; CREATE TABLE notes (id int);
+        ALTER ROLE reporting SET default_transaction_read_only = on;
+        CREATE ROLE clerk LOGIN; GRANT ALL ON notes TO reporting;
+        REVOKE TEMPORARY ON DATABASE shop FROM PUBLIC";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    // The source can be a replica, whose own configuration is not the service's.
+    fixture.production.set_parameter("default_transaction_read_only", "on").await;
+    let shadow = fixture.start_shadow().await;
+    for (role, statement, expected) in [
+        ("reporting", "INSERT INTO notes VALUES (1)", "read-only transaction"),
+        ("clerk", "CREATE TEMPORARY TABLE scratch ()", "permission denied"),
+    ] {
+        let result = shadow.connect_as(role).await.unwrap().batch_execute(statement).await;
+        assert_contains(&format!("{:?}", result.unwrap_err()), expected);
+    }
+    shadow.query("CREATE TEMPORARY TABLE scratch ()").await;
+}

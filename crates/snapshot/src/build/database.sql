@@ -10,6 +10,9 @@ SELECT format('CREATE DATABASE %I TEMPLATE template0 OWNER %s', datname, datdba:
                   WHEN 'b' THEN format('LOCALE_PROVIDER builtin BUILTIN_LOCALE %L',
                                        fields ->> 'datlocale')
               END) AS locale_clause,
+       -- A database without an ACL has the default privileges.
+       CASE WHEN datacl IS NULL THEN ''
+            ELSE format('REVOKE ALL ON DATABASE %I FROM PUBLIC, %s;', datname, datdba::regrole) END ||
        (SELECT coalesce(string_agg(
                    format('GRANT %s ON DATABASE %I TO %s;', privilege_type, datname,
                           CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END),

@@ -11,12 +11,13 @@ use crate::error::{Result, SnapshotError};
 
 /// The parameters that are copied, from the server, the database and its roles. They change what a
 /// statement does. Any other parameter could hold a secret or lead back to production.
-const COPIED_PARAMETERS: [&str; 19] = [
+const COPIED_PARAMETERS: [&str; 20] = [
     "array_nulls",
     "bytea_output",
     "datestyle",
     "default_text_search_config",
     "default_transaction_isolation",
+    "default_transaction_read_only",
     "extra_float_digits",
     "idle_in_transaction_session_timeout",
     "intervalstyle",
@@ -62,7 +63,9 @@ impl Globals {
             )));
         }
         // The usual connection options would hide the server's values.
+        // The source can be a replica that is configured to be read-only.
         let query = "SELECT lower(name), setting FROM pg_settings WHERE lower(name) = ANY ($1) \
+                     AND name <> 'default_transaction_read_only' \
                      AND source IN ('environment variable', 'configuration file', 'command line')";
         let result = view.source.connect_with_options("").await?.query(query, &[parameters]).await;
         let settings = result.describe_sql("read production's parameters")?;
