@@ -105,12 +105,13 @@ pub struct ReplicationConnection {
 }
 
 impl ReplicationConnection {
-    /// Logs in on `socket`.
+    /// Logs in on `socket`. `options` follow [`TEXT_FORMAT_OPTIONS`].
     pub async fn connect(
         socket: Box<dyn Socket>,
         role: &str,
         password: Option<&[u8]>,
         database: &str,
+        options: &str,
     ) -> Result<Self> {
         let mut connection = Self { socket, input: BytesMut::new(), output: BytesMut::new() };
         let parameters = [
@@ -119,7 +120,7 @@ impl ReplicationConnection {
             ("replication", "database"),
             ("application_name", APPLICATION_NAME),
             ("client_encoding", "UTF8"),
-            ("options", TEXT_FORMAT_OPTIONS),
+            ("options", &format!("{TEXT_FORMAT_OPTIONS} {options}")),
         ];
         frontend::startup_message(parameters, &mut connection.output).map_err(to_error)?;
         connection.authenticate(role, password).await?;
@@ -195,18 +196,19 @@ impl ReplicationConnection {
     /// Starts streaming the transactions that committed at or after `position`, or after the
     /// slot's confirmed position if that is later. With `is_local_only`, it omits those that have a
     /// replication origin, and includes those without rows: older releases would otherwise omit the
-    /// commit of a transaction that has only logical messages.
+    /// commit of a transaction that has only logical messages. Without it, the rows that a table
+    /// rewrite stores are reported as inserts.
     pub async fn start_streaming(
         &mut self,
         name: &str,
         position: Lsn,
         is_local_only: bool,
     ) -> Result<()> {
-        let skips_empty = !is_local_only;
+        let (skips_empty, includes_rewrites) = (!is_local_only, !is_local_only);
         let command = format!(
             "START_REPLICATION SLOT \"{name}\" LOGICAL {position} \
              (\"include-timestamp\" 'on', \"skip-empty-xacts\" '{skips_empty}', \
-              \"only-local\" '{is_local_only}')"
+              \"only-local\" '{is_local_only}', \"include-rewrites\" '{includes_rewrites}')"
         );
         frontend::query(&command, &mut self.output).map_err(to_error)?;
         while self.read_message().await?.0 != b'W' {}

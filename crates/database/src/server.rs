@@ -349,7 +349,7 @@ impl Connector {
         let file = tempfile::tempfile_in(&self.socket_directory);
         let file = file.describe_path("create a file in", &self.socket_directory)?;
         let stream = Box::new(SpooledSocket::new(self.connect_socket().await?, file));
-        ReplicationConnection::connect(stream, ADMIN_ROLE, None, database).await
+        ReplicationConnection::connect(stream, ADMIN_ROLE, None, database, "").await
     }
 
     /// Returns a command that runs the client program at `path` on the host, connected to

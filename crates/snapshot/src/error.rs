@@ -31,6 +31,9 @@ pub enum SnapshotError {
     /// The follower no longer has production's content, for this reason.
     #[error("the follower has diverged: {0}")]
     Diverged(String),
+    /// A read that locks production's tables was given up, for this reason.
+    #[error("cannot read production without blocking it: {0}")]
+    Lock(String),
     /// The cluster's clock is unavailable.
     #[error("cannot read the cluster time: {0}")]
     Clock(String),

@@ -1,22 +1,26 @@
 //! Produces one snapshot after another, by the configured method.
 
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_config::SnapshotMethod;
-use shadowtee_database::Snapshot;
+use shadowtee_database::{Snapshot, run_blocking};
+use shadowtee_overlay::OwnedDirectory;
 
 use crate::build::NamedStores;
 use crate::error::{Result, SnapshotError};
 use crate::follower::{ClusterCopy, Follower, slot};
 use crate::{SnapshotBuilder, list_follow_problems};
 
+/// After this many failed loads in a row, the next one waits for a generation that is due anyway.
+const MAX_FAILED_LOAD_COUNT: u32 = 3;
+
 /// Owns the follower, if production is followed. Only one may use a store.
 pub struct Generator {
     builder: SnapshotBuilder,
     follower: Option<Follower>,
-    /// Whether the preconditions have held at some time, so that production may have a slot.
-    could_follow: bool,
     has_diverged: bool,
-    /// Of the last snapshot that this has created.
+    /// Since the last load that succeeded.
+    failed_load_count: u32,
+    /// Of the follower's last snapshot.
     last_timestamp: Option<Timestamp>,
 }
 
@@ -37,24 +41,27 @@ impl Generator {
         let mut generator = Self {
             builder,
             follower: None,
-            could_follow: false,
+            failed_load_count: 0,
             has_diverged: false,
             last_timestamp: None,
         };
         let is_required = generator.builder.config.snapshot.method == Some(SnapshotMethod::Follow);
-        if generator.check_preconditions(is_required).await? {
-            generator.follower = Follower::resume(&generator.builder).await?;
+        let result = generator.check_preconditions(is_required).await;
+        if let Ok(true) = result {
+            if let Some((follower, timestamp)) = Follower::resume(&generator.builder).await? {
+                (generator.follower, generator.last_timestamp) = (Some(follower), timestamp);
+            }
             generator.has_diverged = generator.follower.is_none();
         }
-        if generator.follower.is_none() && generator.builder.store.get_follower_directory().exists()
+        if generator.follower.is_none() && matches!(result, Ok(_) | Err(SnapshotError::Refused(_)))
         {
             generator.discard_follower().await;
         }
-        Ok(generator)
+        result.map(|_| generator)
     }
 
     /// Returns whether production is to be followed. With `is_required`, an obstacle is an error.
-    async fn check_preconditions(&mut self, is_required: bool) -> Result<bool> {
+    async fn check_preconditions(&self, is_required: bool) -> Result<bool> {
         let SnapshotBuilder { config, masker, .. } = &self.builder;
         if config.snapshot.method == Some(SnapshotMethod::Copy) || !config.has_unnamed_database() {
             return Ok(false);
@@ -62,7 +69,7 @@ impl Generator {
         let problems = list_follow_problems(config, masker).await?;
         let list = problems.join("\n  - ");
         match (problems.is_empty(), is_required) {
-            (true, _) => self.could_follow = true,
+            (true, _) => {}
             (false, true) => {
                 return Err(SnapshotError::Refused(format!(
                     "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
@@ -87,9 +94,14 @@ impl Generator {
 
     /// Uses `builder` from now on. A new key or policy discards the follower.
     pub async fn replace_builder(&mut self, builder: SnapshotBuilder) {
+        self.discard_if_replaced(builder.masker.fingerprint()).await;
         self.builder = builder;
-        let fingerprint = self.builder.masker.fingerprint();
-        if self.follower.as_ref().is_some_and(|follower| follower.fingerprint() != fingerprint) {
+    }
+
+    /// Discards the follower, or what a cancelled load has left, unless it masks with `fingerprint`.
+    pub async fn discard_if_replaced(&mut self, fingerprint: Fingerprint) {
+        if self.builder.masker.fingerprint() != fingerprint {
+            self.has_diverged |= self.follower.is_some();
             self.discard_follower().await;
         }
     }
@@ -106,12 +118,16 @@ impl Generator {
 
     /// Adds a snapshot of the current state to the store.
     pub async fn create_snapshot(&mut self) -> Result<Snapshot> {
-        let copy = self.copy_follower().await?;
-        self.has_diverged = false;
         let builder = self.builder.clone();
-        let Some((copy, stores)) = copy else { return builder.create_snapshot().await };
+        let Some((copy, stores)) = self.copy_follower().await? else {
+            let snapshot = builder.create_snapshot().await?;
+            self.has_diverged = (1..MAX_FAILED_LOAD_COUNT).contains(&self.failed_load_count);
+            return Ok(snapshot);
+        };
         self.last_timestamp = Some(copy.timestamp);
-        self.follow_during(Box::pin(builder.publish_copy(copy, stores))).await
+        let snapshot = self.follow_during(Box::pin(builder.publish_copy(copy, stores))).await?;
+        self.has_diverged = self.follower.is_none();
+        Ok(snapshot)
     }
 
     /// Returns `None` if production cannot be followed at present.
@@ -124,6 +140,9 @@ impl Generator {
             }
         }
         if !self.check_preconditions(false).await? {
+            self.failed_load_count = 0;
+            // Production may have been unreachable when the follower was discarded.
+            self.discard_follower().await;
             return Ok(None);
         }
         let load = async {
@@ -132,11 +151,12 @@ impl Generator {
         };
         match Box::pin(load).await {
             Ok((copy, follower)) => {
-                self.follower = Some(follower);
+                (self.follower, self.failed_load_count) = (Some(follower), 0);
                 Ok(Some(copy))
             }
             Err(error) => {
                 tracing::warn!("this generation is copied without the follower: {error}");
+                self.failed_load_count += 1;
                 self.discard_follower().await;
                 Ok(None)
             }
@@ -154,21 +174,17 @@ impl Generator {
         if let Some(follower) = self.follower.take() {
             follower.discard().await;
         }
-        let _ =
-            self.builder.store.end_paused_changes().inspect_err(|error| tracing::warn!("{error}"));
-        let directory = self.builder.store.get_follower_directory();
-        let may_have_slot = slot::drop_slot(&self.builder.config)
-            .await
-            .inspect_err(|error| tracing::warn!("{error}"))
-            .is_err();
-        shadowtee_database::run_blocking(move || {
-            drop(shadowtee_overlay::OwnedDirectory::adopt(directory.clone()));
-            // An empty directory tells the next start and `teardown` that a slot may remain.
-            if may_have_slot {
-                let _ = std::fs::create_dir(directory);
-            }
-        })
-        .await;
+        let SnapshotBuilder { config, store, .. } = &self.builder;
+        if !store.may_have_slot() {
+            return;
+        }
+        let _ = store.end_paused_changes().inspect_err(|error| tracing::warn!("{error}"));
+        // The directory of an earlier release is its only marker.
+        let _ = store.create_slot_marker().inspect_err(|error| tracing::warn!("{error}"));
+        let directory = store.get_follower_directory();
+        run_blocking(move || drop(OwnedDirectory::adopt(directory))).await;
+        let result = slot::drop_slot(config).await.and_then(|()| Ok(store.remove_slot_marker()?));
+        let _ = result.inspect_err(|error| tracing::warn!("{error}"));
     }
 
     /// Stops the follower and keeps it, with its slot, for the next start.
@@ -180,9 +196,7 @@ impl Generator {
             },
             None => Ok(()),
         };
-        if self.could_follow {
-            self.discard_follower().await;
-        }
+        self.discard_follower().await;
         result
     }
 }

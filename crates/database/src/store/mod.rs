@@ -35,6 +35,7 @@ pub(crate) const STORES_DIRECTORY: &str = "shadowtee_stores";
 const PARTIAL_PREFIX: &str = ".partial-";
 const FETCH_PREFIX: &str = ".fetch-";
 const FOLLOWER_DIRECTORY: &str = ".follower";
+const SLOT_MARKER_FILE: &str = ".slot";
 const SERVER_LOCK_FILE: &str = ".server.lock";
 /// Marks a snapshot whose original is on another machine.
 const FETCHED_MARKER_FILE: &str = "fetched";
@@ -252,8 +253,14 @@ impl SnapshotStore {
 
     /// Whether a store can have created the entry `name` in its directory.
     pub fn is_own_entry(name: &str) -> bool {
-        let prefixes =
-            [PARTIAL_PREFIX, FETCH_PREFIX, FOLLOWER_DIRECTORY, SERVER_LOCK_FILE, ".cut-"];
+        let prefixes = [
+            PARTIAL_PREFIX,
+            FETCH_PREFIX,
+            FOLLOWER_DIRECTORY,
+            SLOT_MARKER_FILE,
+            SERVER_LOCK_FILE,
+            ".cut-",
+        ];
         let is_snapshot = name.split_once("Z-").is_some_and(|(time, checksum)| {
             time.replace(|character: char| character.is_ascii_digit(), "0") == "00000000T000000"
                 && checksum.bytes().all(|byte| byte.is_ascii_hexdigit())
@@ -266,6 +273,23 @@ impl SnapshotStore {
     /// Returns where the masked follower keeps its cluster.
     pub fn get_follower_directory(&self) -> PathBuf {
         self.directory.join(FOLLOWER_DIRECTORY)
+    }
+
+    /// Whether production may have the follower's replication slot. Earlier releases have only the
+    /// follower's directory as a marker.
+    pub fn may_have_slot(&self) -> bool {
+        self.directory.join(SLOT_MARKER_FILE).exists() || self.get_follower_directory().exists()
+    }
+
+    /// Makes [`may_have_slot`](Self::may_have_slot) true, also after a crash of the host.
+    pub fn create_slot_marker(&self) -> Result<()> {
+        let (directory, path) = (self.lock()?, self.directory.join(SLOT_MARKER_FILE));
+        Ok(File::create(&path).and_then(|_| directory.sync_all()).describe_path("create", &path)?)
+    }
+
+    /// Records that the replication slot has been dropped.
+    pub fn remove_slot_marker(&self) -> Result<()> {
+        self.remove_entry(&self.directory.join(SLOT_MARKER_FILE))
     }
 
     /// Fails if another process holds the returned lock, and so cuts this store's generations.

@@ -222,3 +222,19 @@ fn another_machine_reads_the_change_log_until_the_snapshot_node_has_crashed() {
     wait_for_batch(&fixture, |batch| batch.has_ended);
     fixture.wait_for_generation(2);
 }
+
+#[test]
+fn a_replaced_policy_ends_the_follower_while_capturing_is_disabled() {
+    let fixture = RunFixture::start(FOLLOW);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
+    fixture.cluster.read_output(&["apply", "--disable"]);
+    let path = fixture.cluster.path().join("policy.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("'label', ", "")).unwrap();
+    fixture.cluster.read_output(&["apply"]);
+    fixture.runtime.block_on(wait_until_ok(async || {
+        let slots =
+            query_text(&fixture.production.connect().await, "TABLE pg_replication_slots").await;
+        slots.is_empty().then_some(()).ok_or(slots)
+    }));
+    assert!(!fixture.cluster.path().join("data/snapshots/.follower").exists());
+}

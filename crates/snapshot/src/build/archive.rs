@@ -17,13 +17,18 @@ use tokio::process::Command;
 
 use super::contents::{Entry, remove_with_dependents};
 use super::{Globals, SourceView, Target};
+use crate::Source;
 use crate::error::{Result, SnapshotError};
+use crate::source::LockMonitor;
 
 /// The archive is standard input. Parallel jobs open it by name.
 const ARCHIVE_PATH: &str = "/proc/self/fd/0";
 /// Extensions that replicate, schedule or audit, and that cannot be created without their library.
 const OPERATIONAL_EXTENSIONS: [&str; 5] =
     ["pg_cron", "pg_net", "pg_squeeze", "pgaudit", "pglogical"];
+/// The session of a killed `pg_dump` keeps its locks while it waits for one, and is not monitored. This
+/// ends it before production's default `deadlock_timeout`.
+const LOCK_TIMEOUT_OPTION: &str = "--lock-wait-timeout=800ms";
 const EXIT_ON_ERROR: &str = "--exit-on-error";
 const CLEAR_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', '', false);";
 
@@ -39,30 +44,19 @@ pub(super) struct SchemaArchive {
 
 impl SchemaArchive {
     pub(super) async fn dump(view: &SourceView, programs: &Programs) -> Result<Self> {
-        let file = memfd_create("schema", MemfdFlags::CLOEXEC)
-            .describe_path("create", ARCHIVE_PATH.as_ref())?;
+        let monitor = LockMonitor::start(&view.source).await?;
+        let dump = || dump_schema(monitor.source(), &view.snapshot_name, programs);
+        let file = monitor.run_read(dump).await?;
+        drop(monitor);
         let row = view.source.connect().await?.query_one(SEARCH_PATH_STATEMENT, &[]).await;
         let search_path: String = row.describe_sql("list production's schemas")?.get(0);
         let search_path = search_path.replace('\\', "\\\\").replace(' ', "\\ ");
         let mut archive = Self {
-            file: file.into(),
+            file,
             entries: Vec::new(),
             optional_entries: Vec::new(),
             search_path_option: format!("-c search_path={search_path}"),
         };
-        let mut command = view.source.create_client_command(&programs.get_path("pg_dump"));
-        command
-            .args(["--format=custom", "--schema-only", "--no-password", "--lock-wait-timeout=60s"])
-            .args([
-                "--no-comments",
-                "--no-publications",
-                "--no-subscriptions",
-                "--no-security-labels",
-            ])
-            .args(["--snapshot", &view.snapshot_name])
-            .stdout(archive.clone_file()?);
-        run_program("pg_dump", &mut command).await?;
-
         let mut command = Command::new(programs.get_path("pg_restore"));
         command
             .args(["--list", "--verbose", ARCHIVE_PATH])
@@ -185,6 +179,19 @@ impl SchemaArchive {
     fn clone_file(&self) -> Result<File> {
         Ok(self.file.try_clone().describe_path("open", ARCHIVE_PATH.as_ref())?)
     }
+}
+
+/// Returns the archive. `pg_dump` locks every table until it ends.
+async fn dump_schema(source: &Source, snapshot_name: &str, programs: &Programs) -> Result<File> {
+    let file = memfd_create("schema", MemfdFlags::CLOEXEC);
+    let file = File::from(file.describe_path("create", ARCHIVE_PATH.as_ref())?);
+    let mut command = source.create_client_command(&programs.get_path("pg_dump"));
+    command
+        .args(["--format=custom", "--schema-only", "--no-password", LOCK_TIMEOUT_OPTION])
+        .args(["--no-comments", "--no-publications", "--no-subscriptions", "--no-security-labels"])
+        .args(["--snapshot", snapshot_name])
+        .stdout(file.try_clone().describe_path("open", ARCHIVE_PATH.as_ref())?);
+    run_program("pg_dump", &mut command).await.map(|_| file)
 }
 
 /// Returns the program's standard output, if that is a pipe.

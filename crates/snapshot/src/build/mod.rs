@@ -31,6 +31,7 @@ pub(crate) use self::target::Target;
 use crate::error::{Result, SnapshotError};
 use crate::follower::ClusterCopy;
 use crate::schema::{DatabaseSchema, Table, read_major_version};
+use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
 /// Returns the current cluster time, or the reason why it cannot.
@@ -80,14 +81,18 @@ impl SourceView {
     }
 }
 
-/// Returns a digest of everything in a snapshot except its rows and sequence values.
+/// Returns a digest of everything in a snapshot of `tables` except its rows and sequence values.
 pub(crate) async fn compute_definition_digest(
     view: &SourceView,
+    tables: &[&Table],
     programs: &Programs,
 ) -> Result<u64> {
     let (globals, archive) =
         tokio::try_join!(Globals::read(view), SchemaArchive::dump(view, programs))?;
+    let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
+    let row = view.client.query_one(include_str!("column_versions.sql"), &[&oids]).await;
     let mut hasher = Xxh3::new();
+    row.describe_sql("read production's columns")?.get::<_, &str>(0).hash(&mut hasher);
     (globals.describe(), archive.list_definitions(programs).await?).hash(&mut hasher);
     Ok(hasher.finish())
 }
@@ -189,11 +194,15 @@ impl SnapshotBuilder {
 
     /// Makes the loaded database of `target` ready for shadow databases.
     async fn finish_database(&self, source: &Source, target: &Target) -> Result<()> {
-        let client = source.connect().await?;
-        let sequences = Sequences::read(&client, &self.config.snapshot).await?;
+        // Reading a sequence locks it until the statement ends.
+        let monitor = LockMonitor::start(source).await?;
+        let read = || async {
+            Sequences::read(&monitor.source().connect().await?, &self.config.snapshot).await
+        };
+        let sequences = monitor.run_read(read).await?;
+        drop(monitor);
         sequences.apply(target).await?;
-        target.refresh_materialized_views(&client).await?;
-        drop(client);
+        target.refresh_materialized_views(&source.connect().await?).await?;
         self.progress.start_phase(Phase::Vacuum);
         target.vacuum(self.config.snapshot.stream_count).await
     }

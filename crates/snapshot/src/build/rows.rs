@@ -18,10 +18,11 @@ use crate::error::{Result, SnapshotError};
 use crate::masking::RowMasker;
 use crate::quote_identifier;
 use crate::schema::{DatabaseSchema, Table};
+use crate::source::LockMonitor;
 use crate::{Progress, SnapshotBuilder};
 
 /// A table is read in parts of this many pages (128 MiB), each in its own transaction. So one table
-/// can use every stream, and a production `ALTER TABLE` waits for one part, not for the snapshot.
+/// can use every stream, and a production `ALTER TABLE` aborts one part, not the snapshot.
 const CHUNK_PAGE_COUNT: u64 = 16_384;
 /// The first release that reads a range of pages without scanning the whole table.
 const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
@@ -56,8 +57,12 @@ pub(super) async fn plan_chunks(
                         pg_is_in_recovery() \
                  FROM unnest($1::oid[]) WITH ORDINALITY AS tables (oid, position) ORDER BY position";
     let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
-    let rows =
-        view.client.query(query, &[&oids]).await.describe_sql("measure production's tables")?;
+    let monitor = LockMonitor::start(&view.source).await?;
+    let measure = || async {
+        let result = monitor.source().connect().await?.query(query, &[&oids]).await;
+        Ok(result.describe_sql("measure production's tables")?)
+    };
+    let rows = monitor.run_read(measure).await?;
     let (mut chunks, mut total_index_bytes) = (Vec::new(), 0);
     for (&table, row) in tables.iter().zip(rows) {
         let [page_count, table_bytes, index_bytes] =
@@ -102,13 +107,13 @@ pub(super) async fn copy_chunks(
         false => (MAX_LOADER_COUNT / stream_count).clamp(1, LOADERS_PER_STREAM),
     };
     let queue = Arc::new(Mutex::new(chunks));
+    let monitor = Arc::new(LockMonitor::start(&view.source).await?);
     let mut tasks = JoinSet::new();
     for _ in 0..stream_count {
-        let loaders = try_join_all((0..loader_count).map(|_| target.connect()));
-        let (source_client, loaders) = tokio::try_join!(view.source.connect_for_rows(), loaders)?;
-        let mut stream = CopyStream {
-            source_client,
-            loaders,
+        let stream = CopyStream {
+            monitor: monitor.clone(),
+            idle_source_client: Mutex::default(),
+            loaders: try_join_all((0..loader_count).map(|_| target.connect())).await?,
             snapshot_name: view.snapshot_name.clone(),
             masker: builder.masker.clone(),
             progress: builder.progress.clone(),
@@ -117,11 +122,7 @@ pub(super) async fn copy_chunks(
         let take_chunk = move || queue.lock().pop();
         tasks.spawn(async move {
             while let Some(chunk) = take_chunk() {
-                let result = stream.copy_chunk(&chunk).await;
-                result.map_err(|cause| SnapshotError::Table {
-                    table: chunk.table.name.to_string(),
-                    cause,
-                })?;
+                stream.monitor.run_read(|| stream.copy_chunk(&chunk)).await?;
             }
             Result::<()>::Ok(())
         });
@@ -133,7 +134,9 @@ pub(super) async fn copy_chunks(
 }
 
 struct CopyStream {
-    source_client: Client,
+    monitor: Arc<LockMonitor>,
+    /// Absent before the first chunk, and after a failure.
+    idle_source_client: Mutex<Option<Client>>,
     loaders: Vec<Client>,
     snapshot_name: String,
     masker: Masker,
@@ -141,11 +144,27 @@ struct CopyStream {
 }
 
 impl CopyStream {
-    async fn copy_chunk(&mut self, chunk: &Chunk) -> Result<(), String> {
-        self.lock_table(&chunk.table).await?;
+    /// If production fails it, the target has none of the chunk's rows.
+    async fn copy_chunk(&self, chunk: &Chunk) -> Result<()> {
+        let idle_client = self.idle_source_client.lock().take();
+        let client = match idle_client {
+            Some(client) => client,
+            None => self.monitor.source().connect_for_rows().await?,
+        };
+        let result = self.copy_rows(&client, chunk).await;
+        result
+            .map_err(|cause| SnapshotError::Table { table: chunk.table.name.to_string(), cause })?;
+        // The rows are loaded, so a failure here must not cause a retry.
+        if client.batch_execute("COMMIT").await.is_ok() {
+            *self.idle_source_client.lock() = Some(client);
+        }
+        Ok(())
+    }
+
+    async fn copy_rows(&self, client: &Client, chunk: &Chunk) -> Result<(), String> {
+        self.lock_table(client, &chunk.table).await?;
         let (source_statement, target_statement) = chunk.format_statements();
-        let rows =
-            self.source_client.copy_out(&source_statement).await.map_err(describe_source_error)?;
+        let rows = client.copy_out(&source_statement).await.map_err(describe_source_error)?;
         // A table that is read whole keeps the order of its rows.
         let loaders = if chunk.is_whole_table() { &self.loaders[..1] } else { &self.loaders };
         let sinks = try_join_all(loaders.iter().map(|loader| loader.copy_in(&target_statement)));
@@ -167,13 +186,12 @@ impl CopyStream {
         let batches = tokio::sync::Mutex::new(batches);
         try_join_all(sinks.into_iter().map(|sink| load_batches(&batches, sink))).await?;
         self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
-        self.source_client.batch_execute("COMMIT").await.map_err(describe_source_error)
+        Ok(())
     }
 
     /// Starts a transaction in the snapshot. `TRUNCATE` and a rewrite ignore snapshots, so it checks
     /// that neither has happened since.
-    async fn lock_table(&self, table: &Table) -> Result<(), String> {
-        let client = &self.source_client;
+    async fn lock_table(&self, client: &Client, table: &Table) -> Result<(), String> {
         begin_transaction(client, Some(&self.snapshot_name))
             .await
             .map_err(|error| error.to_string())?;

@@ -66,10 +66,7 @@ impl ChangeMasker {
         else {
             return Ok(None);
         };
-        let new_names = row.new_fields.iter().map(|field| &*field.name);
-        if row.operation != RowOperation::Delete
-            && !new_names.eq(table.columns.iter().map(|column| &*column.name))
-        {
+        if !has_columns_of(row, table) {
             return Err(format!("the columns of {} changed", table.name));
         }
         let has_key = table.columns.iter().any(|column| column.is_replica_identity);
@@ -129,6 +126,18 @@ impl ChangeMasker {
         });
         Ok((changes.collect(), tables.iter().map(|followed| followed.table.oid).collect()))
     }
+}
+
+/// Whether the fields of `row` have the names and types that the maskers of `table` expect.
+fn has_columns_of(row: &RowMessage<'_>, table: &Table) -> bool {
+    let columns = table.columns.iter().map(|column| (&*column.name, &*column.decoded_type_name));
+    let new_fields = row.new_fields.iter().map(|field| (&*field.name, field.type_name));
+    // The old fields are a subsequence of the columns.
+    let (mut old_fields, mut remaining_columns) =
+        (row.old_fields.iter().flatten(), columns.clone());
+    (row.operation == RowOperation::Delete || new_fields.eq(columns))
+        && old_fields
+            .all(|field| remaining_columns.any(|column| column == (&*field.name, field.type_name)))
 }
 
 fn mask_text(masker: &mut ValueMasker, text: &str) -> Result<ColumnValue, String> {

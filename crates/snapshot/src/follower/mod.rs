@@ -73,6 +73,19 @@ struct Definitions {
     file_nodes: BTreeMap<u32, u32>,
 }
 
+impl Definitions {
+    async fn read(
+        builder: &SnapshotBuilder,
+        view: &SourceView,
+        programs: &Programs,
+    ) -> Result<Self> {
+        let schema = DatabaseSchema::read(&view.client).await?;
+        let tables = select_tables(&builder.config, &schema)?;
+        let digest = compute_definition_digest(view, &tables, programs).await?;
+        Ok(Self { digest, file_nodes: list_file_nodes(builder, &schema)? })
+    }
+}
+
 pub(crate) struct Follower {
     builder: SnapshotBuilder,
     source: Source,
@@ -115,10 +128,11 @@ impl Follower {
 
         let mut connection = source.connect_for_replication().await?;
         let wal_identity = Some(connection.identify_system().await?);
+        builder.store.create_slot_marker()?;
         let slot = connection.create_slot(&builder.config.snapshot.slot_name, false).await?;
         let view = SourceView::open(&source, Some(&slot.snapshot_name)).await?;
         drop(connection);
-        let definition_digest = compute_definition_digest(&view, &target.programs).await?;
+        let definitions = Definitions::read(builder, &view, &target.programs).await?;
         let LoadedCluster { mut target, schema, settings, .. } =
             builder.load_cluster(view, target).await?;
         // Each generation then vacuums only the pages that have changed.
@@ -128,8 +142,8 @@ impl Follower {
             format_version: STATE_FORMAT_VERSION,
             fingerprint: builder.masker.fingerprint(),
             major_version: target.programs.major_version,
-            definition_digest,
-            file_nodes: list_file_nodes(builder, &schema)?,
+            definition_digest: definitions.digest,
+            file_nodes: definitions.file_nodes,
             settings,
             applied: AppliedState { position: slot.position, ..AppliedState::default() },
             wal_identity,
@@ -138,8 +152,11 @@ impl Follower {
         Self::new(builder, source, state, &schema, target, storage)
     }
 
-    /// Continues from where [`stop`](Self::stop) left the follower, if it did.
-    pub(crate) async fn resume(builder: &SnapshotBuilder) -> Result<Option<Self>> {
+    /// Continues from where [`stop`](Self::stop) left the follower, if it did. Also returns the
+    /// timestamp of the generation whose change log it continues.
+    pub(crate) async fn resume(
+        builder: &SnapshotBuilder,
+    ) -> Result<Option<(Self, Option<Timestamp>)>> {
         let directory = builder.store.get_follower_directory();
         let state_path = directory.join(STATE_FILE);
         let Ok(encoded) = std::fs::read(&state_path) else { return Ok(None) };
@@ -155,14 +172,18 @@ impl Follower {
                     == (builder.masker.fingerprint(), programs.major_version)
         });
         let Some(state) = state else { return Ok(None) };
+        builder.store.create_slot_marker()?;
         std::fs::remove_file(&state_path)
             .and_then(|()| flush_path(&directory))
             .describe_path("remove", &state_path)?;
         let storage = OwnedDirectory::adopt(directory);
         let mut target = start_target(builder, &source, programs, storage.path()).await?;
         target.restart_as_follower().await?;
-        // If the schema has changed meanwhile, the check before the next generation finds that.
-        Self::new(builder, source, state, &schema, target, storage).map(Some)
+        let log_segment = state.log_segment;
+        let mut follower = Self::new(builder, source, state, &schema, target, storage)?;
+        // The schema or the release may have changed meanwhile.
+        follower.schema_check = Some(tokio::spawn(follower.read_definitions()));
+        Ok(Some((follower, log_segment)))
     }
 
     fn new(
@@ -194,10 +215,6 @@ impl Follower {
             target,
             storage,
         })
-    }
-
-    pub(crate) fn fingerprint(&self) -> Fingerprint {
-        self.state.fingerprint
     }
 
     /// Whether overlays get no changes until the next generation.
@@ -297,10 +314,7 @@ impl Follower {
         let (builder, source, programs) =
             (self.builder.clone(), self.source.clone(), self.target.programs.clone());
         async move {
-            let view = SourceView::open(&source, None).await?;
-            let digest = compute_definition_digest(&view, &programs).await?;
-            let file_nodes = list_file_nodes(&builder, &DatabaseSchema::read(&view.client).await?)?;
-            Ok(Definitions { digest, file_nodes })
+            Definitions::read(&builder, &SourceView::open(&source, None).await?, &programs).await
         }
     }
 
@@ -314,7 +328,8 @@ impl Follower {
             return diverge("the set of copied tables has changed");
         }
         if file_nodes != self.state.file_nodes {
-            // A truncation changes the file node too, and is in the stream.
+            // A truncation changes the file node too, and is in the stream. So are the rows of a
+            // rewrite that follows it.
             self.catch_up().await?;
             let truncated_tables = &self.applier.applied.truncated_tables;
             let mut changed_tables =

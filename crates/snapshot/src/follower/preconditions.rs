@@ -13,13 +13,12 @@ use crate::schema::{DatabaseSchema, QualifiedName, Table};
 const MAX_LISTED_TABLE_COUNT: usize = 10;
 pub(super) const SYNCHRONOUS_STANDBY_PROBLEM: &str = "synchronous_standby_names has \"*\" or \
     \"shadowtee\", so the follower could become a synchronous standby: list the standbys by name";
+pub(super) const WAL_LIMIT_PROBLEM: &str =
+    "max_slot_wal_keep_size is not set, so a stalled slot could fill production's disk";
 /// Each column of `preconditions.sql`, and the problem if it is false.
 const SERVER_PROBLEMS: [(&str, &str); 5] = [
     ("has_logical_wal", "wal_level is not logical"),
-    (
-        "limits_retained_wal",
-        "max_slot_wal_keep_size is not set, so a stalled slot could fill production's disk",
-    ),
+    ("limits_retained_wal", WAL_LIMIT_PROBLEM),
     ("may_replicate", "the role in database.source_url lacks REPLICATION"),
     ("can_decode", "a standby can decode only from PostgreSQL 16"),
     ("is_utf8", "the database's encoding is not UTF8"),

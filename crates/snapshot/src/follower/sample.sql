@@ -8,5 +8,6 @@ SELECT clock_timestamp() AS time,
        receiver.last_msg_send_time AS primary_time,
        (3000 * extract(epoch FROM current_setting('wal_writer_delay')::interval))::bigint
            AS max_flush_delay_milliseconds,
+       current_setting('max_slot_wal_keep_size') <> '-1' AS limits_retained_wal,
        current_setting('synchronous_standby_names') AS synchronous_standby_names
 FROM (SELECT) AS server LEFT JOIN pg_stat_get_wal_receiver() AS receiver ON true

@@ -10,7 +10,9 @@ use shadowtee_database::{DatabaseError, SqlContext};
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, Statement};
 
-use super::preconditions::{SYNCHRONOUS_STANDBY_PROBLEM, can_be_synchronous_standby};
+use super::preconditions::{
+    SYNCHRONOUS_STANDBY_PROBLEM, WAL_LIMIT_PROBLEM, can_be_synchronous_standby,
+};
 use crate::error::{Result, SnapshotError};
 use crate::{SnapshotBuilder, Source};
 
@@ -168,6 +170,9 @@ async fn take_sample(
     let is_standby: bool = row.get("is_standby");
     if !is_standby && can_be_synchronous_standby(row.get("synchronous_standby_names")) {
         return Err(SnapshotError::Diverged(SYNCHRONOUS_STANDBY_PROBLEM.into()));
+    }
+    if !row.get::<_, bool>("limits_retained_wal") {
+        return Err(SnapshotError::Diverged(WAL_LIMIT_PROBLEM.into()));
     }
     let cluster_clock = cluster_clock.lock().shift_to(reading.instant);
     let mut sample = Sample {

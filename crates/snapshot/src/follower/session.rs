@@ -93,7 +93,9 @@ impl Session {
             Ok(())
         };
         let applied_position = AtomicU64::new(applier.applied.position.0);
+        let applied = CancellationToken::new();
         let apply = async {
+            let _applied_guard = applied.drop_guard_ref();
             while let Some(batch) = masked_batches.recv().await {
                 applier.apply_batch(batch.map_err(SnapshotError::Diverged)?).await?;
                 applied_position.store(applier.applied.position.0, Ordering::Relaxed);
@@ -102,7 +104,12 @@ impl Session {
             Ok(())
         };
         // The batches that precede a broken connection are still applied.
-        let receive = async { Ok(self.receive_batches(sender, &applied_position, stop).await) };
+        let receive = async {
+            Ok(match self.receive_batches(sender, &applied_position, stop).await {
+                Ok(()) => self.send_status_during(applied.cancelled()).await,
+                Err(error) => Err(error),
+            })
+        };
         tokio::try_join!(apply, mask, receive).and_then(|((), (), result)| result)
     }
 
@@ -132,7 +139,8 @@ impl Session {
                 self.watermark.advance(self.received_position);
                 let end = Some((self.received_position, self.watermark.complete_through));
                 // The receiver is dropped only together with this future.
-                let _ = sender.send(Batch { end, ..std::mem::take(&mut self.batch).0 }).await;
+                let batch = Batch { end, ..std::mem::take(&mut self.batch).0 };
+                let _ = self.send_status_during(sender.send(batch)).await?;
                 let is_stopped = match stop {
                     StopCondition::Cancelled(token) => token.is_cancelled(),
                     StopCondition::CaughtUp(time) => self.watermark.caught_up_at >= Some(*time),
@@ -143,8 +151,23 @@ impl Session {
                 (is_batch_due, sent_at) = (is_stopped, Instant::now());
             }
             if let Some(part) = self.transaction.as_mut().filter(|_| is_part_due) {
-                let _ = sender.send(std::mem::take(part).0).await;
+                let batch = std::mem::take(part).0;
+                let _ = self.send_status_during(sender.send(batch)).await?;
             }
+        }
+    }
+
+    /// Waits for a later stage. The server would end a connection that stays silent meanwhile.
+    async fn send_status_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            if let Ok(output) = tokio::time::timeout(CONFIRMATION_INTERVAL, &mut future).await {
+                return Ok(output);
+            }
+            self.sample = self.sampler.get_sample().await?;
+            self.connection.queue_status(self.received_position, None, false);
+            self.connection.flush().await?;
+            self.last_event_at = Instant::now();
         }
     }
 

@@ -2,6 +2,7 @@
 SELECT attrelid AS table_oid,
        attname::text AS name,
        format_type(atttypid, atttypmod) AS type_name,
+       format_type(atttypid, NULL) AS decoded_type_name,
        atttypid AS type_oid,
        atttypmod AS type_modifier,
        attgenerated <> '' AS is_generated,

@@ -118,6 +118,8 @@ pub struct Column {
     pub is_partition_key: bool,
     /// Whether it is part of the partition key of one of the table's ancestors.
     pub(crate) selects_partition: bool,
+    /// The type as logical decoding names it.
+    pub(crate) decoded_type_name: String,
     pub(crate) is_always_identity: bool,
     pub(crate) is_replica_identity: bool,
 }
@@ -221,6 +223,7 @@ fn convert_column(row: &Row, types: &TypeCatalog<'_>) -> Column {
     Column {
         name: row.get("name"),
         type_name: row.get("type_name"),
+        decoded_type_name: row.get("decoded_type_name"),
         value_type: types.resolve_column(row),
         is_generated: row.get("is_generated"),
         is_serial: row.get("is_serial"),

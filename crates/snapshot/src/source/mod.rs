@@ -1,5 +1,6 @@
 //! Connections to production.
 
+mod lock_monitor;
 mod pooler;
 mod tls;
 
@@ -18,12 +19,15 @@ use tokio::process::Command;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{Client, NoTls};
 
+pub(crate) use self::lock_monitor::LockMonitor;
 use self::tls::TlsOptions;
 use crate::error::{Result, SnapshotError};
 
 const DEFAULT_PORT: u16 = 5432;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+/// Production's shutdown waits for a replication client that does not answer, at most this long.
+const SENDER_OPTION: &str = "-c wal_sender_timeout=10s";
 const READ_ONLY_OPTION: &str = "-c default_transaction_read_only=on";
 
 /// Production's database, as `database.source_url` describes it. Every session is read-only.
@@ -147,8 +151,9 @@ impl Source {
     pub(crate) async fn connect_for_replication(&self) -> Result<ReplicationConnection> {
         self.limit_connect_time(async {
             let (socket, password) = (self.connect_socket().await?, self.config.get_password());
+            let (role, database) = (&self.role, &self.database_name);
             let result =
-                ReplicationConnection::connect(socket, &self.role, password, &self.database_name)
+                ReplicationConnection::connect(socket, role, password, database, SENDER_OPTION)
                     .await;
             result.map_err(|error| error.to_string())
         })
@@ -205,7 +210,7 @@ impl Source {
             .env_clear()
             .envs([("PGUSER", &self.role), ("PGDATABASE", &self.database_name)])
             .envs([("PGHOST", self.format_host()), ("PGPORT", self.port.to_string())])
-            .env("PGAPPNAME", "shadowtee")
+            .env("PGAPPNAME", self.config.get_application_name().unwrap_or_default())
             .envs(self.tls.list_environment())
             .kill_on_drop(true);
         if !self.is_pooler.load(Ordering::Relaxed) {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
+use shadowtee_capture::Fingerprint;
 use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
@@ -20,6 +21,7 @@ use crate::commands::output::print_json;
 use crate::commands::shutdown::listen_for_shutdown;
 
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const POLICY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A snapshot that takes less than this shows no progress.
 const PROGRESS_DELAY: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,6 +57,9 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
     let create = async { register_snapshot(admin, &builder.create_snapshot().await?).await };
     let generation = tokio::select! {
         generation = Box::pin(create) => generation?,
+        _ = wait_for_replacement(admin, builder.masker.fingerprint()) => {
+            bail!("the key or policy has changed, so there is no new generation. Run the command again")
+        }
         () = show_progress(&builder.progress) => unreachable!("the progress bar never ends"),
         () = shutdown => bail!("interrupted, so there is no new generation"),
     };
@@ -118,6 +123,18 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
         helper_program: SandboxSpec::default().helper_program,
         progress: Progress::default(),
     })
+}
+
+/// Waits until the active fingerprint is not `fingerprint`, and returns it.
+pub async fn wait_for_replacement(admin: &Admin, fingerprint: Fingerprint) -> Fingerprint {
+    loop {
+        tokio::time::sleep(POLICY_POLL_INTERVAL).await;
+        if let Ok(Some(settings)) = admin.controller.get_settings().await
+            && settings.policy.fingerprint != fingerprint
+        {
+            return settings.policy.fingerprint;
+        }
+    }
 }
 
 /// Waits for the controller, since the snapshot may have taken hours. A refused one is deleted.

@@ -11,7 +11,7 @@ use shadowtee_snapshot::{
     list_expired_generations,
 };
 
-use super::create::{create_builder, get_database_config, register_snapshot};
+use super::create::{create_builder, get_database_config, register_snapshot, wait_for_replacement};
 use super::heartbeat::ProblemSender;
 use super::remove_generation;
 use crate::commands::options::Admin;
@@ -122,6 +122,9 @@ impl Scheduler<'_> {
             anyhow::Ok((status, generations))
         };
         let (status, generations) = self.generator.follow_during(read_cluster).await?;
+        if let Some(fingerprint) = status.fingerprint {
+            self.generator.discard_if_replaced(fingerprint).await;
+        }
         let config = &get_database_config(admin)?.snapshot;
         let retry_interval = config.get_min_interval().min(MAX_RETRY_INTERVAL);
         let is_requested = self.store.is_cut_requested();
@@ -165,8 +168,16 @@ impl Scheduler<'_> {
     }
 
     async fn cut_generation(&mut self) -> anyhow::Result<()> {
-        self.generator.replace_builder(create_builder(self.admin).await?).await;
-        let snapshot = Box::pin(self.generator.create_snapshot()).await?;
+        let snapshot = loop {
+            let builder = create_builder(self.admin).await?;
+            let replacement = wait_for_replacement(self.admin, builder.masker.fingerprint());
+            self.generator.replace_builder(builder).await;
+            tokio::select! {
+                result = Box::pin(self.generator.create_snapshot()) => break result?,
+                fingerprint = replacement => self.generator.discard_if_replaced(fingerprint).await,
+            }
+            tracing::info!("starting the generation again, because the key or policy has changed");
+        };
         let generation =
             self.generator.follow_during(register_snapshot(self.admin, &snapshot)).await?;
         tracing::info!("generation {} is {}", generation.id, snapshot.name());

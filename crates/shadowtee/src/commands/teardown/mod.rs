@@ -55,7 +55,7 @@ fn open_directory(path: &Path) -> anyhow::Result<File> {
 /// Returns the name of the follower's replication slot, if production has it. With `removes`, it
 /// drops the slot.
 async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<String>> {
-    let has_follower = SnapshotStore::new(config).get_follower_directory().exists();
+    let has_follower = SnapshotStore::new(config).may_have_slot();
     let Some(database) = config.database.as_ref().filter(|_| has_follower) else { return Ok(None) };
     let name = &database.snapshot.slot_name;
     let find = async {
@@ -68,7 +68,7 @@ async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<Stri
     find.await.with_context(|| {
         format!(
             "nothing is removed, because production may still have the replication slot {name}. If \
-             production is gone, delete snapshots/.follower in cluster.data_directory first"
+             production is gone, delete .slot and .follower in cluster.data_directory/snapshots first"
         )
     })
 }
