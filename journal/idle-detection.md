@@ -19,7 +19,7 @@ a tracer. The link count of a `task` directory shows new threads without listing
 A second snapshot catches a thread that is marked as asleep while it still runs. Limiting it to the threads that
 have run since the last idle moment took a check from 170 to 88 µs in Python, and from 780 to 480 µs in Java. A thread that is
 preempted at exactly that point would still be missed. A reading of each such thread's `syscall` file has since replaced the second
-snapshot, and closes that gap: see [CI-3](bugs/ci-3-false-idle-at-safepoint.md).
+snapshot, and closes that gap: see [CI-2](bugs/ci-2-running-thread-marked-asleep.md) and [CI-3](bugs/ci-3-false-idle-at-safepoint.md).
 
 ## Work that no thread's state showed
 

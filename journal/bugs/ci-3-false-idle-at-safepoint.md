@@ -11,8 +11,8 @@ that sleep, every thread is asleep with work pending. Go's monitor thread waits 
 
 **Fix.** The check reads `/proc/PID/task/TID/syscall` of each thread that has run since the last idle moment. A relative sleep of up to
 10 ms is busy. A thread that is found in 50 of them in a row is a poller and counts as asleep, or its service would never be idle.
-The kernel answers that read only once the thread has left its CPU and run queue. That also closes the known race with a thread that is
-preempted just after it is marked as asleep, and replaces the second snapshot.
+The kernel answers that read only once the thread has left its CPU and run queue. That also fixes [CI-2](ci-2-running-thread-marked-asleep.md), and
+replaces the second snapshot.
 
 **Not chosen.** A second check after a fixed delay fails when the timer itself is late. BBR's pacing held no data in 400 sends of up to 400 KB.
 

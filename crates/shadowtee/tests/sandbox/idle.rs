@@ -67,6 +67,18 @@ while True:
 }
 
 #[tokio::test]
+async fn a_process_that_reaps_a_child_keeps_the_sandbox_busy() {
+    // The kernel marks a thread as asleep for all of `wait4`, also while it is reaping.
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let spec = build_shell_spec("while :; do /bin/true; done");
+    let _process = sandbox.spawn_process(spec).await.unwrap();
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while Instant::now() < deadline {
+        assert!(!sandbox.wait_until_idle(Duration::ZERO).await);
+    }
+}
+
+#[tokio::test]
 async fn a_call_keeps_the_sandbox_busy_until_it_is_answered() {
     let spec = build_sandbox_spec("origins = ['http://pay.test']");
     let (sandbox, mut events) = Sandbox::create(spec).await.unwrap();
