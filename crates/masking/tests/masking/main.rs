@@ -7,6 +7,7 @@ mod detectors;
 mod exchanges;
 mod generalize;
 mod grpc;
+mod known_issues;
 mod limits;
 mod mutation;
 mod names;
