@@ -93,7 +93,12 @@ fn build_tree<'a>(body: Option<Value<'a>>, head: Option<&'a Response>) -> Value<
     if let Some(response) = head {
         members.push(("headers".into(), build_headers(&response.headers)));
         members.push(("cookies".into(), build_cookies(&response.headers)));
-        members.push(("trailers".into(), build_headers(&response.trailers)));
+        let mut trailers = build_headers(&response.trailers);
+        if let (Value::Object(fields), Some(_)) = (&mut trailers, get_status_name(response)) {
+            // It is compared as `status`.
+            fields.retain(|(name, _)| name != "grpc-status");
+        }
+        members.push(("trailers".into(), trailers));
     }
     Value::Object(members)
 }
