@@ -10,4 +10,4 @@
 
 **Rejected.** Stopping the run: it cannot be resumed, and the edit may be a mistake.
 
-**Test.** The case script `operations/up_refuses_changed_policy.py`.
+**Test.** `up_keeps_its_nodes_running_when_a_live_run_needs_the_previous_policy`.

@@ -302,6 +302,11 @@ impl SnapshotStore {
         Ok(file)
     }
 
+    /// Whether a snapshot node has ever run on this store.
+    pub fn has_served(&self) -> bool {
+        self.directory.join(SERVER_LOCK_FILE).exists()
+    }
+
     /// Whether a snapshot node is running on this store.
     pub fn is_served(&self) -> bool {
         let Ok(_store_lock) = self.lock() else { return false };

@@ -191,3 +191,25 @@ fn a_replica_is_ready_only_with_a_quorum() {
         wait_until("the node is ready", || check().status().unwrap().success().then_some(()));
     }
 }
+
+#[test]
+fn up_keeps_its_nodes_running_when_a_live_run_needs_the_previous_policy() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let run = |status, arguments: &[&str]| {
+        run_expecting(status, &mut build_command(directory, arguments))
+    };
+    let append_text = |name: &str, text: &str| {
+        let path = directory.join(name);
+        fs::write(&path, fs::read_to_string(&path).unwrap() + text).unwrap();
+    };
+    initialize(directory);
+    append_text("shadowtee.toml", "[service.idle]\ncommand = ['true']\nport = 8080\n");
+    let supervisor = start_cluster(directory);
+    run(0, &["run", "start", "--candidate", "idle", "--no-control"]);
+    stop_cluster(supervisor);
+    append_text("policy.toml", "[inbound.'GET /added']\nkeep = ['response.id']\n");
+    let supervisor = start_cluster(directory);
+    assert_contains(&run(2, &["apply"]), "run stop 1");
+    stop_cluster(supervisor);
+}

@@ -158,6 +158,12 @@ async fn creates_verifies_and_removes_generations_and_never_registers_an_interru
         "PG_VERSION differs",
     );
 
+    let directory = cluster.list_generations().await[0].directory.clone();
+    let moved_directory = cluster.directory.path().join("moved");
+    fs::rename(&directory, &moved_directory).unwrap();
+    assert_contains(&cluster.read_json(1, "snapshot verify").await.to_string(), "is missing");
+    fs::rename(moved_directory, directory).unwrap();
+
     assert_contains(&cluster.read_error("snapshot remove 2").await, "there is no generation 2");
     cluster.read_json(0, "snapshot remove 1").await;
     assert_eq!((cluster.count_store_entries(), cluster.list_generations().await.len()), (0, 0));

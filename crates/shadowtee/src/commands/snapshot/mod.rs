@@ -149,10 +149,17 @@ async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Re
 
 async fn verify_generations(admin: &Admin, json: bool) -> anyhow::Result<ExitCode> {
     let (store, mut results) = (SnapshotStore::new(&admin.config), Vec::new());
+    // A worker fetches a served generation only when it needs it.
+    let was_created_here = |generation: &Generation| {
+        generation.directory.parent() == Some(store.directory()) && store.has_served()
+    };
     for generation in admin.controller.list_generations().await? {
         if let Some(directory) = store.find_directory(&generation) {
             let result = run_blocking(move || Snapshot::open(&directory)?.verify()).await;
             results.push((generation.id, result.err().map(|error| error.to_string())));
+        } else if generation.server_address.is_none() || was_created_here(&generation) {
+            let problem = format!("{} is missing", generation.directory.display());
+            results.push((generation.id, Some(problem)));
         }
     }
     anyhow::ensure!(!results.is_empty(), "no generation is in {}", store.directory().display());
