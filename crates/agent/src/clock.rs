@@ -3,8 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use shadowtee_capture::ShardId;
-use shadowtee_log::{ClockEstimate, LogClient, LogError};
+use shadowtee_log::{ClockEstimate, LogClient};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -34,7 +33,7 @@ pub(crate) async fn follow_cluster_time(
         let (mut success_count, mut has_fallback) = (0_u64, false);
         loop {
             let previous = *latest.borrow();
-            match measure_clock(&log, previous, max_first_duration).await {
+            match log.measure_any_clock(previous, max_first_duration).await {
                 Ok(estimate) => {
                     latest.send_replace(Some(estimate));
                     let is_periodic = success_count.is_multiple_of(SAVE_INTERVAL);
@@ -62,21 +61,6 @@ pub(crate) async fn follow_cluster_time(
         }
     };
     tokio::join!(measure, offer_stale_estimates(&log, latest_receiver));
-}
-
-/// Measures against the leader of shard 0, or else against the first fallback reference.
-async fn measure_clock(
-    log: &LogClient,
-    previous: Option<ClockEstimate>,
-    max_first_duration: Duration,
-) -> Result<ClockEstimate, LogError> {
-    let result = log.measure_clock(ShardId(0), previous, max_first_duration).await;
-    if result.is_err()
-        && let Some(fallback) = log.find_fallback_references(None).await.first()
-    {
-        return log.measure_clock(fallback.shard, previous, max_first_duration).await;
-    }
-    result
 }
 
 /// Lets a log whose hosts have all rebooted continue the timeline of the queued captures.

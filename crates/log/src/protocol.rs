@@ -41,6 +41,9 @@ pub(crate) const GET_TIME: Method<(), TimeSample> =
 /// Answered by the leader of shard 0, whose clock defines cluster time.
 pub(crate) const GET_REFERENCE_TIME: Method<(), TimeSample> =
     Method::new("log.get_reference_time", &Role::ALL).idempotent();
+/// Answered by a node that has just measured a reference.
+pub(crate) const GET_RELAYED_TIME: Method<(), TimeSample> =
+    Method::new("log.get_relayed_time", &Role::ALL).idempotent();
 /// Returns `None` unless the shard's leader defines cluster time in place of shard 0's.
 pub(crate) const GET_FALLBACK_TIME: ShardMethod<(), Option<TimeSample>> =
     Method::new("log.get_fallback_time", &Role::ALL).idempotent();

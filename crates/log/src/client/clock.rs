@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use shadowtee_capture::{MonotonicTime, ShardId};
-use shadowtee_rpc::{CallError, Status};
+use shadowtee_rpc::{CallError, Client, Status};
 use tokio::time::sleep;
 
 use super::append::ATTEMPT_TIMEOUT;
@@ -43,17 +43,31 @@ impl LogClient {
         previous: Option<ClockEstimate>,
         max_first_duration: Duration,
     ) -> Result<ClockEstimate, LogError> {
-        let mut round = SamplingRound::new(previous, max_first_duration);
-        loop {
-            let sent_at = read_monotonic_clock();
-            let sample = self.sample_reference(shard).await;
-            let sample = sample.map_err(|error| LogError::Call { shard, error })?;
-            match round.add_sample(sample, sent_at, read_monotonic_clock()) {
-                ControlFlow::Break(estimate) => return Ok(estimate),
-                ControlFlow::Continue(delay) if !delay.is_zero() => sleep(delay).await,
-                ControlFlow::Continue(_) => {}
-            }
+        let round = SamplingRound::new(previous, max_first_duration);
+        let result = run_round(round, || self.sample_reference(shard)).await;
+        result.map_err(|error| LogError::Call { shard, error })
+    }
+
+    /// Like [`LogClient::measure_clock`], against the leader of shard 0, or else the first fallback
+    /// reference, or else a node that reaches one of them.
+    pub async fn measure_any_clock(
+        &self,
+        previous: Option<ClockEstimate>,
+        max_first_duration: Duration,
+    ) -> Result<ClockEstimate, LogError> {
+        let error = match self.measure_clock(ShardId(0), previous, max_first_duration).await {
+            Ok(estimate) => return Ok(estimate),
+            Err(error) => error,
+        };
+        let probes = self.shared.nodes.iter().map(sample_relay);
+        let (fallbacks, samples) =
+            join(self.find_fallback_references(None), join_all(probes)).await;
+        if let Some(fallback) = fallbacks.first() {
+            return self.measure_clock(fallback.shard, previous, max_first_duration).await;
         }
+        let Some(index) = samples.iter().position(Result::is_ok) else { return Err(error) };
+        let round = SamplingRound::new(previous, max_first_duration);
+        run_round(round, || sample_relay(&self.shared.nodes[index])).await.or(Err(error))
     }
 
     async fn sample_reference(&self, shard: ShardId) -> Result<TimeSample, CallError> {
@@ -94,5 +108,24 @@ impl LogClient {
                 .ok()
         });
         join_all(offers).await;
+    }
+}
+
+async fn sample_relay(node: &Client) -> Result<TimeSample, CallError> {
+    node.call(protocol::GET_RELAYED_TIME, &(), PROBE_TIMEOUT).await
+}
+
+async fn run_round<F: Future<Output = Result<TimeSample, CallError>>>(
+    mut round: SamplingRound,
+    take_sample: impl Fn() -> F,
+) -> Result<ClockEstimate, CallError> {
+    loop {
+        let sent_at = read_monotonic_clock();
+        let sample = take_sample().await?;
+        match round.add_sample(sample, sent_at, read_monotonic_clock()) {
+            ControlFlow::Break(estimate) => return Ok(estimate),
+            ControlFlow::Continue(delay) if !delay.is_zero() => sleep(delay).await,
+            ControlFlow::Continue(_) => {}
+        }
     }
 }

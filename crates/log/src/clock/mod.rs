@@ -278,6 +278,14 @@ impl ClockEstimate {
         }
     }
 
+    /// Returns a sample for a host that cannot reach the reference, if this estimate is recent. That
+    /// host takes it for new, so it has the decay of any handover that this one may have missed.
+    pub(crate) fn take_relayed_sample(&self, now: MonotonicTime) -> Option<TimeSample> {
+        let sample = self.take_sample(now);
+        let is_recent = now.0.abs_diff(self.measured_at) < HANDOVER_HOLD_NANOSECONDS;
+        is_recent.then(|| TimeSample { error: sample.error + self.get_drift(now), ..sample })
+    }
+
     fn get_measured_error(&self, time: MonotonicTime) -> u64 {
         let offset = self.get_offset(time);
         offset.abs_diff(self.low).max(offset.abs_diff(self.high))

@@ -323,6 +323,10 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     router.add(protocol::OFFER_TIME, move |offer, _| {
         std::future::ready(Ok(offer_clock.receive_offer(offer)))
     });
+    let relay_clock = clock.clone();
+    router.add(protocol::GET_RELAYED_TIME, move |(), _| {
+        std::future::ready(relay_clock.take_relayed_sample())
+    });
     router.add(protocol::GET_TIME, move |(), _| std::future::ready(clock.take_sample()));
     router.add(protocol::GET_WALL_TIME, |(), _| std::future::ready(Ok(SystemTime::now().into())));
     router.add(protocol::GET_REFERENCE_TIME, move |(), _| {

@@ -62,6 +62,13 @@ impl NodeClock {
         self.take_sample().ok().filter(|_| self.is_fallback.load(Relaxed))
     }
 
+    pub fn take_relayed_sample(&self) -> Result<TimeSample, Status> {
+        let estimate = *self.estimate.lock();
+        let sample =
+            estimate.and_then(|estimate| estimate.take_relayed_sample(read_monotonic_clock()));
+        sample.ok_or_else(|| Status::Unavailable("this log node reaches no reference".into()))
+    }
+
     /// Keeps the most precise recent offer. Returns the monotonic clock while this node needs one.
     pub fn receive_offer(&self, offer: Option<TimeOffer>) -> Option<u64> {
         let now = read_monotonic_clock().0;

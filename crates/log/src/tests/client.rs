@@ -1,15 +1,24 @@
-//! The client's appends, against a scripted node.
+//! The client, against a scripted node.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shadowtee_capture::ShardId;
+use shadowtee_capture::{MonotonicTime, ShardId};
 use shadowtee_config::Config;
 use shadowtee_rpc::{Role, Router, Status, Transport};
 
-use crate::{AppendHeader, AppendReply, LogClient, protocol};
+use super::replica::START;
+use crate::clock::read_monotonic_clock;
+use crate::{AppendHeader, AppendReply, ClockEstimate, LogClient, protocol};
+
+fn create_client(config: &str) -> LogClient {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("shadowtee.toml");
+    std::fs::write(&path, config).unwrap();
+    LogClient::new(&Transport::new(Role::Agent, None).unwrap(), &Config::load(&path).unwrap())
+}
 
 /// Appends 100 bytes to a node that gives `outcomes` in turn, as its next sequence number or a
 /// failure. Returns the size of each batch that it received.
@@ -26,11 +35,7 @@ async fn list_batch_sizes(outcomes: Vec<Result<u64, Status>>) -> Vec<usize> {
     });
     let listener = Transport::new(Role::Log, None).unwrap().bind("127.0.0.1:0").await.unwrap();
     let server = listener.serve(router);
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("shadowtee.toml");
-    std::fs::write(&path, format!("log.log-1.address = '{}'", server.local_address())).unwrap();
-    let transport = Transport::new(Role::Agent, None).unwrap();
-    let log = LogClient::new(&transport, &Config::load(&path).unwrap());
+    let log = create_client(&format!("log.log-1.address = '{}'", server.local_address()));
     let log = log.with_timeout(Duration::from_secs(120));
     let reply = log.append(ShardId(0), AppendHeader::default(), vec![0; 100].into()).await;
     assert_eq!(reply.unwrap().next_sequence, 1);
@@ -48,4 +53,22 @@ async fn the_search_for_a_leader_sends_no_records() {
 async fn a_batch_that_was_saved_after_its_timeout_is_not_sent_again() {
     let outcomes = vec![Ok(0), Err(Status::OutcomeUnknown("timeout".into())), Ok(1)];
     assert_eq!(list_batch_sizes(outcomes).await, [0, 100, 0]);
+}
+
+#[tokio::test]
+async fn a_host_that_reaches_no_reference_measures_against_a_node_that_does() {
+    let estimate = ClockEstimate::define(7, START, MonotonicTime(0));
+    assert_eq!(estimate.take_relayed_sample(MonotonicTime(3_000_000_000)), None);
+    let mut router = Router::new();
+    router.add(protocol::GET_RELAYED_TIME, move |(), _| {
+        let now = read_monotonic_clock();
+        std::future::ready(Ok(estimate.redefine(now, false).take_relayed_sample(now).unwrap()))
+    });
+    let listener = Transport::new(Role::Log, None).unwrap().bind("127.0.0.1:0").await.unwrap();
+    let server = listener.serve(router);
+    let log = create_client(&format!("log.log-1.address = '{}'", server.local_address()));
+    let measured = shadowtee_testing::wait_until_ok(async || {
+        log.measure_any_clock(None, Duration::ZERO).await.map_err(|error| error.to_string())
+    });
+    assert_eq!(measured.await.timeline(), 7);
 }
