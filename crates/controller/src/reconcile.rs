@@ -45,9 +45,10 @@ impl Controller {
             self.activate_fingerprint(&shards, has_every_shard),
             self.synchronize_runs(&shards),
             self.assign_partitions(&shards),
+            async { self.log.announce_producers(&shards).await.map_err(convert_log_error) },
             self.freeze_omissions(&shards, has_every_shard),
         );
-        for error in <[_; 4]>::from(results).into_iter().filter_map(Result::err) {
+        for error in <[_; 5]>::from(results).into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "reconciliation failed and will be repeated");
         }
     }

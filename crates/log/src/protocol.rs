@@ -73,6 +73,9 @@ pub(crate) const COMMIT: ShardMethod<EncodedCommit, CommitOutcome> =
     Method::new("log.commit", &[Role::Worker]).idempotent();
 pub(crate) const MANAGE: ShardMethod<Management, ()> =
     Method::new("log.manage", MANAGERS).idempotent();
+/// Names the producers that only other shards have heard of.
+pub(crate) const EXPECT_PRODUCERS: ShardMethod<Vec<ProducerId>, ()> =
+    Method::new("log.expect_producers", MANAGERS).idempotent();
 pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
     Method::new("log.retire", &[Role::Log]).idempotent();
 /// Answered by any node. It may lack the latest splits.

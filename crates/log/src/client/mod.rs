@@ -9,7 +9,7 @@ mod read;
 mod runs;
 mod topology;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -171,6 +171,21 @@ impl LogClient {
     /// Returns the status or the error of each shard, by shard index.
     pub async fn read_shard_statuses(&self) -> Vec<Result<ShardStatus, LogError>> {
         self.call_every_shard(|shard| self.get_shard_status(shard)).await
+    }
+
+    /// Makes each of `shards` wait for the running producers that only the others have heard of. Any
+    /// shard's answer lets a tee copy, and its captures would be late for one that did not wait.
+    pub async fn announce_producers(&self, shards: &[ShardStatus]) -> Result<(), LogError> {
+        let producers = shards.iter().flat_map(|shard| &shard.producers);
+        let running = producers.filter(|(_, it)| !it.is_fenced && !it.report.is_final);
+        let ids = BTreeSet::from_iter(running.map(|(&id, _)| id));
+        let calls = shards.iter().filter_map(|shard| {
+            let unknown =
+                Vec::from_iter(ids.iter().copied().filter(|id| !shard.producers.contains_key(id)));
+            (!unknown.is_empty())
+                .then(|| self.call(shard.shard, protocol::EXPECT_PRODUCERS, unknown))
+        });
+        futures::future::try_join_all(calls).await.map(drop)
     }
 
     /// Reads every shard and sums the ledgers.

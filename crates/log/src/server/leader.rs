@@ -43,9 +43,13 @@ impl Shard {
     async fn propose_tick(&self) -> Result<(), Status> {
         self.check_active()?;
         let clock = self.clock.take_sample()?;
-        let tick = self
-            .group
-            .read_state(|state| state.build_tick(clock.timeline, clock.time, &self.storage));
+        let tick = {
+            let mut expected = self.expected_producers.lock();
+            self.group.read_state(|state| {
+                let tick = state.build_tick(clock.timeline, clock.time, &self.storage);
+                state.limit_tick(tick, &mut expected, &self.storage)
+            })
+        };
         self.propose(Command::Tick(tick)).await?;
         self.index_demand.notify_one();
         Ok(())

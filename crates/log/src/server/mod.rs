@@ -293,6 +293,7 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     routes.add(protocol::COMMIT, Shard::commit);
     routes.add(protocol::MANAGE, Shard::manage);
     routes.add(protocol::REPORT_EXIT, Shard::report_exit);
+    routes.add(protocol::EXPECT_PRODUCERS, Shard::expect_producers);
     routes.add(protocol::RETIRE, Shard::retire_producers);
     routes.add(protocol::FIND_DICTIONARY, Shard::find_dictionary);
     routes.add(protocol::GET_TOPOLOGY, Shard::get_topology);

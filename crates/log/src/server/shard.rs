@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shadowtee_capture::{DictionaryId, RunId, ShardId, ShardMap, SlotRange};
+use shadowtee_capture::{DictionaryId, ProducerId, RunId, ShardId, ShardMap, SlotRange};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
 use shadowtee_rpc::{PeerVersions, Status};
@@ -21,7 +21,7 @@ use super::tiering::TierProblems;
 use crate::command::Command;
 use crate::index::Index;
 use crate::protocol::{EncodedCommit, Management};
-use crate::state::{Applied, Screening, ShardState};
+use crate::state::{Applied, ExpectedProducers, Screening, ShardState};
 use crate::tier::TierReader;
 use crate::{AppendHeader, AppendReply, CommitOutcome, ExitReport, PartitionId, PartitionState};
 
@@ -41,6 +41,8 @@ pub(super) struct Shard {
     pub index_error: parking_lot::Mutex<Option<String>>,
     pub losses: parking_lot::Mutex<Losses>,
     pub read_cache: ReadCache,
+    /// Locked before the state.
+    pub expected_producers: parking_lot::Mutex<ExpectedProducers>,
     pub split_obstacles: SplitObstacles,
     pub objects: Arc<ShardObjects>,
     pub tier: TierReader,
@@ -104,6 +106,7 @@ impl Shard {
             index_error: Default::default(),
             losses: Default::default(),
             read_cache: ReadCache::default(),
+            expected_producers: Default::default(),
             split_obstacles: SplitObstacles::default(),
             tier: TierReader::new(objects.clone(), objects.node.section_cache.clone()),
             objects,
@@ -153,6 +156,14 @@ impl Shard {
         if self.group.read_state(|state| state.timeline == 0) {
             return Err(Status::Unavailable("the shard has no cluster time yet".into()));
         }
+        Ok(())
+    }
+
+    pub async fn expect_producers(self: Arc<Self>, ids: Vec<ProducerId>) -> Result<(), Status> {
+        self.check_leader_with_time()?;
+        let (now, mut expected) =
+            (self.group.read_state(|state| state.now), self.expected_producers.lock());
+        ids.into_iter().for_each(|id| _ = expected.entry(id).or_insert(now));
         Ok(())
     }
 

@@ -6,11 +6,11 @@
 //!
 //! A producer that is silent or behind postpones closing further, by at most `max_closing_delay`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{ProducerId, Timestamp};
 use shadowtee_config::StorageConfig;
 
 use super::ShardState;
@@ -18,6 +18,7 @@ use crate::command::Tick;
 
 /// A longer interval between two ticks counts as this much available time.
 const MAX_TICK_CREDIT: Duration = Duration::from_millis(250);
+const MAX_EXPECTED_AGE: Duration = Duration::from_hours(24);
 
 /// The ticks that are not closed yet, and the newest one in any case.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,7 +48,38 @@ impl ClosingWindow {
     }
 }
 
+/// When the leader learned of each producer that had reached only other shards. It is not replicated.
+pub(crate) type ExpectedProducers = BTreeMap<ProducerId, Timestamp>;
+
 impl ShardState {
+    /// Keeps `tick` before the captures that `expected` may still deliver, for as long as it would wait
+    /// for any other producer. Removes those for which it no longer waits.
+    pub fn limit_tick(
+        &self,
+        tick: Tick,
+        expected: &mut ExpectedProducers,
+        storage: &StorageConfig,
+    ) -> Tick {
+        let delay = storage.closing_lag + storage.max_closing_delay.min(storage.producer_timeout);
+        let min_closed =
+            self.closing_window.get_closable(tick.now, delay).unwrap_or_default().max(self.closed);
+        let mut closed = tick.closed;
+        expected.retain(|id, since| {
+            // A producer's `complete_through` starts at its first append, which may precede a backlog.
+            let delivered = self.get_earliest_drop_time(*id).unwrap_or_default().max(*since);
+            let has_caught_up = (self.producers.get(id)).is_some_and(|it| {
+                it.report.is_final || it.is_fenced || delivered >= it.complete_through
+            });
+            let limit = delivered - storage.closing_lag / 2;
+            if !has_caught_up && limit >= min_closed {
+                closed = closed.min(limit);
+            }
+            // An entry that has expired stays while it may be named again.
+            !has_caught_up && tick.now < *since + MAX_EXPECTED_AGE
+        });
+        Tick { closed, ..tick }
+    }
+
     /// Returns the tick that a leader proposes when its clock reads `now` on `timeline`.
     pub fn build_tick(&self, timeline: u64, now: Timestamp, storage: &StorageConfig) -> Tick {
         let StorageConfig { closing_lag, producer_timeout, max_closing_delay, .. } = *storage;

@@ -18,6 +18,7 @@ use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
 
 pub(crate) use self::append::{Exclusion, FUTURE_TOLERANCE, Screening};
 use self::closing::ClosingWindow;
+pub(crate) use self::closing::ExpectedProducers;
 use self::drop_history::DropHistory;
 use self::flow::FlowControl;
 use self::runs::Run;

@@ -196,3 +196,34 @@ fn requests_that_a_restored_log_lacks_are_dropped_and_leave_a_gap() {
     assert_eq!((counts.saved, counts.dropped.get(DropReason::LogUnavailable)), (2, 4));
     assert!(replica.state.gaps.untraced.contains(replica.now));
 }
+
+#[test]
+fn a_shard_waits_for_a_producer_that_only_other_shards_have_heard_of() {
+    for (silent_tick_count, expected_count) in [(20, 1), (50, 0)] {
+        let mut replica = Replica::new(ShardId(0));
+        replica.storage.max_closing_delay = PRODUCER_TIMEOUT;
+        replica.advance(CLOSING_LAG);
+        let mut expected = [(PRODUCER, replica.now)].into();
+        let record = build_record(0, replica.now + TICK, 1);
+        let mut advance = |replica: &mut Replica, tick_count| {
+            for _ in 0..tick_count {
+                replica.now = replica.now + TICK;
+                let tick =
+                    replica.state.build_tick(replica.timeline, replica.now, &replica.storage);
+                let tick = replica.state.limit_tick(tick, &mut expected, &replica.storage);
+                replica.apply(crate::command::Command::Tick(tick));
+            }
+        };
+        advance(&mut replica, silent_tick_count);
+        // The search for the leader precedes the backlog.
+        replica.append(build_header(0, 0), &[]);
+        advance(&mut replica, 2);
+        replica.append(
+            AppendHeader { complete_through: replica.now, ..build_header(0, 1) },
+            &[record],
+        );
+        advance(&mut replica, 1);
+        assert_eq!(replica.state.producers[&PRODUCER].inbound.saved, expected_count);
+        assert!(expected.is_empty());
+    }
+}
