@@ -23,10 +23,15 @@ pub(crate) struct Finding {
     pub(crate) signature: Signature,
 }
 
-/// Returns `text` scrubbed, and cut to about `max_bytes`.
-pub(crate) fn scrub_and_truncate(masker: &dyn TextMasker, text: &str, max_bytes: usize) -> String {
+/// Returns `text` scrubbed, and cut to about `max_bytes`. The tokens of `masked_texts` stay.
+pub(crate) fn scrub_and_truncate(
+    masker: &dyn TextMasker,
+    masked_texts: &[&[u8]],
+    text: &str,
+    max_bytes: usize,
+) -> String {
     let prefix = &text[..text.floor_char_boundary(max_bytes + SCRUB_MARGIN_BYTES)];
-    let mut scrubbed = masker.scrub_text(prefix);
+    let mut scrubbed = masker.scrub_new_text(prefix, masked_texts);
     if scrubbed.len() > max_bytes || prefix.len() < text.len() {
         scrubbed.truncate(scrubbed.floor_char_boundary(max_bytes));
         scrubbed.push('…');
@@ -114,7 +119,7 @@ impl Scope<'_> {
         // Only a field that the candidate invented can contain something that was never masked.
         let field = match kind {
             DifferenceKind::Extra | DifferenceKind::Refused => {
-                scrub_and_truncate(self.masker(), field, MAX_FIELD_BYTES)
+                scrub_and_truncate(self.masker(), &[], field, MAX_FIELD_BYTES)
             }
             _ => field[..field.floor_char_boundary(MAX_FIELD_BYTES)].into(),
         };
@@ -127,7 +132,9 @@ impl Scope<'_> {
             _ => return,
         };
         let [production, control, candidate] = values.map(|value| {
-            value.as_ref().map(|text| scrub_and_truncate(self.masker(), text, MAX_VALUE_BYTES))
+            value.as_ref().map(|text| {
+                scrub_and_truncate(self.masker(), &self.masked_texts, text, MAX_VALUE_BYTES)
+            })
         });
         let terms = deviation.terms.first().map(|term| (&*term.reference, &*term.actual));
         findings.push(Finding {

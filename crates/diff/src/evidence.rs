@@ -7,7 +7,8 @@ use shadowtee_verdict::{CallView, Evidence, MessageView, SideView};
 use crate::channel::{build_write_members, format_table_name};
 use crate::deviation::render_value;
 use crate::differences::scrub_and_truncate;
-use crate::input::{Effect, Observation, Production, TextMasker};
+use crate::input::{Effect, Observation, Production};
+use crate::scope::Scope;
 use crate::value::Value;
 use crate::write::StoreWrite;
 
@@ -16,7 +17,7 @@ const MAX_BODY_BYTES: usize = 2048;
 const MAX_LINE_BYTES: usize = 400;
 const MAX_ITEM_COUNT: usize = 16;
 
-pub(crate) struct EvidenceBuilder<'a>(pub(crate) &'a dyn TextMasker);
+pub(crate) struct EvidenceBuilder<'a>(pub(crate) &'a Scope<'a>);
 
 impl EvidenceBuilder<'_> {
     pub(crate) fn build(
@@ -47,11 +48,11 @@ impl EvidenceBuilder<'_> {
         if text.contains('\0') {
             return "(binary)".into();
         }
-        scrub_and_truncate(self.0, &text, max_bytes)
+        scrub_and_truncate(self.0.masker(), &self.0.masked_texts, &text, max_bytes)
     }
 
     fn render_line(&self, line: &str) -> String {
-        scrub_and_truncate(self.0, line, MAX_LINE_BYTES)
+        scrub_and_truncate(self.0.masker(), &self.0.masked_texts, line, MAX_LINE_BYTES)
     }
 
     fn render_message(&self, start_line: &str, headers: &Headers, body: &[u8]) -> MessageView {

@@ -16,6 +16,10 @@ pub trait TextMasker: Send + Sync {
     fn mask_text(&self, text: &str) -> String;
     /// Replaces only what the detectors find in `text`, so that it can be stored.
     fn scrub_text(&self, text: &str) -> String;
+    /// Like `scrub_text`, but may leave the tokens that occur in `masked_texts`.
+    fn scrub_new_text(&self, text: &str, _masked_texts: &[&[u8]]) -> String {
+        self.scrub_text(text)
+    }
     /// Whether `text` can only be the result of the action `redact`. A constant that is also a
     /// plausible value, such as `1111`, does not count.
     fn is_redacted(&self, text: &str) -> bool;
@@ -30,6 +34,10 @@ impl TextMasker for Masker {
 
     fn scrub_text(&self, text: &str) -> String {
         Masker::scrub_text(self, text)
+    }
+
+    fn scrub_new_text(&self, text: &str, masked_texts: &[&[u8]]) -> String {
+        Masker::scrub_new_text(self, text, masked_texts)
     }
 
     fn is_redacted(&self, text: &str) -> bool {
@@ -81,6 +89,21 @@ pub struct Production {
 }
 
 impl Production {
+    /// Returns the targets, header values and bodies of the request and of its calls.
+    pub(crate) fn list_masked_texts(&self) -> Vec<&[u8]> {
+        let mut texts = Vec::new();
+        for Capture { exchange, .. } in std::iter::once(&self.capture).chain(&self.calls) {
+            let request = &exchange.request;
+            texts.push(request.target.as_bytes());
+            let response = exchange.outcome.response().map(|it| (&it.headers, &*it.body));
+            for (headers, body) in response.into_iter().chain([(&request.headers, &*request.body)])
+            {
+                texts.extend(headers.iter().map(|(_, value)| value).chain([body]));
+            }
+        }
+        texts
+    }
+
     pub(crate) fn get_calls(&self) -> Calls<'_> {
         Calls { recordings: &self.calls, effects: None }
     }

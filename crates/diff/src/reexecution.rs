@@ -512,7 +512,8 @@ impl Reexecution {
         let (mut kind, index) = (self.get_verdict(comparator), self.get_deciding_index());
         let (round, result) = (&self.rounds[index], self.results.swap_remove(index));
         let capture = &round.production.capture;
-        let scope = Scope::new(&comparator.settings, &self.route, capture.header.timestamp);
+        let mut scope = Scope::new(&comparator.settings, &self.route, capture.header.timestamp);
+        scope.masked_texts = round.production.list_masked_texts();
         scope.notes.replace(result.notes);
         let sides = ThreeWay {
             reference_side: round.get_reference().0,
@@ -551,7 +552,7 @@ impl Reexecution {
         assign_causes(session, &self.route, &mut findings);
         let differences: Vec<_> = findings.into_iter().map(|found| found.difference).collect();
         let evidence = comparator.needs_evidence(&self.route, &differences).then(|| {
-            let builder = EvidenceBuilder(scope.masker());
+            let builder = EvidenceBuilder(&scope);
             Arc::new(builder.build(&round.production, &round.candidate, round.control.as_ref()))
         });
         let notes = scope.notes.take();

@@ -60,6 +60,8 @@ pub(crate) struct Scope<'a> {
     /// The Unix time of the request.
     pub(crate) now_seconds: i64,
     pub(crate) notes: RefCell<Notes>,
+    /// The text of production's captures, whose tokens a listed difference shows unchanged.
+    pub(crate) masked_texts: Vec<&'a [u8]>,
 }
 
 pub(crate) fn insert_field(fields: &mut Vec<(Channel, String)>, channel: Channel, field: &str) {
@@ -73,7 +75,13 @@ pub(crate) fn insert_field(fields: &mut Vec<(Channel, String)>, channel: Channel
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(settings: &'a Settings, route: &'a str, timestamp: Timestamp) -> Self {
-        Self { settings, route, now_seconds: to_unix_seconds(timestamp), notes: RefCell::default() }
+        Self {
+            settings,
+            route,
+            now_seconds: to_unix_seconds(timestamp),
+            notes: RefCell::default(),
+            masked_texts: Vec::new(),
+        }
     }
 
     pub(crate) fn masker(&self) -> &'a dyn TextMasker {

@@ -306,7 +306,10 @@ impl Comparator {
                 .map_or(&[], |found| &found.deviations),
         };
         let header = &screening.production.capture.header;
-        let scope = Scope::new(&self.settings, &screening.route, header.timestamp);
+        let mut scope = Scope::new(&self.settings, &screening.route, header.timestamp);
+        if !sides.reference.is_empty() || !sides.candidate.is_empty() {
+            scope.masked_texts = screening.production.list_masked_texts();
+        }
         scope.notes.replace(screening.notes);
         let findings = scope.list_differences(sides, |_| reason.is_none(), Suspect::Replay);
         let differences = findings.into_iter().map(|finding| finding.difference).collect();

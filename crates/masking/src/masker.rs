@@ -267,6 +267,15 @@ impl Masker {
         self.write_string(|walker, output| walker.write_text(text, true, output))
     }
 
+    /// Like [`Masker::scrub_text`], but leaves the tokens that occur in `masked_texts`, which must be
+    /// parts of saved captures.
+    pub fn scrub_new_text(&self, text: &str, masked_texts: &[&[u8]]) -> String {
+        self.write_string(|walker, output| {
+            walker.masked_texts = masked_texts;
+            walker.write_text(text, true, output)
+        })
+    }
+
     /// Returns `HOST[:PORT]` as a capture has it.
     pub(crate) fn mask_authority(&self, authority: &str) -> String {
         self.write_string(|walker, output| walker.write_authority(authority, output))

@@ -25,6 +25,9 @@ pub const MAX_DEPTH: usize = 256;
 /// Spans this short have few distinct values, so they are cached rather than batched.
 const MAX_FREQUENT_SPAN_LENGTH: usize = 2;
 
+/// A shorter span, such as a CVC, can occur in `Walker::masked_texts` by chance.
+const MIN_KNOWN_SPAN_BYTES: usize = 8;
+
 /// The state of one pass over an exchange or a value.
 ///
 /// A `mask_` method that returns a `bool` appends to `output` only if it returns true; false means
@@ -44,6 +47,8 @@ pub struct Walker<'a> {
     pub operation_name: Option<String>,
     /// The unary Connect call whose message is in the query string that is being masked.
     pub query_call: Option<Call>,
+    /// Masked text. A detected span that occurs in it is a token already, and is left as it is.
+    pub masked_texts: &'a [&'a [u8]],
     depth: usize,
     /// How many bytes may be decoded from nested encodings, or added to values by masking.
     pub max_nested_bytes: usize,
@@ -66,6 +71,7 @@ impl<'a> Walker<'a> {
             path: String::new(),
             operation_name: None,
             query_call: None,
+            masked_texts: &[],
             depth: 0,
             max_nested_bytes: MAX_BODY_BYTES,
             nested_bytes: 0,
@@ -353,7 +359,13 @@ impl<'a> Walker<'a> {
         }
         let decoded = decode_character_escapes(text).filter(|text| has_sensitive_value(text));
         let text = decoded.as_deref().unwrap_or(text);
-        self.mask_spans(text, find_sensitive_spans(text), output)
+        let masked_texts = self.masked_texts;
+        let spans = find_sensitive_spans(text).filter(|(range, _)| {
+            let span = text[range.clone()].as_bytes();
+            let has_span = |masked: &&[u8]| memchr::memmem::find(masked, span).is_some();
+            span.len() < MIN_KNOWN_SPAN_BYTES || !masked_texts.iter().any(has_span)
+        });
+        self.mask_spans(text, spans, output)
     }
 
     pub fn write_text(&mut self, text: &str, is_kept: bool, output: &mut String) -> Result<()> {

@@ -93,6 +93,22 @@ fn what_the_candidate_invents_is_scrubbed_before_it_is_stored() {
 }
 
 #[test]
+fn examples_show_the_tokens_of_the_capture() {
+    let mut session = Session::with_policy(POLICY);
+    let token = session.masker.as_ref().unwrap().tokenize_text("ada@example.test");
+    let sides = ["ada@example.test".into(), token.clone(), format!("{token} bob@example.test")]
+        .map(|text| respond_ok(&format!(r#"{{"email":"{text}"}}"#)));
+    let comparison = session.compare("GET /me", sides);
+    let (difference, evidence) =
+        (&comparison.verdict.differences[0], comparison.evidence.as_ref().unwrap());
+    let bodies = [&evidence.production, &evidence.candidate].map(|side| &side.response.body);
+    for text in [&difference.production, &difference.candidate].into_iter().flatten().chain(bodies)
+    {
+        assert!(text.contains(&token) && !text.contains("bob@"), "{text}");
+    }
+}
+
+#[test]
 fn a_wrong_amount_whose_token_is_the_right_amount_is_a_mismatch() {
     let mut session = Session::with_policy(
         r#"[inbound."GET /me"]
