@@ -50,6 +50,8 @@ async fn a_restored_controller_mixes_no_fingerprints_and_activates_its_own_again
     };
     let (first_fingerprint, path) =
         (get_fingerprint(&cluster).await, cluster.path().join("policy.toml"));
+    copy_request(&cluster.start_host("agent-1").await, 0, 1);
+    assert_eq!(cluster.wait_for_requests(1).await.cluster.saved, 1);
     change_disk(&mut cluster, "cp -a controller backup");
     let policy = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, format!("{policy}\n[inbound.'GET /added']\nkeep = ['response.id']"))
