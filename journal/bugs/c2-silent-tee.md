@@ -7,12 +7,15 @@ second of that host's traffic, and its gate passed.
 
 **Cause.** The run's ledger used `gateway_lost_estimate`, which assumes that the host stopped when it fell silent.
 
-**Fix.** For a tee that fell silent within the range and has no successor, the report has `unreported_estimate`: its last rate times the
-rest of the range. The gate counts it as not compared, so one host of 300 changes little and one of two fails the run.
+**Fix.** For a silent tee, the report has `unreported_estimate`: its last rate times the part of the range until its successor starts.
+The gate counts it as not compared, so one host of 300 changes little and one of two fails the run.
 
-**Rejected.** Failing for every lost host: a week-long run on 300 hosts would rarely pass. Counting it in later runs too: a host that
-was removed would weigh on every run from then on.
+**A gap in the first fix (REVIEW-2),** found by an independent tester (a model): it left out a tee that fell silent just before the run, and
+a successor removed the estimate from a finished run. Now the hour before a run counts too, and a successor only ends the silence.
+
+**Rejected.** Failing for every lost host: a week-long run on 300 hosts would rarely pass. Counting it in every later run: a host that
+was removed would weigh on them all.
 
 **Still true.** The exact number is in no counter once the host is destroyed.
 
-**Tests.** `a_silent_tee_has_an_estimate_in_the_range_in_which_it_fell_silent`, `a_run_whose_totals_may_lack_requests_fails_the_gate`.
+**Tests.** `a_silent_tee_has_an_estimate_until_its_successor_starts`, `a_run_whose_totals_may_lack_requests_fails_the_gate`.

@@ -11,6 +11,9 @@ A group's pair is that of its examples, so the summary's format is unchanged.
 
 **Rejected.** Putting the statuses into the field's name: every rule and script that names `status` would have changed.
 
+**A bug in the first fix (REVIEW-1),** found by another tester (a model): every pattern was also matched against that text, so a rule for
+`*reset` accepted `status 200 to connection reset`. Only a pattern that starts with `status ` sees it now.
+
 **Still true.** A run that an earlier release replayed has one group for all statuses, and its stored acceptances cover them all. Replay the range again.
 
 **Test.** `an_accepted_status_covers_no_other_status`.

@@ -94,11 +94,12 @@ fn build_ledger(
 ) -> ReportLedger {
     let range = run.get_range();
     let closed_range = TimeRange { through: range.through.min(closed), ..range };
-    let (mut lost_bound, mut unreported_estimate) = (0, 0);
+    let producers = ledgers.producers.values();
+    let unreported_estimate = producers.map(|it| it.estimate_unreported(closed_range)).sum();
+    let mut lost_bound = 0;
     for producer in ledgers.producers.values().filter(|it| it.is_incomplete_in(range)) {
         drops.add(DropReason::GatewayLost, producer.gateway_lost_estimate);
         lost_bound += producer.ledger.dropped.get(DropReason::GatewayLost);
-        unreported_estimate += producer.estimate_unreported(closed_range);
     }
     let in_flight = if range.through <= closed { 0 } else { ledgers.cluster.in_flight };
     let run_ledger = ledgers.runs.get(&run.id).cloned().unwrap_or_default();

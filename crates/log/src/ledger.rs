@@ -20,6 +20,8 @@ use crate::{
 
 /// How long an agent holds a copy before it sends it, at most.
 const UNSENT_DURATION: Duration = Duration::from_millis(500);
+/// A tee that was silent for this long before a run's start is taken to be gone, not cut off.
+const MAX_CUT_OFF_DURATION: Duration = Duration::from_hours(1);
 
 /// Both ledgers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,8 +88,10 @@ pub struct ProducerLedger {
     pub complete_through: Timestamp,
     /// When a shard last heard of it.
     pub last_seen: Timestamp,
-    /// Its last rate of requests per second, or 0 once it has exited or has a successor.
+    /// Its last rate of requests per second, or 0 once it has exited.
     pub request_rate: u64,
+    /// When a later tee with the same agent and name first reported.
+    pub replaced_at: Option<Timestamp>,
 }
 
 /// The sum of the finished producers that the shards no longer list.
@@ -149,11 +153,15 @@ impl ProducerLedger {
     /// Estimates the requests of `range`, which must be closed, that the tee has served if it is
     /// only behind or cut off. No term of a run's ledger has them.
     pub fn estimate_unreported(&self, range: TimeRange) -> u64 {
-        if !self.is_incomplete_in(range) {
+        if self.last_seen + MAX_CUT_OFF_DURATION < range.after {
             return 0;
         }
-        let silence = range.through.duration_since(self.last_seen + UNSENT_DURATION);
-        self.ledger.in_flight + (self.request_rate as f64 * silence.as_secs_f64()) as u64
+        let through = self.replaced_at.unwrap_or(Timestamp::MAX);
+        let silence =
+            TimeRange { after: self.last_seen + UNSENT_DURATION, through }.intersect(range);
+        let seconds = silence.through.duration_since(silence.after).as_secs_f64();
+        let in_flight = if self.is_incomplete_in(range) { self.ledger.in_flight } else { 0 };
+        in_flight + (self.request_rate as f64 * seconds) as u64
     }
 }
 
@@ -324,10 +332,8 @@ fn sum_producer(
             .min()
             .unwrap_or_default(),
         last_seen,
-        request_rate: match (state, activity.replaced_at) {
-            (ProducerState::Finished, _) | (_, Some(_)) => 0,
-            _ => activity.request_rate,
-        },
+        request_rate: if state == ProducerState::Finished { 0 } else { activity.request_rate },
+        replaced_at: activity.replaced_at,
     }
 }
 

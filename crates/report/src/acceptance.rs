@@ -49,7 +49,10 @@ pub(crate) fn rule_accepts(
                 && rule.route.iter().all(|pattern| matches_pattern(pattern, route))
         }
     };
-    accepts_field(field) || accepts_field(&format_rule_field(field, status_change))
+    // A pattern for other fields, such as `*reset`, must not match the name of a status.
+    let names_status_change = rule.field.starts_with("status ");
+    accepts_field(field)
+        || (names_status_change && accepts_field(&format_rule_field(field, status_change)))
 }
 
 fn format_rule_field(field: &str, status_change: Option<&str>) -> String {

@@ -135,15 +135,19 @@ fn a_run_knows_that_its_start_was_purged() {
 }
 
 #[test]
-fn a_silent_tee_has_an_estimate_in_the_range_in_which_it_fell_silent() {
+fn a_silent_tee_has_an_estimate_until_its_successor_starts() {
     let mut replica = Replica::new(ShardId(0));
     for second in 0..=5 {
         report_drops(&mut replica, PRODUCER, second * 100, Duration::ZERO);
         replica.advance(Duration::from_secs(1));
     }
     replica.advance(Duration::from_secs(30));
-    let producer = sum_ledgers([&replica.get_status()]).producers.remove(&PRODUCER).unwrap();
-    let estimates = [(0, 5), (0, 25), (10, 25)]
-        .map(|(start, end)| producer.estimate_unreported(build_range(start, end)));
-    assert_eq!(estimates, [0, 1950, 0]);
+    let list_estimates = |replica: &Replica| {
+        let producer = sum_ledgers([&replica.get_status()]).producers.remove(&PRODUCER).unwrap();
+        [(0, 5), (0, 25), (10, 25), (30, 40), (4000, 4010)]
+            .map(|(start, end)| producer.estimate_unreported(build_range(start, end)))
+    };
+    assert_eq!(list_estimates(&replica), [0, 1950, 1500, 1000, 0]);
+    report_drops(&mut replica, ProducerId([8; 8]), 0, Duration::ZERO);
+    assert_eq!(list_estimates(&replica), [0, 1950, 1500, 600, 0]);
 }

@@ -55,6 +55,8 @@ fn an_accepted_status_covers_no_other_status() {
     add_status_change(&mut results, "200", "500");
     add_status_change(&mut results, "404", "201");
     let by_rule = paste_accept_rule(&results, |group| group.count == 10);
+    let other_rule = "rule = [{ action = 'accept', field = '*01', reason = 'r' }]";
+    assert!(build_report(&results, other_rule).accepted_differences.is_empty());
     let group = by_rule.accepted_differences[0].group.clone();
     results.run.acceptances.push(Acceptance {
         location: group.location,
