@@ -24,11 +24,11 @@ a shard is ahead. A marker in every stream, as in Chandy-Lamport, would need eac
 history, and one dead shard would freeze the ledger. Instead each batch carries the agent's own count
 of requests for that shard. The distance between that and the report is what is in flight or newly
 copied. What the shard saved or dropped is counted separately, from the records. So the equation holds
-at every poll under load, which the process tests assert, and it fails if either side loses one
-record, which unit tests show.
+at every poll under load, which the process tests assert, and it fails if the agent loses one
+record, which a unit test shows.
 
 A gap in a producer's sequence can only mean that the log lost acknowledged data. Refusing it would
-stall that gateway forever, so the shard accepts it and the ledger shows the loss.
+stall that gateway forever, so the shard accepts it and counts the missing requests as `log_unavailable`.
 
 ## Leases
 

@@ -40,14 +40,15 @@ fn balances_while_one_shard_is_behind_the_report_and_one_is_ahead() {
 }
 
 #[test]
-fn does_not_balance_if_the_agent_or_the_log_loses_a_request() {
+fn shows_a_request_that_the_agent_or_the_log_has_lost() {
     let mut shards = create_shards();
     send(&mut shards[0], 0..3, Some(build_report(1, 4, 0, [3, 0])));
     assert!(!sum(&shards).1.is_balanced());
 
     let mut shards = create_shards();
     send(&mut shards[0], 1..3, Some(build_report(1, 3, 0, [3, 0])));
-    assert!(!sum(&shards).1.is_balanced());
+    let (_, ledger) = sum(&shards);
+    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::LogUnavailable)), (2, 1));
 }
 
 #[test]
