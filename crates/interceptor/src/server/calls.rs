@@ -148,8 +148,11 @@ async fn handle_call(
                 }
                 return Ok(answer);
             }
-            // Production's client got no message either, so this one has nothing to wait for.
-            _ => has_ended = true,
+            // The status would end the call, so it follows the client's remaining messages.
+            _ => {
+                _ = reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
+                has_ended = true;
+            }
         }
     }
     has_ended = has_ended || reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;

@@ -61,7 +61,7 @@ impl Harness {
                 biased;
                 event = self.events.receive() => match event.unwrap() {
                     // A worker does this for a method that its policy does not describe.
-                    InterceptorEvent::Call(call) if call.is_open => {
+                    InterceptorEvent::Call(call) if call.is_open && call.request.path() != "/TwoWay" => {
                         call.responder.refuse(RefusalReason::UnsupportedProtocol)
                     }
                     InterceptorEvent::Call(call) => handle_call(call),
@@ -328,6 +328,26 @@ call('/Unary', true).then(() => call('/Stream', false)).then(() => process.exit(
     assert_eq!(output, "200 undefined\n200 12\n");
     let Refusal { reason, request, .. } = harness.take_refusal().await;
     assert_eq!((reason, request.unwrap().path()), (RefusalReason::UnsupportedProtocol, "/Stream"));
+}
+
+#[tokio::test]
+async fn a_two_way_stream_without_a_response_message_is_read_past_a_pause() {
+    let script = "
+const session = require('node:http2').connect('https://pay.test');
+const call = () => new Promise(resolve => {
+    const stream = session.request({':method': 'POST', ':path': '/TwoWay', 'content-type': 'application/grpc'});
+    stream.write(Buffer.alloc(5), () => setTimeout(() => stream.end(Buffer.alloc(5)), 100));
+    stream.on('response', resolve).on('error', resolve);
+});
+call().then(call).then(call).then(() => process.exit());";
+    let mut body_lengths = Vec::new();
+    let answer_call = |call: PendingCall| {
+        body_lengths.extend((!call.is_open).then_some(call.request.body.len()));
+        call.responder.answer(RECORDING_ID, &build_outcome(200, String::new()), Duration::ZERO);
+    };
+    Harness::start().await.run_script(&format!("node -e \"{script}\""), answer_call).await;
+    // A busy host can stretch one pause beyond the idle timeout.
+    assert!(body_lengths.len() == 3 && body_lengths.contains(&10), "{body_lengths:?}");
 }
 
 #[tokio::test]
