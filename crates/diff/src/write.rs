@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use shadowtee_masking::decode_content;
 
 use crate::identifier::is_identifier_key;
 
@@ -18,7 +19,8 @@ pub struct StoreWrite {
     pub operation: Cow<'static, str>,
     /// What was written, such as a topic or a key. It may contain identifiers.
     pub target: String,
-    /// The entry inside `target`. The order of writes counts if source, target and key are equal.
+    /// The entry inside `target`. It is compared verbatim. The order of writes counts if source, target
+    /// and key are equal.
     pub key: Option<Bytes>,
     /// The other parts by name, such as `headers` and `value`. A write without any changed nothing,
     /// and is not compared.
@@ -39,6 +41,8 @@ pub enum WriteValue {
         /// The encoded value.
         bytes: Bytes,
     },
+    /// Bytes that identify something, such as a set's member, so that their formatting counts.
+    Verbatim(Bytes),
     /// Values whose order counts.
     List(Vec<WriteValue>),
     /// Values by name, in any order.
@@ -49,16 +53,33 @@ pub enum WriteValue {
 
 impl From<Bytes> for WriteValue {
     fn from(bytes: Bytes) -> Self {
-        Self::Content { content_type: None, bytes }
+        Self::from_content(None, bytes)
     }
 }
 
 impl WriteValue {
+    /// Compressed `bytes` become a map from the name of the compression to their content.
+    pub fn from_content(content_type: Option<String>, bytes: Bytes) -> Self {
+        let coding = match bytes[..] {
+            [0x1f, 0x8b, 8, ..] => "gzip",
+            [0x28, 0xb5, 0x2f, 0xfd, ..] => "zstd",
+            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => "deflate",
+            _ => return Self::Content { content_type, bytes },
+        };
+        match decode_content(&bytes, coding).map(Cow::into_owned) {
+            Ok(content) => {
+                let content = Self::Content { content_type, bytes: content.into() };
+                Self::Map(vec![(format!("({coding})"), content)])
+            }
+            Err(_) => Self::Content { content_type, bytes },
+        }
+    }
+
     fn visit_contents<'a>(&'a self, visit: &mut impl FnMut(&'a [u8])) {
         match self {
             Self::Null => {}
             Self::Number(text) => visit(text.as_bytes()),
-            Self::Content { bytes, .. } => visit(bytes),
+            Self::Content { bytes, .. } | Self::Verbatim(bytes) => visit(bytes),
             Self::List(elements) => elements.iter().for_each(|value| value.visit_contents(visit)),
             Self::Map(members) | Self::Headers(members) => {
                 for (name, value) in members {

@@ -1,18 +1,19 @@
-//! What the replication stream lacks, read with `MONITOR`: reads, and each time to live as it was given.
+//! What the replication stream lacks, read with `MONITOR`: reads, removals that found nothing, and each
+//! time to live as it was given.
 //!
 //! Two sides execute a request at slightly different times, so their absolute expiry times differ
 //! even if their times to live are equal.
 
 use std::collections::HashMap;
-use std::fmt::Write;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use regex::Regex;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::UnixStream;
 
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
-use crate::{Command, Result};
+use crate::{Command, Removal, Result};
 
 static ARGUMENT_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*""#).expect("the pattern is valid"));
@@ -24,22 +25,31 @@ type Expiry = (u64, Option<u64>);
 #[derive(Default)]
 pub(crate) struct Activity {
     pub has_access: bool,
-    /// By database and quoted key. The server ignored some of them, such as a `SET` with `NX`.
-    expiries: HashMap<(u8, String), Vec<Expiry>>,
+    /// By database and key. The server ignored some of them, such as a `SET` with `NX`.
+    expiries: HashMap<(u8, Bytes), Vec<Expiry>>,
+    removals: Vec<Command>,
 }
 
-/// Quotes `name` as `MONITOR` does.
-fn quote_argument(name: &[u8]) -> String {
-    let mut text = String::from('"');
-    for &byte in name {
-        _ = match byte {
-            0x07 => write!(text, "\\a"),
-            0x08 => write!(text, "\\b"),
-            b'\'' => write!(text, "'"),
-            _ => write!(text, "{}", byte.escape_ascii()),
-        };
-    }
-    text + "\""
+/// Returns the bytes of an argument that `MONITOR` has quoted.
+fn unquote_argument(text: &str) -> Bytes {
+    let mut input = text.as_bytes()[1..text.len() - 1].iter().copied();
+    let read_byte = || {
+        let byte = input.next()?;
+        if byte != b'\\' {
+            return Some(byte);
+        }
+        Some(match input.next()? {
+            b'a' => 0x07,
+            b'b' => 0x08,
+            b'n' => b'\n',
+            b'r' => b'\r',
+            b't' => b'\t',
+            b'x' => u8::from_str_radix(str::from_utf8(&[input.next()?, input.next()?]).ok()?, 16)
+                .ok()?,
+            byte => byte,
+        })
+    };
+    std::iter::from_fn(read_byte).collect()
 }
 
 impl Activity {
@@ -54,16 +64,28 @@ impl Activity {
         let name = name.to_ascii_lowercase();
         self.has_access |= !matches!(&*name, "auth" | "client" | "hello" | "info" | "select");
         let mut arguments = ARGUMENT_PATTERN.find_iter(arguments).map(|found| found.as_str());
+        let database_index = database_index.parse().ok()?;
         let (key, option) = match &*name {
-            "expire" | "setex" => (arguments.next()?, "ex".into()),
-            "pexpire" | "psetex" => (arguments.next()?, "px".into()),
-            "expireat" => (arguments.next()?, "exat".into()),
-            "pexpireat" => (arguments.next()?, "pxat".into()),
-            "set" | "getex" => {
+            "del" | "hdel" | "srem" | "unlink" | "zrem" => {
+                let arguments = arguments.map(unquote_argument).collect();
+                self.removals.push(Command {
+                    database_index,
+                    name,
+                    arguments,
+                    ..Command::default()
+                });
+                return Some(());
+            }
+            "expire" | "hexpire" | "setex" => (arguments.next()?, "ex".into()),
+            "hpexpire" | "pexpire" | "psetex" => (arguments.next()?, "px".into()),
+            "expireat" | "hexpireat" => (arguments.next()?, "exat".into()),
+            "hpexpireat" | "pexpireat" => (arguments.next()?, "pxat".into()),
+            "set" | "getex" | "hgetex" | "hsetex" => {
                 let key = arguments.next()?;
                 let options = arguments.by_ref().skip(usize::from(name == "set"));
-                let mut options =
-                    options.map(|option| option.trim_matches('"').to_ascii_lowercase());
+                let mut options = options
+                    .map(|option| option.trim_matches('"').to_ascii_lowercase())
+                    .take_while(|option| option != "fields");
                 (key, options.find(|option| matches!(&**option, "ex" | "px" | "exat" | "pxat"))?)
             }
             _ => return None,
@@ -75,7 +97,7 @@ impl Activity {
             true => (number_ms, None),
             false => (now_ms.saturating_add(number_ms), Some(number_ms)),
         };
-        self.expiries.entry((database_index.parse().ok()?, key.into())).or_default().push(expiry);
+        self.expiries.entry((database_index, unquote_argument(key))).or_default().push(expiry);
         Some(())
     }
 
@@ -83,12 +105,27 @@ impl Activity {
     pub fn take_ttl(&mut self, command: &Command) -> Option<u64> {
         /// How many of a key's commands are tried. Both streams have the same order.
         const MAX_CANDIDATE_COUNT: usize = 64;
-        let time = command.get_expiry_time()?;
-        let key = (command.database_index, quote_argument(command.arguments.first()?));
+        let time = command.get_expiry_time().or_else(|| Some(command.find_field_expiry()?.1))?;
+        let key = (command.database_index, command.arguments.first()?.clone());
         let expiries = self.expiries.get_mut(&key)?;
         let indexes = 0..expiries.len().min(MAX_CANDIDATE_COUNT);
         let index = indexes.min_by_key(|&index| expiries[index].0.abs_diff(time))?;
         expiries.remove(index).1
+    }
+
+    /// Marks the replicated `commands` that a client sent as removals, and appends the other removals.
+    pub fn add_removals(&self, commands: &mut Vec<Command>) {
+        let mut counts = HashMap::<&Command, usize>::new();
+        self.removals.iter().for_each(|removal| *counts.entry(removal).or_default() += 1);
+        let mut take_removal = |command: &Command| {
+            let (&removal, &count) = counts.get_key_value(command).filter(|entry| *entry.1 > 0)?;
+            counts.insert(removal, count - 1)
+        };
+        for command in &mut *commands {
+            command.removal = take_removal(command).map(|_| Removal::Applied);
+        }
+        let no_ops = self.removals.iter().filter(|removal| take_removal(removal).is_some());
+        commands.extend(no_ops.map(|it| Command { removal: Some(Removal::NoOp), ..it.clone() }));
     }
 }
 
@@ -124,10 +161,26 @@ impl Monitor {
 
 #[cfg(test)]
 mod tests {
+    use std::fmt::Write;
+
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
     use super::*;
+
+    /// Quotes `name` as `MONITOR` does.
+    fn quote_argument(name: &[u8]) -> String {
+        let mut text = String::from('"');
+        for &byte in name {
+            _ = match byte {
+                0x07 => write!(text, "\\a"),
+                0x08 => write!(text, "\\b"),
+                b'\'' => write!(text, "'"),
+                _ => write!(text, "{}", byte.escape_ascii()),
+            };
+        }
+        text + "\""
+    }
 
     fn find_ttl(commands: &[&str], name: &[u8], time: u64) -> Option<u64> {
         let mut activity = Activity::default();
@@ -136,7 +189,7 @@ mod tests {
         }
         let arguments = vec![name.to_vec().into(), time.to_string().into()];
         let name = "pexpireat".into();
-        activity.take_ttl(&Command { database_index: 3, name, arguments, ttl_ms: None })
+        activity.take_ttl(&Command { database_index: 3, name, arguments, ..Command::default() })
     }
 
     #[test]

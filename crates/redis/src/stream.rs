@@ -23,7 +23,7 @@ const OWN_WRITE_MARKER: &str = "shadowtee_own_write";
 pub(crate) const BARRIER_MARKER: &str = "shadowtee_barrier";
 
 /// One write, as the server replicates it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Command {
     /// The database that was selected.
     pub database_index: u8,
@@ -33,6 +33,17 @@ pub struct Command {
     pub arguments: Vec<Bytes>,
     /// The time to live that the client gave, if the command sets an expiry and that was relative.
     pub ttl_ms: Option<u64>,
+    /// Present if a client has sent it to remove keys, fields or members.
+    pub removal: Option<Removal>,
+}
+
+/// What a client's `DEL`, `UNLINK`, `HDEL`, `SREM` or `ZREM` has done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Removal {
+    /// The server has replicated it.
+    Applied,
+    /// It found nothing. Production may have what the copy lacks, so it is a write nevertheless.
+    NoOp,
 }
 
 impl Command {
@@ -50,14 +61,50 @@ impl Command {
             }
             _ => return None,
         };
-        str::from_utf8(time).ok()?.parse().ok()
+        parse_number(time)
     }
+
+    /// Returns the index of the argument that has the expiry time of a hash's fields, and that time.
+    pub fn find_field_expiry(&self) -> Option<(usize, u64)> {
+        let mut options =
+            self.arguments.iter().skip(1).take_while(|it| !it.eq_ignore_ascii_case(b"fields"));
+        let index = match self.name.as_str() {
+            "hpexpireat" => 1,
+            "hsetex" => 2 + options.position(|option| option.eq_ignore_ascii_case(b"pxat"))?,
+            _ => return None,
+        };
+        Some((index, parse_number(self.arguments.get(index)?)?))
+    }
+
+    /// Returns the keys that it may write. `names` is what `COMMAND GETKEYS` gives.
+    pub fn list_written_keys(&self, names: &[Bytes]) -> Vec<Key> {
+        let destination = self.find_destination();
+        let names = if self.name == "copy" && destination.is_some() { &[] } else { names };
+        names.iter().map(|name| self.build_key(name)).chain(destination).collect()
+    }
+
+    /// Returns the key that `COPY` or `MOVE` writes in another database.
+    fn find_destination(&self) -> Option<Key> {
+        let (name, index) = match (self.name.as_str(), &self.arguments[..]) {
+            ("move", [name, index, ..]) => (name, index),
+            ("copy", [_, name, options @ ..]) => {
+                let position = options.iter().rposition(|it| it.eq_ignore_ascii_case(b"db"))?;
+                (name, options.get(position + 1)?)
+            }
+            _ => return None,
+        };
+        Some(Key { database_index: parse_number(index)?, name: name.clone() })
+    }
+}
+
+fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
+    str::from_utf8(text).ok()?.parse().ok()
 }
 
 /// The result of [`CommandStream::read_commands`].
 #[derive(Debug, Default)]
 pub struct CommandBatch {
-    /// In the server's order. An expiry is an `unlink` of its key.
+    /// In the server's order, and then the removals that found nothing. An expiry is an `unlink` of its key.
     pub commands: Vec<Command>,
     /// Whether a client has sent any command with an argument, a read included.
     pub has_access: bool,
@@ -148,6 +195,7 @@ impl CommandStream {
         let mut activity = self.monitor.read_until(&barrier).await?;
         let mut commands = std::mem::take(&mut self.commands);
         commands.iter_mut().for_each(|command| command.ttl_ms = activity.take_ttl(command));
+        activity.add_removals(&mut commands);
         Ok(CommandBatch { commands, has_access: activity.has_access })
     }
 
@@ -175,7 +223,12 @@ impl CommandStream {
             // A command without a database, such as `PUBLISH`, follows any `SELECT`.
             (_, _, index) => {
                 let database_index = index.unwrap_or(0);
-                self.commands.push(Command { database_index, name, arguments, ttl_ms: None });
+                self.commands.push(Command {
+                    database_index,
+                    name,
+                    arguments,
+                    ..Command::default()
+                });
             }
         }
         Ok(false)

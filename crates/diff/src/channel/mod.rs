@@ -1,6 +1,7 @@
 //! The channels. Each builds the trees that a pair compares.
 
 mod calls;
+mod content;
 mod message;
 mod response;
 mod rows;

@@ -9,49 +9,14 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
+use super::content::{decode_content, decode_opaque};
 use super::message::is_tracing_header;
-use crate::body::{Format, decode};
 use crate::input::Effect;
 use crate::pair::Pair;
 use crate::pairing::pair_elements;
 use crate::value::{Member, Value};
 use crate::walk::{Operand, Walker};
 use crate::write::{StoreWrite, WriteValue};
-
-fn is_text(bytes: &[u8]) -> bool {
-    let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
-    !bytes.iter().any(is_control) && std::str::from_utf8(bytes).is_ok()
-}
-
-/// Returns `bytes` as a string, so that an identifier inside an unknown encoding is a term of its own.
-fn build_text(bytes: &[u8]) -> Value<'_> {
-    if let Ok(text) = std::str::from_utf8(bytes) {
-        return Value::String(text.into());
-    }
-    let mut text = String::new();
-    for chunk in bytes.utf8_chunks() {
-        text.push_str(chunk.valid());
-        // The private use area has one character for each byte.
-        text.extend(
-            chunk.invalid().iter().flat_map(|&byte| char::from_u32(0xf700 + u32::from(byte))),
-        );
-    }
-    Value::String(text.into())
-}
-
-fn decode_content<'a>(content_type: Option<&str>, bytes: &'a [u8]) -> Value<'a> {
-    let declared = content_type.map(Format::from_content_type);
-    let formats: &[Format] = match (&declared, bytes.trim_ascii_start().first()) {
-        (Some(format), _) if !matches!(format, Format::Text | Format::Binary) => &[*format],
-        (_, Some(b'{' | b'[')) => &[Format::Json],
-        (_, Some(b'<')) => &[Format::Xml],
-        _ if is_text(bytes) => &[],
-        _ => &[Format::MessagePack, Format::Protobuf],
-    };
-    let is_structured = |value: &Value| matches!(value, Value::Object(_) | Value::Array(_));
-    let mut values = formats.iter().filter_map(|&format| decode(format, bytes).ok());
-    values.find(is_structured).unwrap_or_else(|| build_text(bytes))
-}
 
 fn build_members<'a>(members: impl Iterator<Item = &'a (String, WriteValue)>) -> Value<'a> {
     let mut members: Vec<Member> =
@@ -67,6 +32,7 @@ fn build_value(value: &WriteValue) -> Value<'_> {
         WriteValue::Content { content_type, bytes } => {
             decode_content(content_type.as_deref(), bytes)
         }
+        WriteValue::Verbatim(bytes) => decode_opaque(bytes),
         WriteValue::List(elements) => Value::Array(elements.iter().map(build_value).collect()),
         WriteValue::Map(members) => build_members(members.iter()),
         WriteValue::Headers(members) => build_members(
@@ -77,7 +43,7 @@ fn build_value(value: &WriteValue) -> Value<'_> {
 
 /// Returns the key and the parts of `write`.
 pub(crate) fn build_write_members(write: &StoreWrite) -> Vec<Member<'_>> {
-    let key = write.key.as_ref().map(|key| ("key".into(), decode_content(None, key)));
+    let key = write.key.as_ref().map(|key| ("key".into(), decode_opaque(key)));
     let parts = write.parts.iter().map(|(name, value)| (Cow::from(&**name), build_value(value)));
     key.into_iter().chain(parts).collect()
 }

@@ -66,6 +66,102 @@ fn a_binary_value_is_compared_by_field_if_a_codec_reads_it() {
 }
 
 #[test]
+fn the_same_tree_in_another_wire_format_is_a_mismatch() {
+    let double = [&b"\x0a\x09\x11"[..], &5_f64.to_le_bytes()].concat();
+    for (control, candidate) in [
+        (&b"\x0a\x02\x10\x05"[..], &double[..]),
+        (br#"{"n":5}"#, b"\x81\xa1n\x05"),
+        (b"[5]", b"\x91\x05"),
+        (b"\x81\xa1n\x05", b"\x80\x04}\x8c\x01nK\x05s."),
+    ] {
+        let [control, candidate] =
+            [control, candidate].map(|value| [build_message("t", "7", value)]);
+        let description = describe_writes("", &control, &candidate);
+        assert!(description.starts_with("mismatch; bus produce t value"), "{description}");
+    }
+    let [control, candidate] =
+        [r#"{"a":1,"b":2}"#, r#"{"b":2,"a":1}"#].map(|key| [build_message("t", key, "{}")]);
+    assert_eq!(describe_writes("", &control, &candidate), "mismatch; bus produce t key changed");
+}
+
+/// Returns `content` as a zlib stream with one stored block.
+fn wrap_in_zlib(content: &[u8]) -> Vec<u8> {
+    let (low, high) = content.iter().fold((1, 0), |(low, high): (u32, u32), &byte| {
+        let low = (low + u32::from(byte)) % 65521;
+        (low, (high + low) % 65521)
+    });
+    let length = content.len() as u16;
+    let lengths = [length, !length].map(u16::to_le_bytes).concat();
+    [b"\x78\x01\x01", &lengths[..], content, &(high << 16 | low).to_be_bytes()].concat()
+}
+
+#[test]
+fn a_random_identifier_in_a_binary_value_hides_no_wrong_number_beside_it() {
+    type Encoder = fn(&str, u8) -> Vec<u8>;
+    let encoders: [(Encoder, &str); 4] = [
+        (|id, count| [b"\x02\x48", id.as_bytes(), &[2 * count]].concat(), "bytes2"),
+        (
+            |id, count| [b"\x02\x40", id.replace('-', "").as_bytes(), &[2 * count]].concat(),
+            "bytes2",
+        ),
+        (
+            |id, count| {
+                let id = u128::from_str_radix(&id.replace('-', ""), 16).unwrap().to_le_bytes();
+                [&b"\x80\x04}(\x8c\x01i\x8a\x11"[..], &id, b"\0\x8c\x01nK", &[count], b"u."]
+                    .concat()
+            },
+            "n",
+        ),
+        (
+            |id, count| wrap_in_zlib(format!(r#"{{"i":"{id}","n":{count}}}"#).as_bytes()),
+            "(deflate).n",
+        ),
+    ];
+    for (encode, field) in encoders {
+        let mismatch = format!("mismatch; bus produce t value.{field} changed");
+        for (count, expected) in [(24, "match"), (25, &mismatch)] {
+            let service = |execution: Execution| {
+                let value =
+                    encode(&execution.random.fork(0).draw_uuid(), execution.select(24, count));
+                publish(&[build_message("t", "1", value)])
+            };
+            let mut session = Session::new();
+            for _ in 0..20 {
+                assert_eq!(session.describe_service("POST /a", service), expected, "{field}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_avro_record_of_printable_bytes_is_not_one_term() {
+    let service = |execution: Execution| {
+        let record = format!("H{}{}", execution.random.fork(0).draw_uuid(), execution.select(0, 2));
+        let value = WriteValue::from_content(Some("avro/binary".into()), record.into());
+        publish(&[StoreWrite {
+            parts: vec![("value".into(), value)],
+            ..build_message("t", "1", "")
+        }])
+    };
+    let description = Session::new().describe_service("POST /a", service);
+    assert_eq!(description, "mismatch; bus produce t value.bytes2 changed");
+}
+
+#[test]
+fn random_bytes_in_an_unknown_encoding_are_no_match() {
+    let service = |execution: Execution| {
+        let id = execution.random.fork(0).draw_uuid().replace('-', "");
+        let id = u128::from_str_radix(&id, 16).unwrap().to_le_bytes();
+        publish(&[build_message("t", "1", [&[0][..], &id, &[execution.select(24, 25)]].concat())])
+    };
+    let mut session = Session::new();
+    for _ in 0..20 {
+        let description = session.describe_service("POST /a", service);
+        assert!(description.starts_with("nondeterministic"), "{description}");
+    }
+}
+
+#[test]
 fn order_counts_only_among_the_writes_to_one_entry() {
     let [created, paid, other] = [("7", "created"), ("7", "paid"), ("8", "paid")]
         .map(|(key, value)| move || build_message("orders", key, value));

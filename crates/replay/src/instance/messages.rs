@@ -54,8 +54,10 @@ pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
     let mut parts = Vec::new();
     let value = value.map_or(WriteValue::Null, |mut bytes| {
         let schema = take_schema_prefix(&mut bytes);
+        // The decoder still recognizes the other formats that have this prefix.
+        let content_type = content_type.or_else(|| schema.as_ref().map(|_| "avro/binary".into()));
         parts.extend(schema.map(|schema| ("schema".into(), Bytes::from(schema).into())));
-        WriteValue::Content { content_type, bytes }
+        WriteValue::from_content(content_type, bytes)
     });
     let headers =
         headers.into_iter().map(|(name, value)| (name, value.map_or(WriteValue::Null, Into::into)));

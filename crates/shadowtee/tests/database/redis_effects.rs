@@ -69,7 +69,9 @@ fn format_value(value: &WriteValue) -> String {
     match value {
         WriteValue::Null => "null".into(),
         WriteValue::Number(text) => text.clone(),
-        WriteValue::Content { bytes, .. } => String::from_utf8_lossy(bytes).into(),
+        WriteValue::Content { bytes, .. } | WriteValue::Verbatim(bytes) => {
+            String::from_utf8_lossy(bytes).into()
+        }
         WriteValue::List(elements) => {
             format!("[{}]", Vec::from_iter(elements.iter().map(format_value)).join(" "))
         }
@@ -111,7 +113,8 @@ impl RedisCopy {
 
     async fn describe_state(&mut self) -> String {
         let script = "KEYS s*m;GET text;PEXPIRETIME text;HMGET hash x y z;LRANGE list 0 -1;SMEMBERS set;\
-                      ZRANGE zset 0 -1 WITHSCORES;XRANGE stream - +;PEXPIRETIME hash;DBSIZE";
+                      ZRANGE zset 0 -1 WITHSCORES;XRANGE stream - +;PEXPIRETIME hash;DBSIZE;\
+                      SELECT 2;DBSIZE;SELECT 3;DBSIZE;SELECT 0";
         let mut replies = Vec::<redis::Value>::new();
         for line in script.split(';') {
             replies.push(run_command(&mut self.client, line).await);
@@ -147,7 +150,13 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["SET lock a NX PX 900;DEL lock"], "lock: ttl_ms=900 value=a type=none"),
             (&["RPUSH jobs a;LPOP jobs;RPUSH jobs b;LPOP jobs"], "jobs: added=[a b] type=none"),
             (&["PUBLISH news b"], "cache publish news: command=publish value=b"),
-            (&["HSET hash x 1", "SET text b NX", "DEL missing", "GET text"], ""),
+            (&["HSET hash x 1", "SET text b NX", "HDEL hash z", "GET text"], ""),
+            (&["DEL missing", "UNLINK missing;DEL missing"], "missing: type=none"),
+            (&["DEL missing text", "DEL missing;DEL text"], "missing: type=none; text: type=none"),
+            (&["SREM missing a"], "missing: removed=[a] type=none"),
+            (&["DEL new;SADD new a", "SADD new a"], "new: type=set added=[a]"),
+            (&["COPY set other DB 2"], "cache/2 write other: type=set added=[a]"),
+            (&["MOVE set 3"], "set: type=none; cache/3 write set: type=set added=[a]"),
         ] {
             for script in scripts {
                 copy.start_execution(time, time).await;
@@ -208,6 +217,20 @@ async fn concurrent_writes_are_commands_with_their_time_to_live_and_an_expiry_is
         })
         .await;
         assert_eq!(copy.execute_script("PING").await, "");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_writes_have_a_fields_time_to_live_and_removals_that_found_nothing() {
+    let [_, valkey] = list_server_programs();
+    let fixture = RedisFixture::create(&valkey, SCRIPT, KEEP_ALL_POLICY).await;
+    let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+    for (script, expected) in [
+        ("HEXPIRE hash 30 FIELDS 1 x", "command=hpexpireat arguments=[FIELDS 1 x] ttl_ms=30000"),
+        ("HSETEX hash PX 9000 FIELDS 1 y 3", "arguments=[PXAT FIELDS 1 y 3] ttl_ms=9000"),
+        ("DEL missing", "missing: command=del"),
+    ] {
+        assert_contains(&copy.execute_script(script).await, expected);
     }
 }
 

@@ -225,7 +225,7 @@ impl RedisStore {
                 if names.is_empty() {
                     tracker.irreversible_command.get_or_insert_with(|| command.name.clone());
                 }
-                for key in names.iter().map(|name| command.build_key(name)) {
+                for key in command.list_written_keys(&names) {
                     if tracker.add_command(&image.contents, command, &key, now_ms)? {
                         keys.insert(key);
                     }

@@ -29,6 +29,10 @@ fn build_list<'a>(elements: impl IntoIterator<Item = &'a Bytes>) -> WriteValue {
     WriteValue::List(elements.into_iter().map(|element| element.clone().into()).collect())
 }
 
+fn build_set<'a>(members: impl IntoIterator<Item = &'a Bytes>) -> WriteValue {
+    WriteValue::List(members.into_iter().cloned().map(WriteValue::Verbatim).collect())
+}
+
 /// A field without a value was removed.
 fn build_fields<'a>(fields: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>) -> WriteValue {
     let to_value = |value: Option<&Bytes>| value.map_or(WriteValue::Null, |it| it.clone().into());
@@ -80,13 +84,20 @@ pub(super) fn split_command(command: &Command) -> Vec<(Bytes, Vec<Bytes>)> {
 pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts {
     let mut parts = vec![("command".into(), build_text(&command.name))];
     let mut add_part = |name: &'static str, value| parts.push((name.into(), value));
-    let expiry_time = command.get_expiry_time();
+    let (expiry_time, remaining_arguments) = match command.find_field_expiry() {
+        // `arguments` lacks the key.
+        Some((index, time)) => {
+            (Some(time), [&arguments[..index - 1], &arguments[index..]].concat())
+        }
+        None => (command.get_expiry_time(), Vec::new()),
+    };
     let other_arguments = match (command.name.as_str(), arguments) {
         ("set" | "setnx" | "mset" | "msetnx" | "publish" | "spublish", [value, options @ ..]) => {
             add_part("value", value.clone().into());
             if expiry_time.is_some() { &[] } else { options }
         }
         ("pexpireat", _) => &[],
+        ("hpexpireat" | "hsetex", _) if expiry_time.is_some() => &remaining_arguments,
         ("hset" | "hmset" | "hsetnx", fields) => {
             add_part("fields", build_fields(list_pairs(fields).map(|(name, it)| (name, Some(it)))));
             &[]
@@ -95,11 +106,15 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
             add_part("fields", build_fields(fields.iter().map(|name| (name, None))));
             &[]
         }
-        ("sadd" | "lpush" | "lpushx" | "rpush" | "rpushx", elements) => {
+        ("sadd" | "srem", members) => {
+            add_part(if command.name == "sadd" { "added" } else { "removed" }, build_set(members));
+            &[]
+        }
+        ("lpush" | "lpushx" | "rpush" | "rpushx", elements) => {
             add_part("added", build_list(elements));
             &[]
         }
-        ("srem" | "zrem", members) => {
+        ("zrem", members) => {
             add_part("removed", build_list(members));
             &[]
         }
@@ -222,8 +237,8 @@ pub(super) fn describe_values(old: Option<&Value>, new: Option<&Value>) -> Parts
         (_, Value::Set(new)) => {
             let old = if let Some(Value::Set(old)) = old { old } else { &Default::default() };
             parts.extend([
-                ("added", build_list(new.difference(old))),
-                ("removed", build_list(old.difference(new))),
+                ("added", build_set(new.difference(old))),
+                ("removed", build_set(old.difference(new))),
             ]);
         }
         (_, Value::SortedSet(new)) => {

@@ -81,7 +81,8 @@ impl WriteTracker {
         let is_deletion = matches!(command.name.as_str(), "del" | "unlink");
         if is_deletion || !self.histories.contains_key(key) {
             let state = contents.get_state(key)?;
-            if is_deletion && state.as_ref().is_some_and(|entry| !entry.is_live(now_ms)) {
+            let has_expired = state.as_ref().is_some_and(|entry| !entry.is_live(now_ms));
+            if is_deletion && has_expired && command.removal.is_none() {
                 return Ok(false);
             }
             let old_state = state.filter(|entry| entry.is_live(now_ms));
@@ -90,7 +91,7 @@ impl WriteTracker {
                 .or_insert(KeyHistory { old_state, ..KeyHistory::default() });
         }
         let history = self.histories.get_mut(key).expect("it has just been inserted");
-        if !is_deletion && history.old_state.is_none() {
+        if history.old_state.is_none() {
             let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
             history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         }
@@ -122,6 +123,7 @@ impl WriteTracker {
             _ => {}
         }
         // Other clients could see a key that came and went, such as a lock or a queue with a consumer.
+        // A removal from a key that the copy lacks can be an invalidation of one that production has.
         if let (None, Some(written_parts)) = (new, written_parts) {
             parts.extend(written_parts.clone());
             parts.push(("type".into(), build_text("none")));
