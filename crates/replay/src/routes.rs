@@ -87,6 +87,8 @@ pub(crate) struct RouteHistory {
     surplus_targets: HashSet<(Side, Vec<String>)>,
     /// How long after its response a request is awaited.
     pub settle_time: Duration,
+    /// The longest time from one of its requests to a Kafka message, once an execution has awaited one.
+    producer_delay: Option<Duration>,
     /// Whether the concurrent replay has missed one of its mismatches.
     pub is_always_verified: bool,
     /// Whether only a lane has shown that mismatch, so that a match on other rows proves nothing.
@@ -176,6 +178,8 @@ pub(crate) struct Routes {
     pub background_probes: Backoff,
     /// Whether an effect of an unknown request had a value that only equal inputs can check.
     pub has_derived_effect: bool,
+    /// The latest such delay of any route. Routes usually share a producer.
+    producer_delay: Duration,
 }
 
 impl Routes {
@@ -197,10 +201,34 @@ impl Routes {
 
     /// Forgets the settle times, which may be those of a background job that has just been found.
     pub fn reset_settle_times(&mut self) {
+        self.producer_delay = Duration::ZERO;
+        self.histories.values_mut().for_each(|history| history.producer_delay = None);
         for history in self.histories.values_mut().filter(|history| !history.settle_time.is_zero())
         {
             (history.settle_time, history.execution_count) = (Duration::ZERO, 0);
         }
+    }
+
+    /// Returns how long an execution of `route` waits for its first Kafka message. Nothing tells a
+    /// producer's `linger.ms`, so a route that `may_write` waits for all of `call_window` once.
+    pub fn get_producer_wait(
+        &self,
+        route: RouteKey,
+        may_write: bool,
+        call_window: Duration,
+    ) -> Duration {
+        match self.get(route).and_then(|history| history.producer_delay) {
+            Some(delay) => add_wait_margin(delay.max(self.producer_delay)).min(call_window),
+            None if may_write => call_window,
+            None => Duration::ZERO,
+        }
+    }
+
+    /// Records the time from a request of `route` to its last message, or that it had none.
+    pub fn record_producer_delay(&mut self, route: RouteKey, delay: Option<Duration>) {
+        self.producer_delay = delay.unwrap_or(self.producer_delay);
+        let known = self.get_mut(route).producer_delay.get_or_insert_default();
+        *known = delay.unwrap_or_default().max(*known);
     }
 
     pub fn get_settle_time(&self, route: RouteKey) -> Duration {
@@ -234,6 +262,19 @@ mod tests {
     use shadowtee_capture::{CaptureId, CaptureKind, Slot, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn a_writing_route_awaits_a_message_once_and_then_for_the_measured_delay() {
+        let (mut routes, window) = (Routes::default(), Duration::from_secs(5));
+        let waits = [true, false].map(|may_write| routes.get_producer_wait(1, may_write, window));
+        assert_eq!(waits, [window, Duration::ZERO]);
+        routes.record_producer_delay(1, None);
+        assert_eq!(routes.get_producer_wait(1, true, window), SETTLE_MARGIN);
+        routes.record_producer_delay(2, Some(Duration::from_secs(2)));
+        for route in [1, 2] {
+            assert_eq!(routes.get_producer_wait(route, true, window), Duration::from_millis(2520));
+        }
+    }
 
     #[test]
     fn a_verification_that_was_not_executed_or_is_long_ago_allows_another() {

@@ -10,7 +10,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_database::SequenceValues;
 use shadowtee_diff::{
     CallAnswer, Caveat, Effect, Observation, Production, Round, RowPatch, SessionIdentifiers,
-    StoreWrite,
+    StoreWrite, is_safe_method,
 };
 use shadowtee_verdict::InconclusiveReason;
 use tokio::time::{sleep, sleep_until};
@@ -463,6 +463,7 @@ impl UndoableSide {
             std::future::pending().await
         };
         let observe = async {
+            let sent_at = Instant::now();
             let mut observation = instance.send_request(encoded).await?;
             let answered_at = Instant::now();
             let call_window = context.run.spec.replay.call_window;
@@ -487,10 +488,15 @@ impl UndoableSide {
             collect_effects(&mut observation.effects, &mut call_count).await?;
             let mut is_clock_exact = is_frozen.get();
             let (idle_at, mut late_delay) = (Instant::now(), None);
+            let may_write = !is_safe_method(&subject.production.capture.exchange.request.method);
+            let producer_wait =
+                context.routes.borrow().get_producer_wait(subject.route, may_write, call_window);
             loop {
                 let flush_deadline = instance.recorder.get_flush_deadline(idle_at);
                 let flush_deadline =
                     flush_deadline.unwrap_or(idle_at).min(answered_at + call_window);
+                let activity = instance.recorder.get_kafka_activity();
+                let wait = if activity.may_hold_message() { wait.max(producer_wait) } else { wait };
                 let (deadline, now) = (flush_deadline.max(answered_at + wait), Instant::now());
                 if now >= deadline {
                     break;
@@ -516,6 +522,11 @@ impl UndoableSide {
                         history.add_late_effect(delay, call_window);
                     }
                 }
+            }
+            let activity = instance.recorder.get_kafka_activity();
+            if activity.published_at.is_some() || (activity.may_hold_message() && may_write) {
+                let delay = activity.published_at.map(|time| time.duration_since(sent_at));
+                context.routes.borrow_mut().record_producer_delay(subject.route, delay);
             }
             instance.stores.fold_effects(&mut observation.effects);
             Ok((observation, is_clock_exact, late_delay))

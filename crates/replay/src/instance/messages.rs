@@ -16,13 +16,18 @@ const PRODUCER_STARTUP_TIME: Duration = Duration::from_millis(1200);
 
 /// When a side's Kafka clients last did something.
 #[derive(Clone, Copy, Default)]
-pub(super) struct KafkaActivity {
+pub(crate) struct KafkaActivity {
     pub connected_at: Option<Instant>,
     /// The newest message of the request that is executed alone.
     pub published_at: Option<Instant>,
 }
 
 impl KafkaActivity {
+    /// Whether a client has connected, and the request has no message yet.
+    pub fn may_hold_message(self) -> bool {
+        self.connected_at.is_some() && self.published_at.is_none()
+    }
+
     /// Returns by when the producers have sent what a request gave them before `idle_at`.
     pub fn get_flush_deadline(self, idle_at: Instant) -> Option<Instant> {
         let connected_at = self.connected_at?;

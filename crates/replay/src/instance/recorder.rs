@@ -222,6 +222,10 @@ impl EffectRecorder {
         self.state.borrow().kafka_activity.get_flush_deadline(idle_at)
     }
 
+    pub fn get_kafka_activity(&self) -> KafkaActivity {
+        self.state.borrow().kafka_activity
+    }
+
     /// Calls `action` with the open request `id`.
     pub fn use_request<T>(&self, id: CaptureId, action: impl FnOnce(&mut OpenRequest) -> T) -> T {
         action(self.state.borrow_mut().open_requests.entry(id).or_default())
