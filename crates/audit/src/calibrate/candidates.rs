@@ -69,6 +69,11 @@ fn is_number(text: &str) -> bool {
     text.parse::<f64>().is_ok()
 }
 
+fn may_be_password(text: &str) -> bool {
+    const MIN_PASSWORD_LENGTH: usize = 6;
+    text.len() >= MIN_PASSWORD_LENGTH && !is_number(text)
+}
+
 impl Inputs {
     /// Records a value of the field at `keys`, whose names `path` has. `value` is `None` if its
     /// token is that of an email address, a card or the like.
@@ -78,7 +83,7 @@ impl Inputs {
         judge_names: impl FnOnce() -> (bool, bool),
         token: String,
         value: Option<&str>,
-    ) {
+    ) -> &mut Input {
         let selector = format_selector(keys.iter().map(String::as_str));
         let input = self.0.entry(InputField { section: section.into(), selector });
         let input = input.or_insert_with(|| {
@@ -95,6 +100,7 @@ impl Inputs {
             kind.zip(value).is_some_and(|(kind, it)| it.is_empty() || fits_kind(kind, name, it));
         // A boolean and an empty text are their own tokens.
         input.tokens.extend((value != Some(&token)).then_some(token));
+        input
     }
 
     fn add_captures(&mut self, masker: &Masker, captures: &[Capture]) {
@@ -103,8 +109,10 @@ impl Inputs {
             let (direction, request) = (get_direction(capture), &capture.exchange.request);
             let Some(section) = masker.policy().find_section(direction, request) else { continue };
             let fields = lister.list_fields(direction, &capture.exchange).unwrap_or_default();
-            let leaves = fields.leaves.into_iter().filter(|leaf| leaf.action == Action::Tokenize);
-            for leaf in leaves.filter(|leaf| is_input(direction, leaf)) {
+            let leaves = fields.leaves.iter().filter(|leaf| is_input(direction, leaf));
+            let secrets = leaves.clone().filter(|leaf| leaf.action == Action::Redact);
+            let secret_roots = BTreeSet::from_iter(secrets.map(|leaf| &leaf.keys[0]));
+            for leaf in leaves.filter(|leaf| leaf.action == Action::Tokenize) {
                 let is_shared = matches!(leaf.keys[0].as_str(), "header" | "cookie" | "claim");
                 let value = masker.reveal_token(&leaf.value);
                 let judge_names = || {
@@ -113,7 +121,12 @@ impl Inputs {
                     (may_be_kept, is_known_safe && leaf.keys[0] != "cookie")
                 };
                 let field = (if is_shared { "shared" } else { section }, &leaf.keys[..]);
-                self.add_value(field, judge_names, leaf.value.clone(), value.as_deref());
+                let input =
+                    self.add_value(field, judge_names, leaf.value.clone(), value.as_deref());
+                // A capture lacks the redacted value, so nothing shows whether a text beside it repeats it.
+                input.is_known_safe &= is_shared
+                    || !secret_roots.contains(&leaf.keys[0])
+                    || !value.as_deref().is_some_and(may_be_password);
             }
         }
     }
