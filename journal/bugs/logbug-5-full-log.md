@@ -10,10 +10,12 @@ completely. Disks that had filled while a replica was down never resumed tiering
 **Fix.** Below half of the reserve, a leader admits only purges and tiering, and measures ages by its clock. It asks full followers for
 their level. Such a follower takes entries only when the group has stopped committing, and learns the purge index from the leader. A new
 object may use the reserve, and a checkpoint counts with one copy on a full disk.
+A command's own size counts too: without that, the agents' backlog filled the disk again right after the purge.
 
 **Rejected.** A quarter of the reserve for followers: on a 2 MiB disk the checkpoint did not fit. A ballast file: releasing it needs the
 same rules afterwards.
 
 **Cost.** In that state the shard takes no reports, so tees lose their leases and runs cannot change.
 
-**Tests.** `full_replicas_keep_space_for_a_purge`, `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`.
+**Tests.** `full_replicas_keep_space_for_a_purge`, `a_burst_does_not_overrun_the_reserve`,
+ `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`.

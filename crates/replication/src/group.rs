@@ -110,6 +110,11 @@ impl<S: StateMachine> Group<S> {
         self.replica.has_disk_space()
     }
 
+    /// Whether [`Group::propose`] would find disk space for a command of `byte_count` bytes.
+    pub fn can_store_command(&self, byte_count: usize) -> bool {
+        self.replica.can_store_command(Priority::Ordinary, byte_count)
+    }
+
     /// Whether this replica can store a file of `byte_count` bytes that leads to a purge. Such a file
     /// may use most of the reserved disk space.
     pub fn can_store_file(&self, byte_count: u64) -> bool {

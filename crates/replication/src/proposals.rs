@@ -54,6 +54,11 @@ impl ProposalQueue {
         Self { writes: Mutex::default(), write_queued: Notify::new(), free_bytes }
     }
 
+    /// The size of the proposals that are not applied yet. Some may be on disk already.
+    pub fn get_queued_bytes(&self) -> usize {
+        MAX_PENDING_BYTES - self.free_bytes.available_permits()
+    }
+
     /// Hands the queued writes to Raft, at most once per `interval`, until Raft stops. The groups
     /// of one `schedule` share their wake-ups and file system commits.
     pub async fn forward_writes(&self, raft: &Raft, schedule: Schedule, interval: Duration) {
@@ -82,12 +87,7 @@ impl Replica {
         if !self.leadership.borrow().is_leader {
             return Err(self.build_not_leader_error());
         }
-        let has_space = match priority {
-            Priority::Ordinary => self.has_disk_space(),
-            Priority::Reserve => self.has_reserve_space(),
-            Priority::Purge => !self.store.is_stalled(),
-        };
-        if !has_space {
+        if !self.can_store_command(priority, command.len()) {
             return Err(ProposeError::DiskFull);
         }
         let queue = &self.proposals;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::Instant;
 
+use crate::proposals::Priority;
 use crate::protocol::FetchRequest;
 use crate::replica::Replica;
 use crate::store::get_record_bytes;
@@ -76,8 +77,22 @@ impl Replica {
     }
 
     /// Whether this replica and a quorum have half of their reserve.
-    pub fn has_reserve_space(&self) -> bool {
+    fn has_reserve_space(&self) -> bool {
         self.has_own_reserve_space() && !self.is_quorum_exhausted.load(Ordering::Relaxed)
+    }
+
+    /// Whether a command of `byte_count` bytes fits, after those that are already proposed.
+    pub fn can_store_command(&self, priority: Priority, byte_count: usize) -> bool {
+        let byte_count = (byte_count + self.proposals.get_queued_bytes()) as u64;
+        match priority {
+            Priority::Ordinary => {
+                self.has_disk_space() && !self.store.space.is_below(1, byte_count)
+            }
+            Priority::Reserve => {
+                self.has_reserve_space() && self.store.space.can_store_entries(byte_count)
+            }
+            Priority::Purge => !self.store.is_stalled(),
+        }
     }
 
     pub fn has_own_reserve_space(&self) -> bool {

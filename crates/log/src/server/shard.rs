@@ -197,7 +197,7 @@ impl Shard {
         } else if !batch.is_empty() {
             let screening =
                 self.build_screening(&header)?.with_lost_dictionaries(lost_dictionary_ids);
-            let has_space = self.group.has_disk_space();
+            let has_space = self.group.can_store_command(batch.len());
             let screening = if has_space { screening } else { screening.with_full_disk() };
             screened = screening.screen(&batch).map_err(Status::Rejected)?;
         }

@@ -127,6 +127,20 @@ fn full_replicas_keep_space_for_a_purge() {
 }
 
 #[test]
+fn a_burst_does_not_overrun_the_reserve() {
+    run_seeds(1, |seed| {
+        let (mut world, workload) = start_world(seed);
+        (0..3).for_each(|index| world.set_free_bytes(index, RESERVED_BYTES / 2 + 1_000_000));
+        world.run_for(Duration::from_secs(1));
+        workload.lock().command_bytes = 600_000;
+        world.run_for(Duration::from_secs(2));
+        let free_bytes = (0..3).filter_map(|index| world.get_free_bytes(index)).min().unwrap();
+        assert!((RESERVED_BYTES / 2..RESERVED_BYTES / 2 + 400_000).contains(&free_bytes));
+        format!("trace {:016x}", world.get_trace_hash())
+    });
+}
+
+#[test]
 fn an_entry_that_takes_long_to_send_is_committed() {
     run_seeds(1, |seed| {
         let (mut world, workload) = start_world(seed);
