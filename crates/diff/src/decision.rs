@@ -164,8 +164,9 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             && regressions.iter().any(|found| may_be_late(found))
             && !rounds().any(|round| round.has_full_wait);
         // A service may fail only because no time passes, as when it divides by a duration.
+        // Where each pass has new processes, a frozen one must first rule out their memory as the cause.
         if !is_known
-            && indexes.len() > 1
+            && indexes.len() > if results[index].has_new_processes { WARM_ROUND_COUNT } else { 1 }
             && regressions.iter().any(|found| is_server_error(found))
             && !results.iter().any(|result| result.has_running_clock)
         {

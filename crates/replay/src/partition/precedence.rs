@@ -6,7 +6,7 @@ use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
 use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
-use crate::concurrent::{Contention, ScreenedRequest};
+use crate::concurrent::{Contention, EffectState, ScreenedRequest};
 use crate::routes::list_targets;
 
 impl Partition {
@@ -57,7 +57,13 @@ impl Partition {
     fn plan_row_check(&self, screened: &ScreenedRequest) -> bool {
         let mut routes = self.context.routes.borrow_mut();
         let checks = &mut routes.get_mut(screened.route).row_checks;
-        !screened.is_first && screened.list_own_effects().next().is_some() && checks.try_acquire()
+        let is_unpaired = |found: &Contention| {
+            found.effect.state.get() == EffectState::Unpaired && found.lateness.is_zero()
+        };
+        !screened.is_first
+            && screened.may_write()
+            && screened.contentions.iter().any(is_unpaired)
+            && checks.try_acquire()
     }
 
     /// Returns the verdict of `reexecution`, in which an accepted mismatch is a match.
@@ -162,7 +168,7 @@ impl Partition {
     /// Settles a `suspect` for which no lane has a result.
     fn weigh_only_session_result(
         &self,
-        suspect: Suspect,
+        mut suspect: Suspect,
         need: Need,
         result: Result<Reexecution, InconclusiveReason>,
     ) {
@@ -181,6 +187,18 @@ impl Partition {
             // The concurrent replay has reproduced production, and these rounds have nothing against it.
             VerdictKind::Inconclusive(_)
                 if need != Need::Suspicion && !result.has_unexplained_deviation() =>
+            {
+                return self.settle_screened(suspect, None);
+            }
+            // Its first pass had other sessions' memory without their rows, and it was a suspect only
+            // for noise that has been measured since.
+            VerdictKind::Inconclusive(InconclusiveReason::Nondeterministic)
+                if result.are_sides_equal()
+                    && self
+                        .context
+                        .comparator
+                        .is_screened_match(&mut suspect.screened.screening)
+                    && !suspect.screened.may_differ() =>
             {
                 return self.settle_screened(suspect, None);
             }
