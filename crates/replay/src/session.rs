@@ -25,6 +25,8 @@ pub(crate) struct Session {
     pub patches: RefCell<Patches>,
     /// Whether production's rows and `patches` may lack something that the candidate wrote.
     pub has_unpatched_rows: Cell<bool>,
+    /// The same for a row that is a mismatch already, so that the gate has failed.
+    pub has_rejected_rows: Cell<bool>,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.

@@ -169,7 +169,9 @@ impl Partition {
             Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
                 suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
                 let session = &screened.session;
-                suspect.lacks_own_rows = session.has_unpatched_rows.get();
+                // Where the concurrent replay lacked production's state, so would a session replay.
+                suspect.lacks_own_rows = session.has_unpatched_rows.get()
+                    || session.has_rejected_rows.get() && screened.screening.is_reproduced();
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);
                 }
@@ -180,6 +182,12 @@ impl Partition {
                     Some(patches) if reexecution.is_reproduced() => {
                         let has_room = session.patches.borrow_mut().extend(patches, committed_at);
                         session.has_unpatched_rows.update(|had_them| had_them || !has_room);
+                    }
+                    None if reexecution.get_verdict(&context.comparator)
+                        == VerdictKind::Mismatch
+                        && !reexecution.is_accepted(&context.comparator) =>
+                    {
+                        session.has_rejected_rows.set(true);
                     }
                     Some(patches) if patches.iter().all(|patch| patch.is_default) => {}
                     _ => session.has_unpatched_rows.set(true),
