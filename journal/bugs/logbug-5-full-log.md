@@ -17,5 +17,8 @@ same rules afterwards.
 
 **Cost.** In that state the shard takes no reports, so tees lose their leases and runs cannot change.
 
+**Still true.** Index spans are not counted when a command is admitted. One has at most about 10 MiB, so this matters only where the reserve
+is that small: on the case script's disks of 1.5 MiB, a backlog's span of 236 KB exceeded it, and one of two runs filled up again.
+
 **Tests.** `full_replicas_keep_space_for_a_purge`, `a_burst_does_not_overrun_the_reserve`,
  `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`.
