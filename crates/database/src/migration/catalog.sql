@@ -1,6 +1,6 @@
 -- One row for each object of the service's schema. `CatalogObject` describes the columns.
 WITH namespace AS (
-    SELECT oid, nspname, CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END AS prefix
+    SELECT oid, nspname, nspowner, nspacl, CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END AS prefix
     FROM pg_namespace
     WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'
 ), extension_member AS (
@@ -23,8 +23,24 @@ WITH namespace AS (
     FROM pg_type JOIN namespace ON namespace.oid = typnamespace
     WHERE typtype IN ('d', 'e', 'r')
       AND ('pg_type'::regclass::oid, pg_type.oid) NOT IN (SELECT * FROM extension_member)
+), routine AS (
+    SELECT pg_proc.*, 'function ' || prefix || proname || '(' || oidvectortypes(proargtypes) || ')' AS name
+    FROM pg_proc JOIN namespace ON namespace.oid = pronamespace
+    WHERE ('pg_proc'::regclass::oid, pg_proc.oid) NOT IN (SELECT * FROM extension_member)
+), access_list (name, owner, entries) AS (
+    SELECT name, relowner,
+           coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner))
+    FROM relation
+    UNION ALL SELECT name, NULL, attacl FROM attribute
+    UNION ALL SELECT name, typowner, coalesce(typacl, acldefault('T', typowner)) FROM type
+    UNION ALL SELECT name, proowner, coalesce(proacl, acldefault('f', proowner)) FROM routine
+    UNION ALL SELECT 'schema ' || nspname, nspowner, coalesce(nspacl, acldefault('n', nspowner))
+              FROM namespace
+    UNION ALL SELECT 'database ' || datname, datdba, coalesce(datacl, acldefault('d', datdba))
+              FROM pg_database
 ), object (name, parent, definition, identity, storage, restricted_columns) AS (
-    SELECT 'schema ' || nspname, NULL::text, '', NULL::text, NULL::text, NULL::text[] FROM namespace
+    SELECT 'schema ' || nspname, NULL::text, nspowner::text, NULL::text, NULL::text, NULL::text[]
+    FROM namespace
   UNION ALL
     SELECT 'extension ' || extname, NULL, extversion, NULL, NULL, NULL FROM pg_extension
   UNION ALL
@@ -39,6 +55,7 @@ WITH namespace AS (
                       WHERE inhrelid = relation.oid),
                      (SELECT (seqtypid, seqincrement, seqmin, seqmax, seqcycle)::text
                       FROM pg_sequence WHERE seqrelid = relation.oid),
+                     relispopulated, CASE relkind WHEN 'v' THEN reloptions END,
                      CASE WHEN relkind IN ('v', 'm') THEN md5(pg_get_viewdef(oid)) END),
            CASE WHEN relkind IN ('r', 'p', 'S') THEN oid::text END,
            CASE WHEN relkind IN ('r', 'S') THEN relfilenode::text END,
@@ -58,7 +75,12 @@ WITH namespace AS (
     FROM attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
   UNION ALL
     SELECT 'constraint ' || conname || ' on ' || coalesce(relation.name, type.name),
-           coalesce(relation.name, type.name), pg_get_constraintdef(pg_constraint.oid), NULL, NULL,
+           coalesce(relation.name, type.name),
+           -- A foreign key is enforced by internal triggers, which can be disabled.
+           concat(pg_get_constraintdef(pg_constraint.oid),
+                  (SELECT string_agg(tgenabled::text, '' ORDER BY tgenabled) FROM pg_trigger
+                   WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O')),
+           NULL, NULL,
            ARRAY(SELECT name FROM attribute WHERE attrelid = conrelid AND attnum = ANY (conkey))
     FROM pg_constraint LEFT JOIN relation ON relation.oid = conrelid
                        LEFT JOIN type ON type.oid = contypid
@@ -88,10 +110,17 @@ WITH namespace AS (
     FROM pg_policy JOIN relation ON relation.oid = polrelid
   UNION ALL
     SELECT 'privilege ' || privilege_type || ' of '
-               || CASE grantee WHEN 0 THEN 'PUBLIC' ELSE pg_get_userbyid(grantee)::text END
+               || CASE grantee WHEN 0 THEN 'PUBLIC' WHEN owner THEN 'the owner'
+                               ELSE pg_get_userbyid(grantee)::text END
                || ' on ' || name,
            name, '', NULL, NULL, NULL
-    FROM relation, aclexplode(relacl) WHERE grantee <> relowner
+    FROM access_list, aclexplode(nullif(entries, '{}'))
+  UNION ALL
+    SELECT 'membership of ' || pg_get_userbyid(member) || ' in role ' || pg_get_userbyid(roleid),
+           'role ' || pg_get_userbyid(member),
+           concat_ws(' ', bool_or(admin_option), bool_or((options ->> 'inherit_option')::bool),
+                     bool_or((options ->> 'set_option')::bool)), NULL, NULL, NULL
+    FROM pg_auth_members, to_jsonb(pg_auth_members) AS options GROUP BY member, roleid
   UNION ALL
     SELECT name, NULL, concat_ws(' ', typtype, typbasetype, typtypmod, typnotnull, typdefault),
            NULL, NULL, NULL
@@ -100,18 +129,18 @@ WITH namespace AS (
     SELECT 'value ' || enumlabel || ' of ' || name, name, '', NULL, NULL, NULL
     FROM pg_enum JOIN type ON type.oid = enumtypid
   UNION ALL
-    SELECT 'function ' || prefix || proname || '(' || oidvectortypes(proargtypes) || ')', NULL,
-           CASE prokind WHEN 'a' THEN '' ELSE md5(pg_get_functiondef(pg_proc.oid)) END,
+    SELECT name, NULL,
+           proowner || CASE prokind WHEN 'a' THEN '' ELSE md5(pg_get_functiondef(oid)) END,
            NULL, NULL, NULL
-    FROM pg_proc JOIN namespace ON namespace.oid = pronamespace
-    WHERE ('pg_proc'::regclass::oid, pg_proc.oid) NOT IN (SELECT * FROM extension_member)
+    FROM routine
   UNION ALL
     SELECT 'event trigger ' || evtname, NULL, (evtevent, evtfoid, evtenabled, evttags)::text,
            NULL, NULL, '{}'
     FROM pg_event_trigger
   UNION ALL
     SELECT 'role ' || rolname, NULL,
-           (rolsuper, rolcanlogin, rolbypassrls, rolconnlimit, rolvaliduntil)::text, NULL, NULL, NULL
+           (rolsuper, rolinherit, rolcanlogin, rolbypassrls, rolconnlimit, rolvaliduntil)::text,
+           NULL, NULL, NULL
     FROM pg_roles
   UNION ALL
     SELECT 'database ' || datname, NULL, (datallowconn, datconnlimit)::text, oid::text, NULL, NULL

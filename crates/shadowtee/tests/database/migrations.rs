@@ -18,6 +18,11 @@ CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (0) TO (10);
 CREATE TABLE alembic_version (version_num text);
 CREATE VIEW region_names AS SELECT name FROM regions;
 CREATE FUNCTION get_fee(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE TABLE refunds (price int REFERENCES prices);
+CREATE MATERIALIZED VIEW price_count AS SELECT count(*) FROM prices;
+CREATE SCHEMA billing;
+GRANT USAGE ON SCHEMA billing TO reader;
+GRANT SELECT (name) ON regions TO reader;
 INSERT INTO prices (cents) SELECT generate_series(1, 50);
 INSERT INTO rates VALUES (1);
 INSERT INTO alembic_version VALUES ('a');
@@ -101,9 +106,35 @@ fn format_effect(effect: &MigrationEffect) -> String {
     }
 }
 
+/// A superuser's migration that withdraws access or protection, and its effects.
+const RESTRICTION: (&str, &[&str]) = (
+    "SET search_path = public; ALTER TABLE refunds DISABLE TRIGGER ALL;
+     REVOKE USAGE ON SCHEMA billing FROM reader; REVOKE EXECUTE ON FUNCTION get_fee FROM PUBLIC;
+     REVOKE SELECT (name) ON regions FROM reader; REVOKE DELETE ON rates FROM app;
+     REVOKE TEMPORARY ON DATABASE shop FROM PUBLIC; REVOKE pg_read_all_data FROM reader;
+     ALTER VIEW region_names SET (security_barrier); REFRESH MATERIALIZED VIEW price_count WITH NO DATA",
+    &[
+        "! dropped membership of reader in role pg_read_all_data",
+        "! dropped privilege DELETE of the owner on table rates",
+        "! dropped privilege EXECUTE of PUBLIC on function get_fee(integer)",
+        "! dropped privilege SELECT of reader on column regions.name",
+        "! dropped privilege TEMPORARY of PUBLIC on database shop",
+        "! dropped privilege USAGE of reader on schema billing",
+        "! changed constraint refunds_price_fkey on table refunds",
+        "! changed materialized view price_count",
+        "! changed view region_names",
+    ],
+);
+
 async fn check_effects(programs: &Programs) {
     let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
     let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    let shadow = fixture.start_shadow_on(&snapshot).await;
+    let observer = MigrationObserver::start(&shadow.database).await.unwrap();
+    let admin = shadow.database.get_first_database().connect_as_admin().await.unwrap();
+    query_text(&admin, RESTRICTION.0).await;
+    let image = shadow.database.freeze_migration(observer).await.unwrap();
+    assert_eq!(Vec::from_iter(image.migration_effects().iter().map(format_effect)), RESTRICTION.1);
     for (statements, expected) in MIGRATIONS {
         let shadow = fixture.start_shadow_on(&snapshot).await;
         let observer = MigrationObserver::start(&shadow.database).await.unwrap();
