@@ -2,8 +2,8 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use foldhash::HashMap;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
 
 use super::StatementError;
@@ -188,6 +188,8 @@ pub(super) fn plan_batches(
     // of a table without a unique key.
     let mut row_stages = HashMap::<u64, usize>::default();
     let mut table_stages = HashMap::<&str, usize>::default();
+    // The shape and the new rows of the last stage of a table without any key, unless it inserts.
+    let mut last_stages = HashMap::<&str, (Shape, HashSet<&[ColumnValue]>)>::default();
     let mut groups = HashMap::<(usize, usize, Shape), Vec<usize>>::default();
     for (index, write) in writes.iter().enumerate() {
         let target = &targets[write.target_index];
@@ -200,11 +202,22 @@ pub(super) fn plan_batches(
             stage
         } else {
             let stage = table_stages.entry(&target.quoted_name).or_default();
-            // Consecutive inserts share a stage, and any other write has its own.
+            let last_stage = last_stages.remove(&*target.quoted_name);
+            // Consecutive inserts share a stage. So do independent writes that one scan can locate.
             if write.operation == RowOperation::Insert {
                 *stage
             } else {
-                *stage += 2;
+                let last_stage = last_stage.filter(|(last_shape, new_rows)| {
+                    target.key.is_empty()
+                        && *last_shape == shape
+                        && !new_rows.contains(write.old_values)
+                });
+                let mut last_stage = last_stage.unwrap_or_else(|| {
+                    *stage += 2;
+                    (shape.clone(), HashSet::default())
+                });
+                last_stage.1.insert(write.new_values);
+                last_stages.insert(&target.quoted_name, last_stage);
                 *stage - 1
             }
         };

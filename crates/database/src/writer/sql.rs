@@ -50,7 +50,11 @@ pub(super) fn format_statement(
         true => format!("generate_series(1, {row_count}) AS position"),
         false => format!("{row_count} AS position"),
     });
-    let source = format!("(SELECT {}) source", source_columns.join(", "));
+    let mut source = format!("(SELECT {}) source", source_columns.join(", "));
+    let is_located = is_batch && target.key.is_empty() && !shape.matched_columns.is_empty();
+    if is_located {
+        source = format_located_source(target, shape, &source)?;
+    }
 
     let (mut names, mut values) = (Vec::new(), Vec::new());
     for (number, &index) in (1..).zip(&shape.assigned_columns) {
@@ -77,12 +81,12 @@ pub(super) fn format_statement(
             let statement = format!(
                 "UPDATE {rows} AS target SET {} FROM {source}{}",
                 assignments.collect::<Vec<_>>().join(", "),
-                format_lookup(target, shape, output == Output::Images)?
+                format_lookup(target, shape, output == Output::Images, is_located)?
             );
             (statement, "source.position", "previous.image".into(), image)
         }
         _ => {
-            let lookup = format_lookup(target, shape, false)?;
+            let lookup = format_lookup(target, shape, false, is_located)?;
             let statement = format!("DELETE FROM {rows} AS target USING {source}{lookup}");
             (statement, "source.position", image, no_image())
         }
@@ -99,12 +103,48 @@ pub(super) fn format_statement(
     })
 }
 
+/// Adds to each row of `source` the `location` of a distinct stored row that has all of its old values.
+/// One scan of the table fills a JSON object, since the session disables the joins that could do this.
+fn format_located_source(
+    target: &Target,
+    shape: &Shape,
+    source: &str,
+) -> Result<String, StatementError> {
+    let (mut stored_values, mut old_values) = (Vec::new(), Vec::new());
+    for (number, &index) in (shape.assigned_columns.len() + 1..).zip(&shape.matched_columns) {
+        let column = target.get_column(index)?;
+        stored_values.push(format!("stored.{}::text", column.quoted_name));
+        old_values.push(format!("source.value_{number}::{}::text", column.declared_type));
+    }
+    let format_row =
+        |values: &[String]| format!("ARRAY[{}]::text COLLATE \"C\"", values.join(", "));
+    // `IS TRUE` makes the subquery a hash table. The first column spares most rows their conversion.
+    let [first_condition, condition] = [1, old_values.len()].map(|count| {
+        let [stored, old] =
+            [&stored_values, &old_values].map(|values| format_row(&values[..count]));
+        format!("({stored} IN (SELECT {old} FROM {source})) IS TRUE")
+    });
+    let (stored_row, old_row) = (format_row(&stored_values), format_row(&old_values));
+    Ok(format!(
+        "(SELECT source.*, \
+                 (SELECT jsonb_object_agg(content, locations) FROM ( \
+                      SELECT {stored_row} AS content, \
+                             jsonb_agg(concat(stored.tableoid, ' ', stored.ctid)) AS locations \
+                      FROM {} AS stored WHERE {first_condition} AND {condition} GROUP BY 1) matches) \
+                 #>> ARRAY[{old_row}, (row_number() OVER (PARTITION BY {old_row}) - 1)::text] \
+                     AS location \
+          FROM {source} ORDER BY position OFFSET 0) source",
+        target.format_rows()
+    ))
+}
+
 /// Returns the rest of a `FROM` list, and the condition that joins `target` to `source`. Without a
 /// unique key, it selects any one row that has all of the values.
 fn format_lookup(
     target: &Target,
     shape: &Shape,
     needs_image: bool,
+    is_located: bool,
 ) -> Result<String, StatementError> {
     let format_condition = |alias: &str, has_only_key: bool| {
         let mut condition = String::from("true");
@@ -136,7 +176,12 @@ fn format_lookup(
          WHERE target.ctid = previous.location AND target.tableoid = previous.table_oid \
            AND {partition_condition}",
         target.format_rows(),
-        format_condition("stored", false)?,
+        match is_located {
+            true => "stored.tableoid = split_part(source.location, ' ', 1)::oid \
+                     AND stored.ctid = split_part(source.location, ' ', 2)::tid"
+                .into(),
+            false => format_condition("stored", false)?,
+        },
     ))
 }
 

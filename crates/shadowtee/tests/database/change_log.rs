@@ -360,3 +360,29 @@ async fn the_watermark_of_a_lagging_standby_does_not_pass_the_primarys_commits()
     };
     assert_eq!(tokio::join!(followed.commit("INSERT INTO items VALUES (1)"), resume).0.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bulk_change_of_a_table_without_a_key_does_not_scan_it_for_each_row() {
+    let script = "SET ROLE app; CREATE TABLE readings (sensor int, amount int, note text);
+        ALTER TABLE readings REPLICA IDENTITY FULL;
+        INSERT INTO readings SELECT n / 3, n % 2 FROM generate_series(1, 3000) n";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let changes = "UPDATE readings SET amount = amount + 10; DELETE FROM readings WHERE sensor % 2 = 0;
+        UPDATE readings SET amount = amount + 1 WHERE sensor < 9; UPDATE readings SET amount = 5 WHERE sensor = 7";
+    let transactions = followed.commit(changes).await;
+    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    let scan_query =
+        "SELECT seq_scan, n_tup_del FROM pg_stat_user_tables WHERE relname = 'readings'";
+    lane.apply_logged(&transactions).await;
+    let scan_count = wait_until_ok(async || {
+        let counts = lane.query(scan_query).await;
+        counts
+            .strip_suffix("|1500")
+            .map(|count| count.parse::<u32>().unwrap())
+            .ok_or(counts.clone())
+    })
+    .await;
+    assert!(scan_count < 100, "{scan_count} scans");
+    let query = "TABLE readings ORDER BY sensor, amount";
+    assert_eq!(lane.query(query).await, query_text(&followed.production, query).await);
+}
