@@ -42,6 +42,7 @@ pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
 pub use names::{is_common_name, is_plain_name, is_secret_name, names_people};
 pub use owners::{classify_route, classify_section, classify_table};
+pub use policy::version::ALGORITHM_VERSION;
 pub use policy::{Action, Direction, Policy, format_selector};
 pub use redis::RedisKeyMasker;
 pub use safe_values::{fits_kind, has_precise_number, identifies_person, is_time};

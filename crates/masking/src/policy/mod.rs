@@ -11,7 +11,7 @@ mod listing;
 mod preset;
 mod route;
 mod selector;
-mod version;
+pub(crate) mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

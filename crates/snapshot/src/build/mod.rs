@@ -19,7 +19,7 @@ use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
     ClusterDescription, Programs, Snapshot, SnapshotStore, SqlContext, find_programs, run_blocking,
 };
-use shadowtee_masking::Masker;
+use shadowtee_masking::{ALGORITHM_VERSION, Masker};
 use tokio_postgres::Client;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -92,6 +92,8 @@ pub(crate) async fn compute_definition_digest(
     let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
     let row = view.client.query_one(include_str!("column_versions.sql"), &[&oids]).await;
     let mut hasher = Xxh3::new();
+    // A release can mask more than the one that activated the policy, under the same fingerprint.
+    ALGORITHM_VERSION.hash(&mut hasher);
     row.describe_sql("read production's columns")?.get::<_, &str>(0).hash(&mut hasher);
     (globals.describe(), archive.list_definitions(programs).await?).hash(&mut hasher);
     Ok(hasher.finish())
