@@ -199,3 +199,14 @@ async fn a_role_is_refused_what_production_refuses_it() {
     }
     shadow.query("CREATE TEMPORARY TABLE scratch ()").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the schema's text is stored unmasked")]
+async fn a_literal_in_the_schema_is_masked() {
+    let script = "CREATE TABLE alerts (email text DEFAULT 'Zebediah@example.test')";
+    let fixture = Fixture::create(script, "").await;
+    // The catalog has the constant as a list of byte values, so this reads it back.
+    let shadow = fixture.start_shadow().await;
+    let default = shadow.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef").await;
+    assert!(!default.contains("Zebediah"), "the schema's text is stored unmasked");
+}
