@@ -24,7 +24,7 @@ mod standby;
 mod store;
 mod writer;
 
-pub use crate::changes::{ChangeBatch, ChangeStream, Transaction};
+pub use crate::changes::{ChangeBatch, ChangeStream, DatabaseEvent, Transaction};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
 pub use crate::logical::LogicalDatabase;
 pub use crate::migration::{MigrationEffect, MigrationObserver};

@@ -239,6 +239,9 @@ fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Resul
         let certificate = sandbox.issue_database_certificate()?;
         files.push(GeneratedFile::new(CERTIFICATE_PATH, certificate.certificate_pem));
         files.push(GeneratedFile::new(KEY_PATH, certificate.key_pem));
+        // Logical decoding omits notifications.
+        set("trace_notify", "on");
+        set("log_min_messages", "debug1");
         set("ssl", "on");
         set("ssl_cert_file", CERTIFICATE_PATH);
         set("ssl_key_file", KEY_PATH);

@@ -1,6 +1,6 @@
 //! Reads a server's standard error.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,8 +9,8 @@ use tokio::sync::watch;
 
 use crate::{ADMIN_ROLE, DatabaseError};
 
-/// Each line starts with its SQLSTATE and [`CODE_SEPARATOR`].
-pub(crate) const LINE_PREFIX: &str = "%e| ";
+/// Each line starts with its SQLSTATE, its virtual transaction ID and [`CODE_SEPARATOR`].
+pub(crate) const LINE_PREFIX: &str = "%e %v| ";
 const CODE_SEPARATOR: &str = "| ";
 /// Followed by the barrier's number.
 pub(crate) const BARRIER_MESSAGE: &str = "shadowtee barrier ";
@@ -20,6 +20,10 @@ const CORRUPTION_CLASS: &str = "XX";
 const MAX_LINE_BYTES: u64 = 1024;
 const MAX_LINE_COUNT: usize = 12;
 const MAX_CLIENT_COUNT: usize = 256;
+/// Limits the memory of a server whose changes nobody reads.
+const MAX_CHANNEL_COUNT: usize = 1 << 16;
+/// Only `trace_notify` needs these levels.
+const IGNORED_LEVELS: [&str; 4] = ["DEBUG:", "INFO:", "NOTICE:", "WARNING:"];
 
 /// How often one role connected to one database.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +49,29 @@ struct State {
     connection_counts: BTreeMap<(String, String), u64>,
     first_host_failure: Option<String>,
     has_corruption: bool,
+    /// By backend number: its last transaction with a `NOTIFY`, and the channels.
+    pending_channels: BTreeMap<String, (String, BTreeSet<String>)>,
+    notified_channels: Vec<String>,
+}
+
+impl State {
+    /// `transaction_id` has the form `BACKEND/NUMBER`.
+    fn trace_notification(&mut self, transaction_id: &str, line: &str) {
+        let Some((backend, _)) = transaction_id.split_once('/') else { return };
+        if let Some(channel) = line.strip_prefix("DEBUG:  Async_Notify(") {
+            let pending = self.pending_channels.entry(backend.into()).or_default();
+            if pending.0 != transaction_id {
+                *pending = (transaction_id.into(), BTreeSet::new());
+            }
+            pending.1.insert(channel.strip_suffix(')').unwrap_or(channel).into());
+        } else if line == "DEBUG:  PreCommit_Notify"
+            && let Some((pending_id, channels)) = self.pending_channels.remove(backend)
+            && pending_id == transaction_id
+            && self.notified_channels.len() < MAX_CHANNEL_COUNT
+        {
+            self.notified_channels.extend(channels);
+        }
+    }
 }
 
 impl ServerLog {
@@ -70,8 +97,12 @@ impl ServerLog {
     }
 
     fn add_line(&self, line: &str) {
-        let (code, line) = line.split_once(CODE_SEPARATOR).unwrap_or(("", line));
+        let (prefix, line) = line.split_once(CODE_SEPARATOR).unwrap_or(("", line));
+        let (code, transaction_id) = prefix.split_once(' ').unwrap_or_default();
         let mut state = self.state.lock();
+        if IGNORED_LEVELS.iter().any(|level| line.starts_with(level)) {
+            return state.trace_notification(transaction_id, line);
+        }
         if HOST_FAILURE_CODES.contains(&code) || code.starts_with("58") && line.contains("\"base/")
         {
             state.first_host_failure.get_or_insert_with(|| line.into());
@@ -104,6 +135,11 @@ impl ServerLog {
     /// Whether the server has read a corrupt table or index.
     pub(crate) fn has_corruption(&self) -> bool {
         self.state.lock().has_corruption
+    }
+
+    /// Returns the channels of each transaction's `NOTIFY` statements since the last call.
+    pub(crate) fn take_notified_channels(&self) -> Vec<String> {
+        std::mem::take(&mut self.state.lock().notified_channels)
     }
 
     pub(crate) fn get_last_lines(&self) -> String {

@@ -4,24 +4,36 @@ use std::collections::BTreeMap;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use shadowtee_capture::{ColumnValue, TableSchema};
+use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
 use crate::error::{Result, SqlContext};
+use crate::writer::SUPPRESS_TRIGGERS;
 
-const READ_SEQUENCES: &str = "SELECT format('%I.%I', schemaname, sequencename), last_value \
-    FROM pg_sequences WHERE last_value IS NOT NULL AND increment_by > 0 AND NOT cycle";
+/// The complement of a descending sequence's value ascends. The next transaction ID has an empty name.
+const READ_SEQUENCES: &str = "SELECT format('%I.%I', schemaname, sequencename), \
+    CASE WHEN increment_by > 0 THEN last_value ELSE ~last_value END \
+    FROM pg_sequences WHERE last_value IS NOT NULL \
+    UNION ALL SELECT '', txid_snapshot_xmax(txid_current_snapshot())";
 const SET_SEQUENCES: &str = "SELECT setval(seqrelid, value + \
-    CASE WHEN (seqmax - value) / seqincrement / 2 > $3 THEN seqincrement * $3 ELSE 0 END) \
-    FROM unnest($1::text[], $2::int8[]) AS position (name, value) \
-    JOIN pg_sequence ON seqrelid = to_regclass(name) WHERE value BETWEEN seqmin AND seqmax";
+    CASE WHEN seqcycle OR seqincrement < 0 THEN 0 \
+         WHEN (seqmax::numeric - value) / seqincrement / 2 > $3::int8 THEN seqincrement * $3 \
+         ELSE 0 END) \
+    FROM unnest($1::text[], $2::int8[]) AS position (name, ascending_value) \
+    JOIN pg_sequence ON seqrelid = to_regclass(nullif(name, '')), \
+    LATERAL (SELECT CASE WHEN seqincrement > 0 THEN ascending_value ELSE ~ascending_value END) \
+        AS decoded (value) \
+    WHERE value BETWEEN seqmin AND seqmax";
 /// The oldest running transaction ID precedes the next one only if there is one.
 const FIND_OPEN_WRITE: &str =
     "SELECT age((txid_snapshot_xmin(txid_current_snapshot()) % 4294967296)::text::xid) > 0";
 
-/// The last value of each ascending sequence that does not cycle, by its quoted name.
+/// The position of each sequence by its quoted name, and of the transaction counter. A position rises
+/// with use, until its sequence cycles.
 pub type SequenceValues = BTreeMap<String, i64>;
 
 /// A session that runs no triggers. The change stream reports its writes, so they can be undone.
+/// Opening it turns the server's autovacuum off.
 pub struct SetupSession {
     client: Client,
     read_sequences: Statement,
@@ -34,7 +46,12 @@ impl SetupSession {
         let settings = "SET session_replication_role = replica; SET lock_timeout = '1s'; \
                         SET search_path = pg_catalog, public; \
                         SET plan_cache_mode = force_generic_plan";
-        client.batch_execute(settings).await.describe_sql("disable triggers")?;
+        let settings = format!("{settings}; {SUPPRESS_TRIGGERS}");
+        client.batch_execute(&settings).await.describe_sql("disable triggers")?;
+        // Two servers vacuum at different times, and would then store equal rows in different orders.
+        for statement in ["ALTER SYSTEM SET autovacuum = off", "SELECT pg_reload_conf()"] {
+            client.batch_execute(statement).await.describe_sql("disable autovacuum")?;
+        }
         let statements = tokio::try_join!(
             client.prepare(READ_SEQUENCES),
             client.prepare(SET_SEQUENCES),
@@ -62,11 +79,20 @@ impl SetupSession {
     }
 
     /// Moves the sequences in `values` that exist here, and then by `step_count` increments if that
-    /// is within their limits.
+    /// is within their limits. The transaction counter only moves forward.
     pub async fn set_sequences(&self, values: &SequenceValues, step_count: i64) -> Result<()> {
+        let consume_ids = format!(
+            "DO $$ BEGIN WHILE txid_snapshot_xmax(txid_current_snapshot()) < {} LOOP \
+             PERFORM txid_current(); COMMIT; END LOOP; END $$",
+            values.get("").unwrap_or(&0)
+        );
         let (names, values): (Vec<_>, Vec<i64>) = values.iter().unzip();
-        let result =
-            self.client.execute(&self.set_sequences, &[&names, &values, &step_count]).await;
+        let parameters: [&(dyn ToSql + Sync); _] = [&names, &values, &step_count];
+        // In this order, since `setval` takes a transaction ID on both sides.
+        let result = tokio::try_join!(
+            self.client.batch_execute(&consume_ids),
+            self.client.execute(&self.set_sequences, &parameters),
+        );
         result.map(drop).describe_sql("set the sequences")
     }
 

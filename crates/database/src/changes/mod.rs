@@ -1,5 +1,6 @@
 //! The rows that a service commits to its shadow database.
 
+mod messages;
 mod sequences;
 mod tables;
 
@@ -12,6 +13,7 @@ use shadowtee_capture::{RowChange, RowOperation};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
+pub use self::messages::DatabaseEvent;
 use self::tables::Tables;
 pub(crate) use self::tables::read_table_schema;
 use crate::Server;
@@ -23,6 +25,8 @@ use crate::server_log::{BARRIER_MESSAGE, ServerLog};
 const BARRIER_PREFIX: &str = "shadowtee_barrier";
 /// The prefix of the messages of `report_ddl.sql`.
 const DDL_PREFIX: &str = "shadowtee_ddl";
+/// The prefix of the message with [`Transaction::label`].
+pub(crate) const LABEL_PREFIX: &str = "shadowtee_label";
 /// A batch ends after the transaction that reaches this size, and a transaction is truncated at it.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
@@ -36,6 +40,8 @@ pub struct Transaction {
     pub changes: Vec<RowChange>,
     /// Its DDL statements on objects that are not temporary, such as `DROP TABLE public.carts`.
     pub schema_changes: Vec<String>,
+    /// Present if [`RowWriter::apply_labeled`](crate::RowWriter::apply_labeled) wrote it.
+    pub label: Option<usize>,
 }
 
 /// The result of [`ChangeStream::read_committed`].
@@ -43,6 +49,8 @@ pub struct Transaction {
 pub struct ChangeBatch {
     /// In commit order.
     pub transactions: Vec<Transaction>,
+    /// In commit order, except that `NOTIFY` statements come last.
+    pub events: Vec<DatabaseEvent>,
     /// Whether every commit that the server had acknowledged before the call is in this batch or an
     /// earlier one. False if the batch ended at its size limit.
     pub is_caught_up: bool,
@@ -62,6 +70,7 @@ pub struct ChangeStream {
     pending_message: Option<(Lsn, Bytes)>,
     open_transaction: OpenTransaction,
     transactions: Vec<Transaction>,
+    events: Vec<DatabaseEvent>,
     batch_bytes: usize,
     committed_position: Lsn,
 }
@@ -70,6 +79,8 @@ pub struct ChangeStream {
 struct OpenTransaction {
     changes: Vec<RowChange>,
     schema_changes: Vec<String>,
+    events: Vec<DatabaseEvent>,
+    label: Option<usize>,
     omitted_tables: HashSet<TableName<'static>>,
     byte_count: usize,
 }
@@ -123,6 +134,7 @@ impl ChangeStream {
             pending_message: None,
             open_transaction: OpenTransaction::default(),
             transactions: Vec::new(),
+            events: Vec::new(),
             batch_bytes: 0,
             committed_position: Lsn::default(),
         })
@@ -153,7 +165,10 @@ impl ChangeStream {
         self.connection.queue_status(self.committed_position, Some(self.committed_position), false);
         self.batch_bytes = 0;
         let transactions = std::mem::take(&mut self.transactions);
-        Ok(ChangeBatch { transactions, is_caught_up })
+        let mut events = std::mem::take(&mut self.events);
+        let channels = self.log.take_notified_channels().into_iter();
+        events.extend(channels.map(DatabaseEvent::from_notify_statement));
+        Ok(ChangeBatch { transactions, events, is_caught_up })
     }
 
     async fn peek_message(&mut self) -> Result<(Lsn, Bytes)> {
@@ -193,7 +208,16 @@ impl ChangeStream {
                 transaction.schema_changes.push(content.into());
                 transaction.byte_count += byte_count;
             }
-            Message::Begin | Message::Marker { .. } => {}
+            Message::Marker { prefix: LABEL_PREFIX, content } => {
+                transaction.label = content.parse().ok();
+            }
+            // The messages between transactions are those that are not transactional.
+            Message::Begin => self.events.append(&mut transaction.events),
+            Message::Marker { prefix: BARRIER_PREFIX, .. } => {}
+            Message::Marker { prefix, content } => {
+                transaction.events.push(DatabaseEvent::from_message(prefix, content));
+                transaction.byte_count += byte_count;
+            }
             Message::Row(row) if transaction.byte_count >= MAX_BATCH_BYTES => {
                 let name = row.table.to_static();
                 if !transaction.omitted_tables.contains(&name) {
@@ -216,13 +240,21 @@ impl ChangeStream {
                 transaction.byte_count += byte_count;
             }
             Message::Commit { id, .. } => {
-                let OpenTransaction { changes, schema_changes, byte_count, .. } =
-                    std::mem::take(transaction);
+                let OpenTransaction {
+                    changes, schema_changes, mut events, label, byte_count, ..
+                } = std::mem::take(transaction);
                 self.tables.end_transaction();
                 self.committed_position = position;
                 self.batch_bytes += byte_count;
+                // The server delivers a transaction's equal notifications once.
+                let mut notifications = HashSet::new();
+                events.retain(|event| {
+                    event.operation != "notify" || notifications.insert(event.clone())
+                });
+                // Production has already sent those of an applied transaction.
+                self.events.extend(events.into_iter().filter(|_| label.is_none()));
                 if !changes.is_empty() || !schema_changes.is_empty() {
-                    self.transactions.push(Transaction { id, changes, schema_changes });
+                    self.transactions.push(Transaction { id, changes, schema_changes, label });
                 }
             }
         }

@@ -1,5 +1,5 @@
--- Emits a logical message for each DDL statement on an object that is not temporary. The functions are
--- in pg_catalog, where no tool that inspects the service's schema looks.
+-- Emits a logical message for each DDL statement on an object that is not temporary, and for each call
+-- of pg_notify. The functions are in pg_catalog, where no tool that inspects the service's schema looks.
 DO $install$ BEGIN
 IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'shadowtee_report_ddl') THEN
     RETURN;
@@ -15,6 +15,15 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION pg_catalog.shadowtee_emit_barrier FROM PUBLIC;
 
+-- The server's log has only the notifications that bypass this.
+ALTER FUNCTION pg_catalog.pg_notify RENAME TO shadowtee_notify;
+CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog SET trace_notify = off AS $$
+BEGIN
+    PERFORM shadowtee_notify($1, $2);
+    PERFORM pg_logical_emit_message(true, 'shadowtee_notify ' || $1, coalesce($2, ''));
+END $$;
+
 CREATE FUNCTION pg_catalog.shadowtee_report_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE
@@ -22,8 +31,13 @@ DECLARE
     objects text[];
 BEGIN
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
-    IF call_stack LIKE '%shadowtee_set_replica_identity%'
-       OR tg_tag IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') THEN
+    IF call_stack LIKE '%shadowtee_set_replica_identity%' OR tg_tag = 'REINDEX' THEN
+        RETURN;
+    ELSIF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
+        IF tg_event = 'ddl_command_end' THEN
+            PERFORM pg_logical_emit_message(true, 'shadowtee_refresh ' || object_identity, text '')
+            FROM pg_event_trigger_ddl_commands() WHERE command_tag = tg_tag;
+        END IF;
         RETURN;
     ELSIF tg_event = 'ddl_command_end' THEN
         objects := ARRAY(SELECT object_identity FROM pg_event_trigger_ddl_commands()

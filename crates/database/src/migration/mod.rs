@@ -5,6 +5,7 @@
 //! See `journal/uncompared-effects.md`.
 
 mod catalog;
+mod sequences;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,6 +14,7 @@ use futures::TryStreamExt;
 use tokio_postgres::Client;
 
 use self::catalog::Catalog;
+use self::sequences::{SequencePosition, read_positions, restore_positions};
 use crate::changes::escape_invalid_utf8;
 use crate::decoding::{Message, RowMessage, TableName, Value, parse_message};
 use crate::error::{Result, SqlContext};
@@ -88,7 +90,8 @@ impl MigrationObserver {
         Ok(Self(observers))
     }
 
-    /// Returns what has been committed since [`start`](Self::start).
+    /// Returns what has been committed since [`start`](Self::start), and then moves the sequences that
+    /// have left their ranges.
     pub(crate) async fn finish(self) -> Result<Vec<MigrationEffect>> {
         let mut effects = Vec::new();
         for observer in self.0 {
@@ -99,6 +102,8 @@ impl MigrationObserver {
                 text.extend(observer.name.iter().flat_map(|name| [" in ", name]));
                 effects.push(effect);
             }
+            let result = restore_positions(&observer.client, &observer.sequences).await;
+            result.describe_sql("move the migration's sequences")?;
         }
         Ok(effects)
     }
@@ -109,6 +114,7 @@ struct DatabaseObserver {
     name: Option<String>,
     client: Client,
     catalog: Catalog,
+    sequences: Vec<SequencePosition>,
 }
 
 impl DatabaseObserver {
@@ -119,7 +125,8 @@ impl DatabaseObserver {
         client.batch_execute(settings).await.describe_sql("configure the migration's observer")?;
         client.batch_execute(CREATE_SLOT).await.describe_sql("create the migration's slot")?;
         let name = database.name.map(String::from);
-        Ok(Self { name, catalog: Catalog::read(&client).await?, client })
+        let sequences = read_positions(&client).await.describe_sql("read the sequences")?;
+        Ok(Self { name, catalog: Catalog::read(&client).await?, sequences, client })
     }
 
     async fn list_effects(&self) -> Result<Vec<MigrationEffect>> {

@@ -19,10 +19,18 @@ use self::executor::Executor;
 use self::plan::{Assignment, Group, Write, plan_batches, plan_serially};
 pub use self::source::{SourceWriter, StoredRows};
 use self::sql::Output;
-use self::triggers::{BEGIN_WITH_TRIGGERS, SUPPRESS_TRIGGERS, prepare_triggers};
+pub(crate) use self::triggers::SUPPRESS_TRIGGERS;
+use self::triggers::{BEGIN_WITH_TRIGGERS, prepare_triggers};
 pub use self::triggers::{TriggerName, list_triggers};
+use crate::changes::LABEL_PREFIX;
 use crate::error::{Result, SqlContext};
 use crate::{ChangeLogDescription, LoggedTransaction, describe_sql_error};
+
+/// The statements before and after the writes of a transaction that the change stream omits.
+const HIDDEN: (&str, &str) = ("BEGIN", "COMMIT");
+/// Hides the session's transactions from the change stream again.
+const RESTORE_ORIGIN: &str = "SELECT pg_replication_origin_session_setup('shadowtee_writer_' || \
+    pg_backend_pid()) WHERE NOT pg_replication_origin_session_is_setup()";
 
 /// Why a change was not applied.
 #[derive(Debug, thiserror::Error)]
@@ -95,12 +103,37 @@ impl RowWriter {
         // A trigger can read any row, so it needs production's order.
         if self.has_triggers == Some(false) {
             let groups = plan_batches(&writes, &self.executor.targets, Assignment::ChangedColumns);
-            match self.execute_transaction("BEGIN", &groups, &writes).await {
+            match self.execute_transaction(HIDDEN, &groups, &writes).await {
                 Err(error) if !error.is_lock_timeout() => {}
                 result => return result,
             }
         }
-        self.execute_serially(BEGIN_WITH_TRIGGERS, &writes).await
+        self.execute_serially((BEGIN_WITH_TRIGGERS, "COMMIT"), &writes).await
+    }
+
+    /// Like [`apply_logged`](Self::apply_logged), but the change stream reports the rows, with those of
+    /// the triggers, as a transaction with `label`.
+    pub async fn apply_labeled(
+        &mut self,
+        transaction: &LoggedTransaction,
+        label: usize,
+    ) -> Result<(), StatementError> {
+        let rows = transaction.changes.iter().map(|it| (&it.row, &it.unchanged_columns[..]));
+        let writes = self.convert_rows(rows.collect(), false).await?;
+        let prologue = format!(
+            "SELECT pg_replication_origin_session_reset(); {BEGIN_WITH_TRIGGERS}; \
+             SELECT pg_logical_emit_message(true, '{LABEL_PREFIX}', text '{label}')"
+        );
+        self.execute_serially((&prologue, &format!("COMMIT; {RESTORE_ORIGIN}")), &writes).await
+    }
+
+    /// Whether any trigger fires for production's rows.
+    pub async fn has_triggers(&mut self) -> Result<bool, StatementError> {
+        if let Some(has_triggers) = self.has_triggers {
+            return Ok(has_triggers);
+        }
+        let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
+        Ok(*self.has_triggers.insert(prepare_triggers(&self.executor.client, triggers).await?))
     }
 
     /// Undoes `rows`, which this database's change stream has reported, from the last to the first.
@@ -108,7 +141,7 @@ impl RowWriter {
     pub async fn undo_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
         let rows = rows.iter().rev().map(|row| (row, &[][..])).collect();
         let writes = self.convert_rows(rows, true).await?;
-        self.execute_serially("BEGIN", &writes).await
+        self.execute_serially(HIDDEN, &writes).await
     }
 
     /// Writes `rows` in order, without any trigger. An update sets only the columns whose old and
@@ -116,7 +149,7 @@ impl RowWriter {
     pub async fn write_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
         let writes =
             self.convert_rows(rows.iter().map(|row| (row, &[][..])).collect(), false).await?;
-        self.execute_serially("BEGIN", &writes).await
+        self.execute_serially(HIDDEN, &writes).await
     }
 
     /// Each of `rows` is a change and its unchanged columns.
@@ -125,15 +158,12 @@ impl RowWriter {
         rows: Vec<(&'a RowChange, &'a [u16])>,
         is_reversed: bool,
     ) -> Result<Vec<Write<'a>>, StatementError> {
-        let executor = &mut self.executor;
         if self.is_interrupted {
-            executor.client.batch_execute("ROLLBACK").await?;
+            self.executor.client.batch_execute(&format!("ROLLBACK; {RESTORE_ORIGIN}")).await?;
             self.is_interrupted = false;
         }
-        if self.has_triggers.is_none() {
-            let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
-            self.has_triggers = Some(prepare_triggers(&executor.client, triggers).await?);
-        }
+        self.has_triggers().await?;
+        let executor = &mut self.executor;
         let indexes =
             executor.resolve_targets(rows.iter().map(|row| &row.0.table).collect()).await?;
         let mut writes = Vec::with_capacity(rows.len());
@@ -148,18 +178,18 @@ impl RowWriter {
 
     async fn execute_serially(
         &mut self,
-        begin_statement: &str,
+        delimiters: (&str, &str),
         writes: &[Write<'_>],
     ) -> Result<(), StatementError> {
         let groups = plan_serially(writes, &self.executor.targets, Assignment::ChangedColumns);
-        let result = self.execute_transaction(begin_statement, &groups, writes).await;
+        let result = self.execute_transaction(delimiters, &groups, writes).await;
         // The service may have altered the table.
         result.inspect_err(|_| self.executor.clear_caches())
     }
 
     async fn execute_transaction(
         &mut self,
-        begin_statement: &str,
+        (prologue, epilogue): (&str, &str),
         groups: &[Group],
         writes: &[Write<'_>],
     ) -> Result<(), StatementError> {
@@ -169,10 +199,8 @@ impl RowWriter {
         let executions = self.executor.prepare_groups(groups, writes).await?;
         self.is_interrupted = true;
         // After an error, the server takes COMMIT as ROLLBACK.
-        let result = self
-            .executor
-            .execute_pipeline(begin_statement, &executions, "COMMIT", usize::MAX)
-            .await;
+        let result =
+            self.executor.execute_pipeline(prologue, &executions, epilogue, usize::MAX).await;
         self.is_interrupted = false;
         result.map(drop)
     }

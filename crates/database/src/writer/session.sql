@@ -7,3 +7,5 @@ SET enable_bitmapscan = off;
 SET enable_hashjoin = off;
 SET enable_mergejoin = off;
 SET jit = off;
+-- A trigger's NOTIFY is no effect of the service.
+SET trace_notify = off;

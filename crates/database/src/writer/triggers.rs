@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Error, Row};
 
 use crate::quote_identifier;
 
-pub(super) const SUPPRESS_TRIGGERS: &str = "SET shadowtee.suppresses_triggers = on";
+pub(crate) const SUPPRESS_TRIGGERS: &str = "SET shadowtee.suppresses_triggers = on";
 pub(super) const BEGIN_WITH_TRIGGERS: &str = "BEGIN; SET LOCAL shadowtee.suppresses_triggers = off";
 const PARAMETER_NAME: &str = "shadowtee.suppresses_triggers";
 

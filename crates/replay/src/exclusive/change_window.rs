@@ -194,6 +194,11 @@ impl ChangeWindow {
         states.zip(transactions)
     }
 
+    /// The oldest state that a lane can go back to.
+    pub fn first_state(&self) -> State {
+        self.first_state
+    }
+
     /// Returns the transactions that lead from one state to another, in either direction.
     pub fn plan_transition(&self, from: State, to: State) -> Vec<LoggedTransaction> {
         match from <= to {

@@ -21,7 +21,7 @@ use super::executor::{Execution, Executor, RoundOptions, UndoableSide};
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::instance::store::MAX_WRITE_ATTEMPT_COUNT;
+use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, StoreError};
 use crate::patches::Patches;
 
 const MAX_ROUND_COUNT: usize = 64;
@@ -549,6 +549,26 @@ impl Lane {
     }
 }
 
+/// Moves `database` from `state` toward `target`, and returns its new state.
+async fn apply_step(
+    database: &PostgresqlStore,
+    window: &ChangeWindow,
+    state: State,
+    target: State,
+) -> Result<State, StoreError> {
+    if !database.has_triggers().await? {
+        let next = target.clamp(state.saturating_sub(MAX_STEP_COUNT), state + MAX_STEP_COUNT);
+        database.apply_logged(&window.plan_transition(state, next)).await?;
+        Ok(next)
+    } else if let Some((_, transaction)) = window.list_transactions(state..target.max(state)).next()
+    {
+        database.apply_reversibly(transaction, state, window.first_state()).await?;
+        Ok(state + 1)
+    } else {
+        database.reverse_applied(state - 1).await.map(|()| state - 1)
+    }
+}
+
 /// Applies production's transactions to `side`, or reverses them, until its `state` is `target`.
 async fn apply_transition(
     side: &mut UndoableSide,
@@ -558,11 +578,10 @@ async fn apply_transition(
 ) -> Result<(), ReplayError> {
     let mut failure_count = 0;
     while *state != target {
-        let next = target.clamp(state.saturating_sub(MAX_STEP_COUNT), *state + MAX_STEP_COUNT);
         let database = side.instance.stores.find_followed_database();
         let database = database.expect("a lane has a change log");
-        match database.apply_logged(&window.plan_transition(*state, next)).await {
-            Ok(()) => *state = next,
+        match apply_step(database, window, *state, target).await {
+            Ok(next) => *state = next,
             Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
                 return Err(side
                     .instance

@@ -286,3 +286,46 @@ async fn only_a_value_that_its_sequence_produced_is_marked_as_one() {
         assert_eq!([0, 1].map(|index| columns[index].is_sequence_value), expected, "{values}");
     }
 }
+
+async fn check_events(programs: &Programs) {
+    let script = "SET ROLE app; CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id)";
+    let fixture = Fixture::create_with_programs(programs, script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    let client = shadow.connect().await;
+    for (statement, expected) in [
+        (
+            "SELECT pg_notify('paid', id) FROM unnest('{7,7,8}'::text[]) id",
+            &["notify paid 7", "notify paid 8"][..],
+        ),
+        ("BEGIN; NOTIFY lost; SELECT pg_notify('lost', NULL); ROLLBACK", &[]),
+        ("NOTIFY shipped, '7'", &["notify shipped -"]),
+        ("SELECT pg_logical_emit_message(true, 'outbox', text 'a')", &["message outbox a"]),
+        ("SELECT pg_logical_emit_message(false, 'outbox', text 'b')", &["message outbox b"]),
+        ("REFRESH MATERIALIZED VIEW totals", &["refresh public.totals -"]),
+        ("REFRESH MATERIALIZED VIEW CONCURRENTLY totals", &["refresh public.totals -"]),
+    ] {
+        query_text(&client, statement).await;
+        let batch = stream.read_committed().await.unwrap();
+        let events = batch.events.iter().map(|event| {
+            format!(
+                "{} {} {}",
+                event.operation,
+                event.target,
+                event.payload.as_deref().unwrap_or("-")
+            )
+        });
+        assert_eq!(Vec::from_iter(events), expected, "{statement}");
+        assert_eq!(batch.transactions, [], "{statement}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_notifications_messages_and_refreshes_on_the_system_release() {
+    check_events(&find_system_programs()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_notifications_messages_and_refreshes_on_the_newest_release() {
+    check_events(&find_newest_programs()).await;
+}

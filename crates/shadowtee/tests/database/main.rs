@@ -11,6 +11,7 @@ mod cluster;
 mod commands;
 mod conformance;
 mod divergence;
+mod equal_inputs;
 mod fetch;
 mod fixture;
 mod follower;

@@ -1,15 +1,16 @@
 //! One database of a PostgreSQL store: its change stream, and the sessions that undo its rows.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shadowtee_capture::{RowChange, TableSchema};
 use shadowtee_database::{
-    ChangeStream, DatabaseError, LoggedTransaction, LogicalDatabase, RowWriter, SequenceValues,
-    SetupSession, StatementError,
+    ChangeStream, DatabaseError, DatabaseEvent, LoggedTransaction, LogicalDatabase, RowWriter,
+    SequenceValues, SetupSession, StatementError,
 };
-use shadowtee_diff::{Effect, RowPatch};
+use shadowtee_diff::{Effect, RowPatch, StoreWrite, WriteValue};
 use shadowtee_masking::qualify_schema;
 use tokio::sync::{Mutex, OnceCell};
 
@@ -32,6 +33,10 @@ pub(super) struct Database {
     sessions: OnceCell<Sessions>,
     /// What has been written since the baseline.
     written_rows: RefCell<Vec<RowChange>>,
+    /// What each call of `apply_reversibly` has written, by its label.
+    applied_rows: RefCell<BTreeMap<usize, Vec<RowChange>>>,
+    /// What `reverse_applied` has read for the next `read_commits`.
+    unreported_commits: RefCell<Commits>,
     /// The DDL statements since the baseline, and those before it.
     schema_changes: RefCell<BTreeSet<String>>,
     startup_schema_changes: RefCell<BTreeSet<String>>,
@@ -41,6 +46,14 @@ fn replace_schema(table: &TableSchema, schema: String) -> Arc<TableSchema> {
     Arc::new(TableSchema { schema, ..table.clone() })
 }
 
+fn convert_event(DatabaseEvent { operation, target, payload }: DatabaseEvent) -> Effect {
+    let payload = payload.map_or(WriteValue::Null, |text| bytes::Bytes::from(text).into());
+    let (source, parts) = ("database".into(), vec![("payload".into(), payload)]);
+    Effect::Write(
+        StoreWrite { source, operation: operation.into(), target, key: None, parts }.into(),
+    )
+}
+
 impl Database {
     pub async fn open(database: LogicalDatabase<'_>) -> Result<Self, DatabaseError> {
         Ok(Self {
@@ -48,6 +61,8 @@ impl Database {
             changes: Mutex::new(database.open_change_stream().await?),
             sessions: OnceCell::new(),
             written_rows: RefCell::default(),
+            applied_rows: RefCell::default(),
+            unreported_commits: RefCell::default(),
             schema_changes: RefCell::default(),
             startup_schema_changes: RefCell::default(),
         })
@@ -78,9 +93,16 @@ impl Database {
     }
 
     pub async fn read_commits(&self, commits: &mut Commits) -> Result<(), DatabaseError> {
+        let Commits { effects, schema_changes } = self.unreported_commits.take();
+        commits.effects.extend(effects);
+        commits.schema_changes.extend(schema_changes);
         loop {
             let batch = self.changes.lock().await.read_committed().await?;
             for mut transaction in batch.transactions {
+                if let Some(label) = transaction.label {
+                    self.applied_rows.borrow_mut().insert(label, transaction.changes);
+                    continue;
+                }
                 if self.sessions.initialized() {
                     self.written_rows.borrow_mut().extend_from_slice(&transaction.changes);
                     self.schema_changes.borrow_mut().extend(transaction.schema_changes.clone());
@@ -101,6 +123,7 @@ impl Database {
                 let rows = Some(transaction.changes).filter(|rows| !rows.is_empty());
                 commits.effects.extend(rows.map(Effect::Transaction));
             }
+            commits.effects.extend(batch.events.into_iter().map(convert_event));
             if batch.is_caught_up {
                 return Ok(());
             }
@@ -163,6 +186,35 @@ impl Database {
         transactions: &[LoggedTransaction],
     ) -> Result<(), StatementError> {
         self.get_sessions().writer.lock().await.apply_logged(transactions).await
+    }
+
+    pub async fn has_triggers(&self) -> Result<bool, StatementError> {
+        self.get_sessions().writer.lock().await.has_triggers().await
+    }
+
+    /// Labels below `oldest_label` can no longer be reversed.
+    pub async fn apply_reversibly(
+        &self,
+        transaction: &LoggedTransaction,
+        label: usize,
+        oldest_label: usize,
+    ) -> Result<(), StatementError> {
+        self.applied_rows.replace_with(|rows| rows.split_off(&oldest_label));
+        self.get_sessions().writer.lock().await.apply_labeled(transaction, label).await
+    }
+
+    pub async fn reverse_applied(&self, label: usize) -> Result<(), StoreError> {
+        if !self.applied_rows.borrow().contains_key(&label) {
+            let mut commits = Commits::default();
+            self.read_commits(&mut commits).await?;
+            self.unreported_commits.replace(commits);
+        }
+        // The stream omits a transaction that has changed no row.
+        let rows = self.applied_rows.borrow().get(&label).cloned().unwrap_or_default();
+        let result = self.get_sessions().writer.lock().await.undo_rows(&rows).await;
+        result.map_err(StoreError::from_cause)?;
+        self.applied_rows.borrow_mut().remove(&label);
+        Ok(())
     }
 
     /// Returns those of the reported `rows` that are this database's, as it names them.

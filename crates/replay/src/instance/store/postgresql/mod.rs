@@ -33,6 +33,12 @@ impl From<DatabaseError> for StoreError {
     }
 }
 
+impl From<StatementError> for StoreError {
+    fn from(error: StatementError) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
 /// A stopped PostgreSQL cluster.
 #[derive(Clone)]
 pub struct PostgresqlImage {
@@ -146,6 +152,26 @@ impl PostgresqlStore {
     /// Lets the next undo succeed if all DDL since the baseline has also preceded that.
     pub fn keep_startup_schema(&self) {
         self.databases.iter().for_each(Database::keep_startup_schema);
+    }
+
+    /// Whether a migration has added a trigger, whose writes a reversed transaction would not undo.
+    pub async fn has_triggers(&self) -> Result<bool, StatementError> {
+        self.databases[0].has_triggers().await
+    }
+
+    /// Like `apply_logged`, and keeps what it writes under `label`. It forgets those below `oldest_label`.
+    pub async fn apply_reversibly(
+        &self,
+        transaction: &LoggedTransaction,
+        label: usize,
+        oldest_label: usize,
+    ) -> Result<(), StatementError> {
+        self.databases[0].apply_reversibly(transaction, label, oldest_label).await
+    }
+
+    /// Undoes the last call of `apply_reversibly` that has not been undone, which had `label`.
+    pub async fn reverse_applied(&self, label: usize) -> Result<(), StoreError> {
+        self.databases[0].reverse_applied(label).await
     }
 
     /// Writes those of `rows` that are this server's until the next undo.
