@@ -45,7 +45,7 @@ def test_case(cluster):
         sys.exit("production is not followed")
     cluster.execute_in_production("ALTER TABLE orders ADD tip_cents int")
     wait_until(lambda: "diverged" in cluster.read_shadow_log(), "the follower to diverge", 60)
-    query = "SELECT pid FROM pg_stat_activity WHERE application_name = 'shadowtee' AND query LIKE 'COPY%'"
+    query = "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'shadowtee%' AND query LIKE 'COPY%'"
     wait_until(lambda: cluster.execute_in_production(query), "the reload to copy rows", 60)
     if not IS_CONTROL:
         cluster.database_process.send_signal(signal.SIGINT)
