@@ -8,7 +8,7 @@ use shadowtee_diff::{Effect, Round, format_table_name, to_unix_seconds};
 use shadowtee_verdict::Side;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::background::BackgroundJobs;
+use crate::background::{BackgroundJobs, hash_value};
 
 /// Further routes share one entry.
 const MAX_ROUTE_COUNT: usize = 1 << 14;
@@ -50,6 +50,15 @@ pub(crate) fn list_targets(effect: &Effect) -> Vec<String> {
     targets.into_iter().map(String::from).collect()
 }
 
+/// Returns a hash of the table and the key of each row in `effect`.
+pub(crate) fn hash_rows(effect: &Effect) -> impl Iterator<Item = u64> {
+    effect.as_rows().iter().map(|row| {
+        let values = if row.new_values.is_empty() { &row.old_values } else { &row.new_values };
+        let key = row.table.columns.iter().zip(values).filter(|(column, _)| column.is_key);
+        hash_value((&row.table.name, Vec::from_iter(key.map(|(_, value)| value))))
+    })
+}
+
 /// Skips ever more attempts once several in a row were useless.
 #[derive(Debug, Default)]
 pub(crate) struct Backoff {
@@ -83,6 +92,10 @@ pub(crate) struct RouteHistory {
     /// The second of recorded time at which it was last offered a match for a lane.
     selected_at_seconds: i64,
     targets: HashSet<String>,
+    /// How many of its requests the control has answered without an error when executed alone, and in
+    /// how many of those it had each target.
+    success_count: u64,
+    target_counts: HashMap<String, u64>,
     /// The targets on which a side has had more effects than the other in one round.
     surplus_targets: HashSet<(Side, Vec<String>)>,
     /// How long after its response a request is awaited.
@@ -120,6 +133,29 @@ impl RouteHistory {
         if self.targets.len() < MAX_TARGET_COUNT {
             self.targets.extend(list_targets(effect));
         }
+    }
+
+    /// Counts the control's targets in the `round` that decided a request.
+    pub fn count_targets(&mut self, round: &Round) {
+        let (_, control) = round.get_reference();
+        if control.outcome.response().is_some_and(|response| response.status < 400) {
+            self.success_count += 1;
+            for target in HashSet::from_iter(control.effects.iter().flat_map(list_targets)) {
+                if self.target_counts.len() < MAX_TARGET_COUNT
+                    || self.target_counts.contains_key(&target)
+                {
+                    *self.target_counts.entry(target).or_default() += 1;
+                }
+            }
+        }
+    }
+
+    /// Whether only some of its requests have effects on `targets`, so that their order can decide how many do.
+    pub fn has_conditional_effect(&self, targets: &[String]) -> bool {
+        let is_conditional = |target| {
+            self.target_counts.get(target).is_some_and(|&count| count < self.success_count)
+        };
+        targets.iter().any(is_conditional)
     }
 
     /// Call it only for a round whose differences are known to be its request's.

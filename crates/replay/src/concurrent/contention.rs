@@ -25,6 +25,8 @@ pub(crate) struct ContendedEffect {
     /// `None` for a refusal.
     pub(super) kind: Option<UncomparedKind>,
     pub targets: Vec<String>,
+    /// Hashes of its first rows.
+    pub rows: Vec<u64>,
     pub state: Cell<EffectState>,
     pub is_explained: Cell<bool>,
     /// An unpaired effect of the other side on the same targets. The two differ only in values, as

@@ -18,13 +18,15 @@ use super::windows::{Contender, Search, Windows};
 use crate::background::hash_value;
 use crate::instance::UnownedEffect;
 use crate::instance::store::redis::WRITE_OPERATION;
-use crate::routes::{Routes, list_targets};
+use crate::routes::{Routes, hash_rows, list_targets};
 use crate::values::Values;
 
 /// An effect waits this long for its counterpart before it gets contenders.
 const PAIRING_DELAY: Duration = Duration::from_millis(250);
 /// How many effects of the other side are tried as the counterpart of a new one.
 const MAX_ATTEMPT_COUNT: usize = 96;
+/// How many of an effect's rows are looked for among those of its contenders.
+const MAX_ROW_COUNT: usize = 16;
 /// How many effects of a side wait for a second attempt at pairing.
 const MAX_EXPIRED_COUNT: usize = 1 << 14;
 
@@ -192,6 +194,7 @@ impl EffectPool {
                 side,
                 kind: get_uncompared_kind(&effect.unowned.effect),
                 targets: list_targets(&effect.unowned.effect),
+                rows: hash_rows(&effect.unowned.effect).take(MAX_ROW_COUNT).collect(),
                 state: Cell::new(state),
                 is_explained: Cell::new(false),
                 opposite: RefCell::default(),

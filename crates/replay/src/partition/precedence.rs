@@ -7,7 +7,7 @@ use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
-use crate::routes::list_targets;
+use crate::routes::{hash_rows, list_targets};
 
 impl Partition {
     /// Settles `suspect` with its `lane_result`, or returns it if its session has to be replayed too.
@@ -236,6 +236,9 @@ impl Partition {
         let history = routes.get_mut(screened.route);
         reexecution.list_explained_rounds().iter().for_each(|round| history.add_surplus(round));
         let round = reexecution.get_deciding_round();
+        history.count_targets(round);
+        let effects = round.list_observations().flat_map(|side| &side.effects);
+        let rows = foldhash::HashSet::from_iter(effects.flat_map(hash_rows));
         let targets: Vec<_> = round
             .list_observations()
             .flat_map(|side| &side.effects)
@@ -262,11 +265,13 @@ impl Partition {
             let effect = &*contention.effect;
             let has_target = effect.targets.iter().any(|target| targets.contains(target));
             let is_surplus = effect.is_surplus();
-            // A request that matches alone has made one effect too many only if that names it.
+            // A request that matches alone may have had one effect more in a race, if that names it or its
+            // row, or if the state decides whether its route has that effect.
             let is_own_surplus = is_surplus
-                && has_target
-                && contention.is_linked
-                && contention.lateness <= history.settle_time;
+                && contention.lateness <= history.settle_time
+                && (has_target && contention.is_linked
+                    || effect.rows.iter().any(|row| rows.contains(row))
+                    || history.has_conditional_effect(&effect.targets));
             let is_reproduced = history.has_surplus(effect.side, &effect.targets);
             if is_own_surplus && !is_reproduced && is_screened_match && !effect.is_explained.get() {
                 lone_side = lone_side.or(Some(effect.side));
