@@ -1,4 +1,4 @@
-# Numbered, repeated and wrapped passwords were tokenized or kept
+# Numbered, repeated and wrapped passwords were tokenized or kept (LEAK-15, STORE-11)
 
 - **Found by:** an independent tester (a model). Another found the wrapped ones.
 - **Symptom:** `password1`, `new_password1` and `plainPassword[first]` held reversible tokens. In gRPC, a `StringValue`

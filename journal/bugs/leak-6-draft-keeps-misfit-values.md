@@ -1,4 +1,4 @@
-# A draft kept names, addresses and positions as times and amounts
+# A draft kept names, addresses and positions as times and amounts (LEAK-6, USER-19)
 
 - **Found by:** an independent tester (a model). A second one found it too.
 - **Symptom:** `policy suggest` kept `gift_from`, `pickup_at`, `route.start` and `courier.position`, which held first
