@@ -263,14 +263,19 @@ fn decide_after_clean_round(
         return Decision::Unexplained(first_index, InconclusiveReason::Clock);
     }
     // Undoing rows leaves a correct cache out of date, which explains what only the rounds show.
+    let was_seen = |(_, found): &(usize, &Deviation)| match found.channel {
+        Channel::Response => conditions.shown_fields.contains(&found.field),
+        _ => !conditions.were_sides_equal,
+    };
+    let was_seen = unexplained.iter().any(was_seen);
     let fresh_index =
         results.iter().position(|result| result.has_new_processes && result.is_match());
-    if let Some(index) = fresh_index.filter(|_| conditions.were_sides_equal) {
+    if let Some(index) = fresh_index.filter(|_| !was_seen) {
         return Decision::Match(index);
     }
     let is_measured = results.iter().filter(|result| result.has_new_processes).count()
         >= NOISY_MISMATCH_PROCESS_COUNT
-        || !conditions.were_sides_equal
+        || was_seen
             && (unexplained.iter()).all(|(_, found)| {
                 conditions.profile.is_intermittent(conditions.route, &found.field)
             });
@@ -278,7 +283,9 @@ fn decide_after_clean_round(
         let needs_new_processes = results.len() >= WARM_ROUND_COUNT;
         return Decision::Repeat(Repetition { needs_new_processes, ..Default::default() });
     }
-    match unexplained.iter().find(|(_, found)| is_recurring(found)) {
+    // A race and an outdated cache together give a correct candidate such a response. The concurrency
+    // test tells those apart, and has no counterpart for effects.
+    match unexplained.iter().find(|(_, it)| it.channel != Channel::Response && is_recurring(it)) {
         Some(&(index, _)) => Decision::Unexplained(index, InconclusiveReason::NotReproduced),
         None => Decision::Unexplained(first_index, InconclusiveReason::Nondeterministic),
     }
