@@ -6,23 +6,37 @@ A test's name is that of a `should_panic` test in `masking/tests/masking/known_i
 An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 changes tokens, so it needs a new algorithm version;
 `masking/src/policy/version.rs` lets old ranges keep theirs.
 
+## Lost data
+
+| ID | What remains, and why | Script or test |
+|---|---|---|
+| REVIEW-22 | `ask_if_removed` (`replication/src/membership.rs`) compares no identity, so members without a leader take a foreign group's membership for their removal. Since the fix of OPERATE-19 they then delete every applied entry. |  |
+| REVIEW-21 | After growth from one node, an early corrupt entry or an old disk leaves that node with its first membership. `fetch_common_entries` and `collect_reports` call `decide_rejoin` with its own report alone, so it elects itself. Controllers have the same code. |  |
+| REVIEW-23 | Appends, votes and transfers of leadership compare no identity. An emptied voter that formed a group of its own is accepted, and leads without the captures. |  |
+| REVIEW-25 | The marker of a directory that an earlier release used has no `.owner` file, so `claim_volatile_file` does not void it, and OPERATE-10 recurs. |  |
+| REVIEW-24 | `ready` checks only the groups that a node lists, so it passes briefly before an emptied node has started a split's shards. |  |
+| L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Two lost disks and `--trust-disk` can lose entries too. |  |
+| L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. |  |
+| L3 | A failover drops a session whose earlier requests exceed 32 MiB or were purged (`replay/src/history.rs`). |  |
+| LOGBUG-8, in part | An entry after the last checkpoint that is corrupt on every replica looks like a torn write, and ends the log. |  |
+
 ## A regression can match
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
-| REVIEW-12 | A wrong constant between two random terms, or joined to one, matches. If the separators differ, `trim_shared_terms` (`diff/src/text.rs`) makes everything between the common start and end one random term. |  |
+| REVIEW-12 | A wrong constant between two random terms, or joined to one, matches. If the separators differ, `trim_shared_terms` (`diff/src/text.rs`) makes everything between the common start and end one random term. | `reviews/constant_between_random_terms_is_match.py` |
 | VERDICT-8, in part | 1 of 24 wrong amounts beside a random term still matched on c5426cc, with a failed gate. See REVIEW-12. | `verdicts/wrong_amount_in_text_with_random_part.py` |
 | USER-24 | One shuffled list makes a whole HTML page unordered, because `diff/src/body/mod.rs` makes the page one flat array. | `user/shuffled_list_makes_whole_page_unordered.py` |
 | USER-21 | Without a control, `diff/src/pair.rs` accepts any time in a field that is not kept. | `user/wrong_tokenized_date_matches_without_control.py` |
-| VERDICT-4, in part | State that leaks between requests fails the gate, but a request whose first round gets a process that has not served its route matches. | `verdicts/state_shared_between_requests_is_match.py` |
+| VERDICT-4, in part | State that leaks into another request's effects fails the gate, and into responses from 24 requests on. But a request whose first round gets a process that has not served its route matches. | `verdicts/state_shared_between_requests_is_match.py` |
 | RECORD-4, in part | Without a change log, a regression that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. |  |
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. |  |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. |  |
 | M11, in part | A wrong write or call that looks like a background job's belongs to no request (`replay/src/background.rs`). A waiver for that job hides it. |  |
 | CORE-4, in part | A session replay executes a read after the slow write that it overtook, unless the concurrent replay reproduced it. The script finds 9 of 10 regressions. | `core/read_during_slow_write_hides_regression.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. |  |
-| M7 | A candidate that fails at random is no mismatch. The sign test needs 24 cases, and a control. |  |
+| M7 | A candidate that fails at random is no mismatch. The sign test needs 24 cases, and a control. A candidate that was wrong from its process's 31st request on had 15 false matches, and passed the gate. |  |
 | M8 | A race that shows only in the values of rows is not counted as a concurrency regression. |  |
 | M9, in part | Noise is known by field, so a row's field that is random for some requests is checked loosely for all. The noise tests no longer skip four formats. |  |
 | M10 | A candidate that always makes one of the control's random choices matches, since only membership is checked. |  |
@@ -38,6 +52,11 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| REVIEW-37 | A draft keeps a login's bearer token, diagnoses under `/account/health`, and `result.code`. `classify_route` (`masking/src/owners.rs`) lacks those routes, and `find_safe_kind` takes an envelope for a code's kind. |  |
+| REVIEW-35 | The follower compares only the names of types, so a domain or composite attribute that becomes text passes `write_number` unmasked, and the server's error is logged with it. |  |
+| REVIEW-32 | A name that a service read as Latin-1 and encoded as UTF-8 again is stored byte for byte, a variant of LEAK-14. |  |
+| REVIEW-33 | In `User-Agent`, any integer after `/` passes as a version. A MAC address with hyphens and coordinates pass too. |  |
+| REVIEW-34 | `masking/src/detect/encoded.rs` does not decode hexadecimal after `\x` or `0x`. |  |
 | S1 | Without `known_keys`, a key that is one word cannot be told from a field's name, and is stored. | `a_key_that_is_one_name_is_tokenized_without_known_keys` |
 | S2 | Booleans are masked by a denylist of names. | `a_personal_boolean_with_an_unknown_name_is_redacted` |
 | S3 | The detectors do not find names, addresses or bare numbers in a kept field or an `X-Request-Id`. | `a_name_in_a_request_id_is_tokenized` |
@@ -61,15 +80,6 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | E3 | In the promise check on one machine, user requests have taken over 1 s. Overload is inferred. |  |
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
 
-## Lost data
-
-| ID | What remains, and why | Script or test |
-|---|---|---|
-| L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Two lost disks and `--trust-disk` can lose entries too. |  |
-| L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. |  |
-| L3 | A failover drops a session whose earlier requests exceed 32 MiB or were purged (`replay/src/history.rs`). |  |
-| LOGBUG-8, in part | An entry after the last checkpoint that is corrupt on every replica looks like a torn write, and ends the log. |  |
-
 ## Order, and a session's own writes
 
 | ID | What remains, and why | Script or test |
@@ -82,7 +92,8 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-13 | A lane changes rows without the service, which outdates a correct cache. `decide_after_clean_round` (`diff/src/decision.rs`) excuses that only if the sides agreed in the concurrent replay, so after a race it is `not_reproduced`. |  |
+| REVIEW-15 | `Instance::take_crash` makes every exit a write, whatever its status, and one unpaired exit fails the gate. The fix of VERDICT-9 introduced this. |  |
+| REVIEW-16 | A counter that a timer writes in batches makes production's own version `nondeterministic`. Probably a clean round no longer clears timers that fire in different rounds. |  |
 | REVIEW-14 | Since the fix of USER-2, a field such as `took_ms` is a random number that must be near the control's. |  |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. |  |
 | RECORD-13, in part | A lane lacks the session's writes to a sandbox service, so a correct read is `not_reproduced`. | `promises/lane_lacks_sandbox_service_write.py` |
@@ -98,6 +109,9 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| REVIEW-36 | Since the fix of DATABASE-2, `LockMonitor` ends `pg_dump` at the first conflict, so frequent exclusive locks prevent every snapshot. |  |
+| REVIEW-38 | Since the fix of USER-9, `classify_route` takes any `sessions` for a credential, so a draft tokenizes a checkout session's amounts. |  |
+| REVIEW-31 | Since the fix of LEAK-14, a body that is mostly UTF-8 is decoded as UTF-8 without replacement, so valid bodies in a single-byte charset are `undecodable`. |  |
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
 | H1 | Each such request still gets a session replay, so `run stop --wait` can time out. | `promises/known_b7_h1_session_gaps.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. |  |
@@ -156,7 +170,6 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
   write's commit was inside the clocks' error, and the lane showed the state before it.
 - Idle detection needs permission to trace the service. Without it, the races of [CI-2](bugs/ci-2-running-thread-marked-asleep.md) and
   CI-3 remain. The interceptor's own timers count as asleep.
-- A node's cluster identity is checked when it is added or rejoins, not in each Raft message.
 - A replica that was down at its removal keeps its entries until `teardown`. A leader that only agents cannot reach keeps leading.
 - A snapshot node that cannot reach the controller follows under a replaced policy. A paused one does not yield its locks.
 - By the code, these match: another wire type in an HTTP body of Protocol Buffers without descriptors, a two-way gRPC message after
@@ -166,11 +179,12 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 ## Leads
 
-Testers (models) saw these once or read them from the code, on 1932c43 or ae52d3d. None has a script, and later fixes may cover some.
+Testers (models) saw these once or read them from the code, on 1932c43 or later. None has a script, and later fixes may cover some.
 
 **Lost data**
 
 - A log node that keeps its `topology` file while the others are restored to before a split announces that split to all.
+- `handle_fetch` clips to the applied index, so a restarted peer can deny an entry that it has, and `--trust-disk` can give that entry up.
 - An object with different damage on each replica is readable, but never repaired.
 - Nothing limits the shard state, which has every run's summary. Above the limit of a snapshot, an empty replica could not rejoin.
 - The captures of the last `closing_lag` before a change of policy belong to no period, so `--range-of` refused a whole run.
@@ -207,6 +221,7 @@ Testers (models) saw these once or read them from the code, on 1932c43 or ae52d3
 
 **Wrong counts, and hangs**
 
+- With random fields and no database, 139 of 175 requests needed a session replay, against 19 on ae52d3d. At volume that may end in `budget`.
 - Rebuilt sessions count their `unowned_rows` again.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 - `stores/binary_value_with_random_id_matches.py` once made no progress for 400 s on c5426cc.
