@@ -36,6 +36,8 @@ use crate::values::{Values, Words};
 
 /// The clock stops this far past the newest request, so that a slow replay does not run ahead of it.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
+/// One stall of an interceptor fails its sandbox sooner. On an overloaded host, they may never end.
+const MAX_STALL_WAIT: Duration = Duration::from_secs(20);
 /// An estimate of what a request occupies in the pool and in the recorders.
 const OPEN_REQUEST_BYTES: usize = 2 * size_of::<OpenRequest>() + 128;
 
@@ -447,7 +449,8 @@ impl Environment {
         let has_all_calls =
             self.stalled_at.get().is_none_or(|time| time + call_window < observed_through);
         let due_count = answered_requests.partition_point(|request| {
-            has_all_calls && pool.is_window_complete(request.answered_at, observed_through)
+            (has_all_calls || request.answered_at + call_window + MAX_STALL_WAIT < observed_through)
+                && pool.is_window_complete(request.answered_at, observed_through)
         });
         let due_requests = answered_requests.drain(..due_count);
         let close_request = |AnsweredRequest {
