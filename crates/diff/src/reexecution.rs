@@ -181,7 +181,7 @@ impl Reexecution {
             if !has_found_inputs {
                 let deviations = round.compare_repetition(&scope, previous);
                 // A restart may have erased what the control's rows depend on, and that is no variation.
-                if is_repeated_exactly && previous.has_new_processes == round.has_new_processes {
+                if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
                 }
                 scope.learn_variations(

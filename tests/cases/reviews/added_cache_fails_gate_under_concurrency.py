@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import IS_CONTROL
 from verdict_cluster import Case
 
-REQUEST_COUNT = 40
+REQUEST_COUNT = 100
 case = Case(
     settings={"replay.call_window": '"1s"', "replay.candidate": '"v2"'},
     schema="CREATE TABLE items (id int PRIMARY KEY, stock int); INSERT INTO items VALUES (1, 900);",

@@ -219,8 +219,10 @@ impl Instance {
 
     /// Returns the end of the service's process as an effect, if it has crashed since the last call.
     pub fn take_crash(&self) -> Option<Effect> {
-        let crash_count = self.service.get_status().crash_count;
-        (self.taken_crash_count.replace(crash_count) < crash_count)
+        let status = self.service.get_status();
+        // A service may end by design, as after a number of requests.
+        let is_planned = status.last_exit.is_some_and(|exit| exit.success());
+        (self.taken_crash_count.replace(status.crash_count) < status.crash_count && !is_planned)
             .then(|| Effect::Write(StoreWrite::from_crash().into()))
     }
 
