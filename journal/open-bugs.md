@@ -10,9 +10,7 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-22 | `ask_if_removed` (`replication/src/membership.rs`) compares no identity, so members without a leader take a foreign group's membership for their removal. Since the fix of OPERATE-19 they then delete every applied entry. |  |
-| REVIEW-21 | After growth from one node, an early corrupt entry or an old disk leaves that node with its first membership. `fetch_common_entries` and `collect_reports` call `decide_rejoin` with its own report alone, so it elects itself. Controllers have the same code. |  |
-| REVIEW-23 | Appends, votes and transfers of leadership compare no identity. An emptied voter that formed a group of its own is accepted, and leads without the captures. |  |
+| REVIEW-23 | An emptied member that forms a one-node group aborts only at the other members' first request. What it saved until then is lost, and the ledger can count unsent requests as `gateway_lost`. A duplicate group with several members is not detected. |  |
 | REVIEW-25 | The marker of a directory that an earlier release used has no `.owner` file, so `claim_volatile_file` does not void it, and OPERATE-10 recurs. |  |
 | REVIEW-24 | `ready` checks only the groups that a node lists, so it passes briefly before an emptied node has started a split's shards. |  |
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Two lost disks and `--trust-disk` can lose entries too. |  |

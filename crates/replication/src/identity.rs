@@ -60,6 +60,29 @@ impl Replica {
         GroupIdentity { founder_names, incarnation }
     }
 
+    /// Aborts the node if a Raft request from `sender_id` shows that another group counts this node as
+    /// a member, while this replica's group has never had a second one. Refusing only the request
+    /// would leave this replica serving clients as the leader of that group's name.
+    pub fn abort_if_group_is_duplicate(&self, sender_id: u64) {
+        let floor = self.floor.lock().unwrap_or_default();
+        let is_duplicate = {
+            let outline = &self.store.tail.lock().outline;
+            // Below the floor, the disk may have lost the later memberships.
+            floor.admits(outline.last_id)
+                && outline.membership().is_some_and(|(id, membership)| {
+                    id.index == 0 && membership.members.keys().eq([&self.node_id])
+                })
+        };
+        if is_duplicate && sender_id != self.node_id {
+            self.store.disk.abort_node(&format!(
+                "this node is the only member of its {0}, but other nodes hold a {0} that has it as a \
+                 member; if theirs is the intended one, delete this node's data and start it with a \
+                 configuration that lists them, and otherwise stop them",
+                self.options.name
+            ));
+        }
+    }
+
     /// A peer of release version 1 or 2 has the default identity.
     pub async fn fetch_identity(&self, peer: &Member) -> Result<GroupIdentity, CallError> {
         match self.get_peer_client(peer).call(admin::LIST_IDENTITIES, &(), CALL_TIMEOUT).await {

@@ -13,7 +13,7 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::timeout;
 
 use crate::replica::Replica;
-use crate::types::{Membership, Raft};
+use crate::types::{Membership, Raft, get_node_id};
 use crate::{GroupIdentity, Member, MembershipError, ProposeError};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -192,18 +192,23 @@ impl Replica {
         }
     }
 
+    /// Whether the newest membership among the replicas of this group excludes this node.
     async fn ask_if_removed(&self) -> bool {
         let own = self.store.tail.lock().outline.membership().cloned();
         let Some((own_id, own)) = own else { return false };
         let peers = own.members.values().chain(self.options.list_known_nodes());
-        let reports =
-            join_all(peers.map(|peer| self.call_peer(peer, self.methods.report, (), STEP_TIMEOUT)))
-                .await;
-        let newest = reports
-            .into_iter()
-            .filter_map(|report| report.ok()?.membership)
-            .max_by_key(|(id, _)| *id);
-        newest
+        let responses =
+            join_all(peers.map(|peer| self.request_report(peer.clone(), Duration::ZERO))).await;
+        let own_identity = self.get_identity();
+        let memberships = responses.into_iter().filter_map(|(peer, response)| {
+            let (report, identity) = response?;
+            // An earlier release states no identity, so its report counts only if it is a member.
+            let is_known = identity != GroupIdentity::default()
+                || own.members.contains_key(&get_node_id(&peer.name));
+            report.membership.filter(|_| is_known && !own_identity.conflicts_with(&identity))
+        });
+        memberships
+            .max_by_key(|(id, _)| *id)
             .is_some_and(|(id, newest)| id >= own_id && !newest.members.contains_key(&self.node_id))
     }
 

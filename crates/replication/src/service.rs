@@ -54,6 +54,7 @@ async fn append_entries(
     payloads: Vec<Bytes>,
 ) -> Result<AppendOutcome, Status> {
     let raft = replica.get_raft()?;
+    replica.abort_if_group_is_duplicate(request.vote.node_id);
     let entries = request.entries.join_entries(get_end_index(request.previous_id), payloads)?;
     if let Some(id) = request.committed_id {
         replica.first_commit_end_index.get_or_init(|| id.index + 1);
@@ -87,6 +88,7 @@ pub(crate) async fn handle_vote(
     request: VoteRequest,
 ) -> Result<VoteResponse, Status> {
     let raft = replica.get_raft()?;
+    replica.abort_if_group_is_duplicate(request.vote.node_id);
     if replica.floor.lock().is_some_and(|floor| !floor.admits(request.last_id)) {
         return Err(to_status("the candidate lacks entries that this replica may have lost"));
     }
@@ -113,6 +115,7 @@ pub(crate) async fn handle_install(
     mut payloads: Vec<Bytes>,
 ) -> Result<Vote, Status> {
     let raft = replica.get_raft()?;
+    replica.abort_if_group_is_duplicate(request.vote.node_id);
     let state = payloads.pop().ok_or_else(|| Status::Rejected("the snapshot is missing".into()))?;
     if replica.is_installing_snapshot.swap(true, Ordering::SeqCst) {
         return Err(to_status("another snapshot is being installed"));

@@ -205,7 +205,7 @@ impl Replica {
         }
     }
 
-    async fn request_report(
+    pub async fn request_report(
         &self,
         node: Member,
         delay: Duration,

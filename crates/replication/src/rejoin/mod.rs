@@ -90,7 +90,12 @@ pub(crate) fn decide_rejoin(
         return mismatch.map_or(Decision::Form, |(id, _)| Decision::Mismatch(*id));
     };
     let voter_ids = membership.members.keys().copied().filter(|id| membership.is_voter(*id));
-    let silent_ids: Vec<u64> = voter_ids.filter(is_silent).collect();
+    let mut required_ids: Vec<u64> = voter_ids.collect();
+    // A sole voter has no other voter to report a later membership that its disk has lost.
+    if required_ids == [own_id] {
+        required_ids = known_ids.to_vec();
+    }
+    let silent_ids: Vec<u64> = required_ids.into_iter().filter(is_silent).collect();
     // A node that a quorum does not know as a voter has never counted toward a decision alone.
     let is_outsider = !membership.is_voter(own_id) && membership.has_quorum(|id| !is_silent(&id));
     if !silent_ids.is_empty() && !is_outsider {

@@ -101,3 +101,50 @@ async fn a_replica_of_an_earlier_incarnation_does_not_join() {
     cluster.write_commands(10).await;
     assert_keeps_consulting(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn the_membership_of_another_group_removes_no_replica() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(0).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    let own_options = cluster.options.clone();
+    cluster.options.initial_members = vec![get_member(3)];
+    cluster.start_node(3).await;
+    cluster.wait_until_active(3).await;
+
+    cluster.options = own_options;
+    cluster.options.other_nodes = vec![get_member(3)];
+    cluster.options.should_trust_disk = true;
+    cluster.start_node(0).await;
+    cluster.wait_until_active(0).await;
+    // A replica without a leader asks its peers every 3 s.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(cluster.get_group(0).get_status().phase, ReplicaPhase::Active);
+}
+
+#[tokio::test]
+async fn a_disk_from_before_the_growth_does_not_lead_alone() {
+    let mut cluster = Cluster::start(1, 3).await;
+    cluster.write_commands(10).await;
+    cluster.stop_node(0).await;
+    copy_replica(&mut cluster, 0, "-backup");
+    cluster.directory_suffix = "";
+    cluster.start_node(0).await;
+    cluster.change_members(0..3).await.unwrap();
+    cluster.write_commands(10).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+
+    cluster.directory_suffix = "-backup";
+    cluster.start_node(0).await;
+    assert_keeps_consulting(&cluster, 0).await;
+    cluster.directory_suffix = "";
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(0).await;
+}
