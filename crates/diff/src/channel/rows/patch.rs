@@ -61,7 +61,8 @@ impl Pair<'_> {
                 let is_different = !std::mem::take(&mut self.findings.deviations).is_empty()
                     | !self.scope.notes.take().used_rules.is_empty();
                 let replaces_patch = values.0 == values.1
-                    && control.get_old_value(left) != candidate.get_old_value(right);
+                    && candidate.operation == RowOperation::Update
+                    && values.1 != candidate.get_old_value(right);
                 if is_different || replaces_patch {
                     columns.push((column, Some(values.0.map(String::from)), right, !is_different));
                 }
