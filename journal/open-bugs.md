@@ -10,7 +10,7 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-23 | An emptied member that forms a one-node group aborts only at the other members' first request. What it saved until then is lost, and the ledger can count unsent requests as `gateway_lost`. A duplicate group with several members is not detected. |  |
+| REVIEW-23, in part | An emptied member that forms a one-node group aborts only at the other members' first request. What it saved until then is lost, and the ledger can count unsent requests as `gateway_lost`. Raft messages carry no identity, so a duplicate group with several members is not detected. |  |
 | REVIEW-25 | The marker of a directory that an earlier release used has no `.owner` file, so `claim_volatile_file` does not void it, and OPERATE-10 recurs. |  |
 | REVIEW-24 | `ready` checks only the groups that a node lists, so it passes briefly before an emptied node has started a split's shards. |  |
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Two lost disks and `--trust-disk` can lose entries too. |  |
@@ -24,7 +24,6 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 |---|---|---|
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | REVIEW-12 | A wrong constant between two random terms, or joined to one, matches. If the separators differ, `trim_shared_terms` (`diff/src/text.rs`) makes everything between the common start and end one random term. | `reviews/constant_between_random_terms_is_match.py` |
-| VERDICT-8, in part | 1 of 24 wrong amounts beside a random term still matched on c5426cc, with a failed gate. See REVIEW-12. | `verdicts/wrong_amount_in_text_with_random_part.py` |
 | USER-24 | One shuffled list makes a whole HTML page unordered, because `diff/src/body/mod.rs` makes the page one flat array. | `user/shuffled_list_makes_whole_page_unordered.py` |
 | USER-21 | Without a control, `diff/src/pair.rs` accepts any time in a field that is not kept. | `user/wrong_tokenized_date_matches_without_control.py` |
 | VERDICT-4, in part | State that leaks into another request's effects fails the gate, and into responses from 24 requests on. But a request whose first round gets a process that has not served its route matches. | `verdicts/state_shared_between_requests_is_match.py` |
@@ -84,19 +83,16 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 |---|---|---|
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. |  |
 | B4 | The map from a rotated cookie to its session is local to one tee, so it is used only with one gateway process. | `promises/known_b4_cookie_rotation.py` |
-| B1, in part | A session replay went on after an earlier write had timed out. One of its two scripts passes. The other has not been seen to pass, and has failed to set up its trigger. | `promises/known_b1_session_replay_loses_write.py` |
 
 ## A correct candidate can fail the gate
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-15 | `Instance::take_crash` makes every exit a write, whatever its status, and one unpaired exit fails the gate. The fix of VERDICT-9 introduced this. |  |
-| REVIEW-16 | A counter that a timer writes in batches makes production's own version `nondeterministic`. Probably a clean round no longer clears timers that fire in different rounds. |  |
-| REVIEW-14 | Since the fix of USER-2, a field such as `took_ms` is a random number that must be near the control's. |  |
+| REVIEW-41 | Since the fix of STORE-4, a background job's `DEL` of a missing key is a write. With a key that differs between processes, production's own version fails the gate. |  |
+| REVIEW-14 | Since the fix of USER-2, a field such as `took_ms` is a random number that must be near the control's. | `reviews/faster_candidate_mismatches_in_timing_field.py` |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. |  |
 | RECORD-13, in part | A lane lacks the session's writes to a sandbox service, so a correct read is `not_reproduced`. | `promises/lane_lacks_sandbox_service_write.py` |
-| RECORD-14, in part | An old patch overrode the session's later write. On c5426cc, after the fix, the script still had 2 false mismatches; that cause is unknown. | `promises/stale_patch_overrides_later_write.py` |
-| CORE-1, in part | A cache that sessions share in one process no longer causes mismatches in session replays, but on c5426cc the script's gate still failed. | `core/other_sessions_cache_is_mismatch.py` |
+| RECORD-14, in part | An old patch overrode the session's later write. After the first fix, the script still had 1 or 2 false mismatches. 45024b9 addresses an update that was missed; no passing run is recorded yet. | `promises/stale_patch_overrides_later_write.py` |
 | WORKLOAD-4 | In 1 of 25 runs of `promises/patches_lost_at_failover.py --control` on 1932c43, a lane lacked a session's write without any fault. The cause is unknown, and RECORD-10's fix may cover it. |  |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. |  |
 | F2 | No gap marks a session whose dropped request replaced its cookie, or was dropped before the tee had an agent. |  |
@@ -108,6 +104,8 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | REVIEW-36 | Since the fix of DATABASE-2, `LockMonitor` ends `pg_dump` at the first conflict, so frequent exclusive locks prevent every snapshot. |  |
+| REVIEW-40 | `LockMonitor` fails the snapshot if the role may not execute `pg_terminate_backend`. |  |
+| REVIEW-39 | Since the fix of STORE-14, a Redis counter under `attempts:password:{id}` is redacted, so `INCR` fails on both sides. |  |
 | REVIEW-38 | Since the fix of USER-9, `classify_route` takes any `sessions` for a credential, so a draft tokenizes a checkout session's amounts. |  |
 | REVIEW-31 | Since the fix of LEAK-14, a body that is mostly UTF-8 is decoded as UTF-8 without replacement, so valid bodies in a single-byte charset are `undecodable`. |  |
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
@@ -190,6 +188,8 @@ Testers (models) saw these once or read them from the code, on 1932c43 or later.
 - An agent that misses several splits adds them in order, so one shard's outage may stop its appends to another.
 - `setup` overwrites `shadowtee.toml` in place, so a full disk truncates it. `init` writes a new masking key on a host that has none.
 - The change log lacks the rows of a new partition for up to 5 minutes, while it claims to be complete.
+- `include-rewrites` can duplicate a keyless table's rows in the change log until the next schema check.
+- `LockMonitor` can end a session just after its `COMMIT`, which fails the snapshot without a retry.
 - A follower that can never reconnect does not diverge, so no generation is cut. A `bytea` above 512 MB would make it reconnect for ever.
 - `teardown` with a file that lacks `[database]`, or has another `slot_name`, leaves production's slot.
 
@@ -228,6 +228,7 @@ Testers (models) saw these once or read them from the code, on 1932c43 or later.
 
 - A birthday in the year 0 or 1 is unchanged, and a special-category `0` is its own token.
 - In kept text, the detectors miss an IBAN in lower case or with hyphens, and `0151/12345678`. The last label of an email is kept.
+- Across a restart of the snapshot node, REVIEW-35 may reach the change log.
 - `graphql_operation_routes` is not in the fingerprint.
 
 **Not tested:** the tower layer, Envoy's hot restart, gRPC-Web, faults during Redis and Kafka replays, a standby or a pooler as the source,
