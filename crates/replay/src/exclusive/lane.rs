@@ -36,6 +36,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STEP_COUNT: usize = 4096;
 /// How many of production's transactions are compared with one of the control's.
 const MAX_COUNTERPART_COUNT: usize = 1024;
+/// The same for those that differ from it only in their keys.
+const MAX_EQUAL_COUNTERPART_COUNT: usize = 8;
 
 pub(crate) struct LaneResult {
     pub reexecution: Reexecution,
@@ -439,7 +441,7 @@ impl Lane {
                         .iter()
                         .any(|change| change.row.table.name == first_row.table.name)
                 });
-            let mut best: Option<(usize, State, _)> = None;
+            let (mut best, mut equal_count) = (None::<(usize, State, Vec<_>)>, 0);
             for (next_state, logged) in counterparts.take(MAX_COUNTERPART_COUNT) {
                 let logged_rows = logged.changes.iter().map(|change| &change.row);
                 let agreement = self.context.comparator.compare_with_logged_rows(
@@ -450,10 +452,13 @@ impl Lane {
                 );
                 let Some(agreement) = agreement else { continue };
                 let difference_count = agreement.difference_count;
-                if best.as_ref().is_none_or(|(least_count, ..)| difference_count < *least_count) {
+                // Another request's insert may differ only in a key that the clients chose.
+                let rank = (difference_count, agreement.keys.len());
+                if best.as_ref().is_none_or(|(count, _, keys)| rank < (*count, keys.len())) {
                     best = Some((difference_count, next_state, agreement.keys));
                 }
-                if difference_count == 0 {
+                equal_count += usize::from(difference_count == 0);
+                if rank == (0, 0) || equal_count == MAX_EQUAL_COUNTERPART_COUNT {
                     break;
                 }
             }
