@@ -90,3 +90,11 @@ async fn production_disconnects_a_silent_follower_whatever_its_own_timeout() {
     .await;
     assert_eq!(followed.commit("INSERT INTO items VALUES (2)").await.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_without_a_lock_conflict_needs_no_privilege_to_terminate() {
+    let script = "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC;
+        SET ROLE app; CREATE TABLE notes (content text);
+        INSERT INTO notes SELECT md5(n::text) FROM generate_series(1, 50000) n";
+    Fixture::create(script, "").await.builder.create_snapshot().await.unwrap();
+}
