@@ -80,3 +80,25 @@ async fn a_resumed_follower_is_superseded_by_a_later_copy() {
         [snapshot, copy].map(|it| generator.is_superseded_by(it.to_generation(None).timestamp));
     assert_eq!(results, [false, true]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_value_without_the_syntax_of_its_type_stops_the_follower() {
+    let script = "SET ROLE app; CREATE TYPE house AS (town text, number int);
+        CREATE TABLE addresses (id int PRIMARY KEY, house house, prices money[], ratios float8[],
+            amount numeric, times timestamptz[], opening timetz, stay daterange, flags bool[],
+            is_open bool, networks inet[], block cidr)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let insert = "INSERT INTO addresses VALUES (1, ('Leith', NULL), '{-1234.5}',
+        '{NaN,-Infinity,1e-300,NULL}', 1e400, '{-infinity,0044-03-15 BC,2020-01-02 03:04:05.6}',
+        '03:04+05:30', '[2020-01-02,)', '{t,f}', true, '{::ffff:1.2.3.4,10.1.2.3/8}', '10/8')";
+    assert_eq!(followed.commit(insert).await.len(), 1);
+    let migration = "ALTER TYPE house DROP ATTRIBUTE number, ADD ATTRIBUTE number text;
+        INSERT INTO addresses VALUES (2, ('Leith', '14 Quixote Street'))";
+    followed.production.batch_execute(migration).await.unwrap();
+    wait_until_ok(async || {
+        followed.generator.follow_during(tokio::task::yield_now()).await;
+        followed.generator.has_diverged().then_some(()).ok_or("still following".into())
+    })
+    .await;
+    assert_eq!(find_files_containing(followed.fixture.directory.path(), "Quixote").len(), 0);
+}

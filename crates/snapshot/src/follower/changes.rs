@@ -16,7 +16,24 @@ struct FollowedTable {
     /// Where its rows are written, and by which key.
     target: Arc<TableSchema>,
     /// One for each column, or `None` if the table's rows are not copied.
-    maskers: Option<Vec<ValueMasker>>,
+    maskers: Option<Vec<CheckedMasker>>,
+}
+
+/// A domain or a composite type can change under its name, which is all that a change has of it.
+struct CheckedMasker {
+    syntax_check: ValueMasker,
+    masker: ValueMasker,
+}
+
+impl CheckedMasker {
+    fn mask_text(&mut self, text: &str) -> Result<ColumnValue, String> {
+        let mut output = String::with_capacity(text.len());
+        if !self.syntax_check.is_identity() {
+            self.syntax_check.mask_value(text, &mut output)?;
+            output.clear();
+        }
+        self.masker.mask_value(text, &mut output).map(|()| Some(output))
+    }
 }
 
 /// Its errors say why the follower no longer matches production, and contain no value.
@@ -39,8 +56,10 @@ impl ChangeMasker {
                 ..ColumnSchema::default()
             });
             let (schema, name) = (name.schema.clone(), name.name.clone());
-            let maskers =
-                table.columns.iter().map(|column| ValueMasker::new(masker, table, column));
+            let maskers = table.columns.iter().map(|column| CheckedMasker {
+                syntax_check: ValueMasker::create_syntax_check(&column.value_type),
+                masker: ValueMasker::new(masker, table, column),
+            });
             let followed = FollowedTable {
                 table: table.clone(),
                 target: Arc::new(TableSchema { schema, name, columns: columns.collect() }),
@@ -80,7 +99,9 @@ impl ChangeMasker {
                 _ if column.is_generated => Ok(None),
                 Value::Null => Ok(None),
                 Value::Unchanged => Err(format!("a change of {} lacks a value", table.name)),
-                Value::Text(text) => mask_text(masker, text),
+                Value::Text(text) => masker.mask_text(text).map_err(|cause| {
+                    format!("cannot mask {}.{}: {cause}", table.name, column.name)
+                }),
             };
             let is_identifying = column.is_replica_identity || !has_key;
             if row.operation != RowOperation::Insert {
@@ -138,11 +159,6 @@ fn has_columns_of(row: &RowMessage<'_>, table: &Table) -> bool {
     (row.operation == RowOperation::Delete || new_fields.eq(columns))
         && old_fields
             .all(|field| remaining_columns.any(|column| column == (&*field.name, field.type_name)))
-}
-
-fn mask_text(masker: &mut ValueMasker, text: &str) -> Result<ColumnValue, String> {
-    let mut masked = String::with_capacity(text.len());
-    masker.mask_value(text, &mut masked).map(|()| Some(masked))
 }
 
 fn find_value<'a>(fields: &'a [Field<'a>], column: &Column) -> &'a Value<'a> {
