@@ -133,6 +133,11 @@ impl Connection {
         let is_gateway = client.worker.settings.is_gateway();
         let refusal = error.as_ref().and_then(|error| error.to_refusal(is_gateway));
         if error.is_some() && self.writer.has_responded() {
+            if matches!(error, Some(ExchangeError::Upstream(_))) {
+                // The head may still be buffered, and a client may repeat its request if a reused
+                // connection closes without a byte.
+                let _ = timeout(LINGER_TIMEOUT, self.writer.flush()).await;
+            }
             return self.writer.abort();
         }
         if let Some(refusal) = refusal {

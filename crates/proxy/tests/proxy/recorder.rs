@@ -176,6 +176,19 @@ fn a_failed_post_does_not_look_like_a_stale_connection() {
 }
 
 #[test]
+fn a_response_head_is_forwarded_if_an_invalid_chunk_arrives_in_the_same_read() {
+    let upstream = Upstream::bind();
+    let response = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\n{\r\n";
+    for options in [build_recorder(&upstream.url()), build_gateway(&upstream.url())] {
+        let proxy = RunningProxy::start(options);
+        let (mut client, mut server) = proxy.open(&upstream, POST);
+        server.read_until("ping");
+        server.send(&format!("{response}HTTP/1.1 500 Internal Server Error\r\n\r\n"));
+        assert_eq!(client.read_to_close(), response);
+    }
+}
+
+#[test]
 fn a_call_that_either_side_closes_after_the_response_head_keeps_what_arrived() {
     let upstream = Upstream::bind();
     let (recorder, mut reader) = RunningProxy::start_with_tee(build_recorder(&upstream.url()));
