@@ -154,21 +154,25 @@ impl Client {
         let settings = &self.worker.settings;
         let mut copy = match &settings.tee {
             Some(tee) if settings.is_gateway() => {
-                tee.start_copy_without_head(Direction::Inbound, &self.build_head(request))
+                let upgrade = request.upgrade.as_deref().map(|value| (&b"upgrade"[..], value));
+                let head = self.build_head(request, upgrade);
+                tee.start_copy_without_head(Direction::Inbound, &head)
             }
-            Some(tee) => tee.start_copy(Direction::Outbound, self.build_head(request)),
+            Some(tee) => tee.start_copy(Direction::Outbound, self.build_head(request, None)),
             None => ExchangeCopy::default(),
         };
         rewrite_request(self, &copy, request);
         if settings.is_gateway() {
-            copy.set_request_head(self.build_head(request));
+            copy.set_request_head(self.build_head(request, None));
         }
         copy
     }
 
+    /// `extra_field` follows the end-to-end fields of `request`.
     fn build_head<'a>(
         &self,
         request: &'a Request,
+        extra_field: Option<(&'a [u8], &'a [u8])>,
     ) -> RequestHead<'a, impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
         let is_proxied = matches!(self.worker.settings.mode, Mode::ForwardRecorder(_))
             && self.tunnel_origin.is_none();
@@ -177,7 +181,7 @@ impl Client {
             scheme: request.scheme.filter(|_| is_proxied).unwrap_or(self.scheme),
             authority: &request.authority,
             target: &request.target,
-            headers: request.fields.iter(),
+            headers: request.fields.iter().chain(extra_field),
             is_upgrade: request.upgrade.is_some() || request.method == Method::CONNECT,
         }
     }

@@ -148,6 +148,27 @@ fn an_upgrade_is_tunneled_and_counted() {
 }
 
 #[test]
+fn an_upgrade_request_gets_a_call_context_only_if_it_offers_an_http_transport() {
+    let upstream = Upstream::bind();
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&upstream.url()));
+    let offers = [("tcp", false), ("TLS/1.2, SPDY/3.1", false), ("TLS/1.2, HTTP/1.1", true)];
+    for (protocols, is_eligible) in offers {
+        let request = format!(
+            "GET / HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: {protocols}\r\n\r\n"
+        );
+        let (mut client, mut server) = proxy.open(&upstream, &request);
+        let head = server.read_head();
+        assert_contains(&head, "shadowtee=");
+        assert_eq!(head.contains("shadowtee=upgrade"), !is_eligible, "{head}");
+        server.send(&OK.replace("\r\n\r\n", "\r\nconnection: close\r\n\r\n"));
+        client.expect(OK);
+    }
+    assert_eq!(reader.read_next().unwrap().exchange.request.headers.get("upgrade"), None);
+    let counters = reader.read_counters().inbound;
+    assert_eq!((counters.copied, counters.ineligible[&IneligibleReason::Upgrade]), (1, 2));
+}
+
+#[test]
 fn an_abort_by_either_side_reaches_the_other() {
     let upstream = Upstream::bind();
     let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&upstream.url()));

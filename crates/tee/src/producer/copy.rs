@@ -373,15 +373,26 @@ fn find_created_cookie<'a>(
     headers.filter_map(|(name, value)| session::find_in_response(key, name, value)).last()
 }
 
-/// Whether an exchange that asks for an upgrade is an ordinary one if the server declines. A capture
-/// has no `Upgrade` field, so the candidate could not see a user's WebSocket handshake as one.
+/// Whether an exchange that asks for an upgrade is an ordinary one if the server declines.
+///
+/// An inbound request gets its call context before the response, and its capture has no `Upgrade`
+/// field. So it qualifies only if it offers `h2c` or TLS, as some clients do on ordinary requests.
 fn can_replay_without_upgrade<'a, H>(direction: Direction, head: &RequestHead<'a, H>) -> bool
 where
     H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
 {
-    let is_handshake =
-        head.headers.clone().any(|(name, _)| name.eq_ignore_ascii_case(b"sec-websocket-key"));
-    head.method != b"CONNECT" && (direction == Direction::Outbound || !is_handshake)
+    let requests_other_protocol = head.headers.clone().any(|(name, value)| {
+        name.eq_ignore_ascii_case(b"sec-websocket-key")
+            || (name.eq_ignore_ascii_case(b"upgrade")
+                && !value.split(|&byte| byte == b',').all(is_http_transport))
+    });
+    head.method != b"CONNECT" && (direction == Direction::Outbound || !requests_other_protocol)
+}
+
+/// Whether `protocol`, an element of an `Upgrade` field, only changes how HTTP is transported.
+fn is_http_transport(protocol: &[u8]) -> bool {
+    let name = protocol.trim_ascii().split(|&byte| byte == b'/').next().unwrap_or_default();
+    ["h2c", "tls", "http"].iter().any(|known| name.eq_ignore_ascii_case(known.as_bytes()))
 }
 
 impl Writer {

@@ -43,7 +43,8 @@ pub struct RequestHead<'a, H> {
     pub target: &'a [u8],
     /// `(name, value)` pairs. Pseudo-headers and hop-by-hop fields may be included.
     pub headers: H,
-    /// Whether the request asks to switch protocols or to open a tunnel.
+    /// Whether the request asks to switch protocols or to open a tunnel. If so, `headers` should
+    /// include the `Upgrade` field, whose protocols decide whether an inbound request is eligible.
     pub is_upgrade: bool,
 }
 
