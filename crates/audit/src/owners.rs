@@ -4,6 +4,9 @@ use shadowtee_masking::{SafeKind, Sensitivity, identifies_person, split_name_wor
 
 /// The first words of the times that a framework writes in every table.
 const BOOKKEEPING_WORDS: &[&str] = &["created", "deleted", "inserted", "modified", "updated"];
+/// Words of the amounts of a purchase, which say nothing about a credential or an address.
+const PURCHASE_WORDS: &[&str] =
+    &["fee", "price", "qty", "quantity", "shipping", "subtotal", "total"];
 /// A longer number can be one that an authority issued.
 const MAX_SERIAL_DIGIT_COUNT: usize = 7;
 
@@ -44,9 +47,30 @@ pub fn is_safe_in_owner(
             has_serials && identifies_person(keys)
         }
         (SafeKind::Identifier, _) => has_serials || identifies_person(keys),
+        (SafeKind::Amount, Sensitivity::Personal | Sensitivity::Identity) => {
+            has_word(|word| PURCHASE_WORDS.contains(&word))
+        }
         // An outbox of tokens has a status.
         (SafeKind::Enum, Sensitivity::Identity) => true,
         (SafeKind::Enum, Sensitivity::Personal) => words == ["status"],
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkout_session_keeps_only_the_amounts_of_a_purchase() {
+        let is_safe =
+            |owner, name: &str| is_safe_in_owner(owner, &[name.into()], SafeKind::Amount, true);
+        let owner = shadowtee_masking::classify_route("/checkout/sessions");
+        for name in ["quantity", "price_cents", "total_cents"] {
+            assert!(is_safe(owner, name), "{name}");
+            assert!(!is_safe(Sensitivity::SpecialCategory, name), "{name}");
+        }
+        assert!(!is_safe(owner, "year"));
+        assert!(!is_safe(shadowtee_masking::classify_route("/salary"), "total_cents"));
     }
 }

@@ -1,7 +1,7 @@
 //! Judges the route or the table that a field belongs to. Its name counts as a key above the field.
 
 use crate::names::names_people;
-use crate::sensitivity::{Sensitivity, classify_path};
+use crate::sensitivity::{Sensitivity, classify_path, is_listed};
 use crate::vocabulary::{NEUTRAL, PROTOCOL, split_name_words};
 
 /// A shorter sensitive word starts or ends other words by chance.
@@ -9,11 +9,22 @@ const MIN_AFFIX_LENGTH: usize = 6;
 /// What remains of a word that only starts like a sensitive one, such as `secretary`, is shorter.
 const MIN_REST_LENGTH: usize = 4;
 
+/// Last segments of routes that issue a credential, without punctuation.
+const LOGIN_SEGMENTS: &str = "auth authenticate authorize login magiclink passwordreset signin";
+/// With one of these words in a route, `health` is a person's.
+const HEALTH_OWNER_WORDS: &str = "account me my profile record";
+/// Under these names a total is itself the sensitive value, unlike under the name of a credential.
+const INCOME_STEMS: &[&str] = &["income", "salar", "taxpayer", "wage"];
+
 /// Returns what the last or any earlier of `names` says about the fields below them.
 fn classify_names(names: &[&str]) -> Sensitivity {
-    Some(classify_path(names))
-        .filter(|it| *it > Sensitivity::Doubtful)
-        .unwrap_or(Sensitivity::Unknown)
+    let is_about_income =
+        |name: &&str| INCOME_STEMS.iter().any(|stem| name.to_lowercase().contains(stem));
+    match classify_path(names) {
+        Sensitivity::Doubtful => Sensitivity::Unknown,
+        Sensitivity::Identity if names.iter().any(is_about_income) => Sensitivity::SpecialCategory,
+        sensitivity => sensitivity,
+    }
 }
 
 /// Classifies the literal segments of the path `template`.
@@ -22,6 +33,7 @@ pub fn classify_route(template: &str) -> Sensitivity {
         Vec::from_iter(template.split('/').filter(|it| !it.is_empty() && !it.contains('{')));
     let is_about_service = |word: &str| {
         !names_people(word)
+            && !is_listed(HEALTH_OWNER_WORDS, word)
             && (NEUTRAL.contains(word)
                 || PROTOCOL.contains(word)
                 || ["v", "actuator", "health", "healthcheck"].contains(&word))
@@ -33,7 +45,13 @@ pub fn classify_route(template: &str) -> Sensitivity {
     let last_segment = segments.pop();
     segments.retain(|segment| *segment != "mobile");
     segments.extend(last_segment);
-    classify_names(&segments)
+    let is_login =
+        last_segment.is_some_and(|it| is_listed(LOGIN_SEGMENTS, &it.replace(['-', '_'], "")));
+    classify_names(&segments).max(if is_login {
+        Sensitivity::Identity
+    } else {
+        Sensitivity::Unknown
+    })
 }
 
 /// Classifies the table that the policy calls `name`, with its schema. Frameworks join the words of

@@ -3,12 +3,18 @@
 use shadowtee_codec::Format;
 
 use crate::error::Result;
-use crate::names::{is_common_name, is_keyed_by_people};
+use crate::names::{is_common_name, is_keyed_by_people, is_secret_name};
 use crate::policy::{ANY_TABLE, Cursor, KeyTemplate, RuleSet};
+use crate::sensitivity::is_listed;
+use crate::vocabulary::split_name_words;
 use crate::walker::{Walker, get_constant};
 use crate::{Action, MaskError, Masker, Policy};
 
 type PublicResult<T> = std::result::Result<T, MaskError>;
+
+/// Words in the name of a key that counts events, such as `attempts:password:7`.
+const COUNTER_WORDS: &str =
+    "attempt count counter fail failed failure limit ratelimit retries throttle tries";
 
 /// Masks one key.
 pub struct RedisKeyMasker<'a> {
@@ -16,6 +22,8 @@ pub struct RedisKeyMasker<'a> {
     root: Cursor<'a>,
     /// At `value`, which the key's name describes as a field's name does.
     value: Cursor<'a>,
+    /// Replaces `value` for a small integer, if the key counts uses of a secret. `INCR` needs a number.
+    counter: Option<Cursor<'a>>,
     name: &'a str,
     template: Option<&'a KeyTemplate>,
 }
@@ -60,10 +68,15 @@ impl Masker {
         let may_have_user_names = section.is_none() || name.split(':').any(is_keyed_by_people);
         let root = if may_have_user_names { root.require_key_list() } else { root };
         let value_name = section.map_or(name, |(template, _)| &template.literal_text);
+        let enter_value =
+            |name: &str| root.apply_step(root.compute_named_step("value", name).into_root("value"));
+        let is_counter = is_secret_name(value_name)
+            && split_name_words(value_name).any(|word| is_listed(COUNTER_WORDS, word));
         Ok(RedisKeyMasker {
             walker: Walker::new(&self.tokenizer, policy, None).with_caches(&mut self.caches),
             root,
-            value: root.apply_step(root.compute_named_step("value", value_name).into_root("value")),
+            value: enter_value(value_name),
+            counter: is_counter.then(|| enter_value(&format!("{value_name}:count"))),
             name,
             template: section.map(|(template, _)| template),
         })
@@ -144,7 +157,9 @@ impl<'a> RedisKeyMasker<'a> {
     pub fn mask_content(&mut self, field: Option<&[u8]>, content: &[u8]) -> PublicResult<Vec<u8>> {
         let field = field.map(|field| require_text(field, "field name")).transpose()?;
         self.walker.path.clear();
-        let cursor = field.map_or(self.value, |field| self.walker.enter_field(self.value, field));
+        let is_count = || to_text(content).is_some_and(|text| text.parse::<i16>().is_ok());
+        let value = self.counter.filter(|_| is_count()).unwrap_or(self.value);
+        let cursor = field.map_or(value, |field| self.walker.enter_field(self.value, field));
         // No detector reads a pickle or compressed data, so a wildcard does not keep it.
         let is_named = field.is_none_or(|field| self.value.has_rule_for(field));
         self.walker.max_nested_bytes += 4 * content.len();
@@ -226,6 +241,21 @@ mod tests {
                 expected.as_bytes(),
                 "{name}"
             );
+        }
+    }
+
+    #[test]
+    fn a_counter_of_password_attempts_stays_an_integer() {
+        let mut masker = create_masker("redis.'attempts:password:{id}' = {}");
+        let token = masker.tokenize_text("12");
+        for (name, value, expected) in [
+            ("attempts:password:7", "12", &*token),
+            ("attempts:password:7", "hunter2secret", crate::REDACTED_TEXT),
+            ("user:7:password", "1234", "1111"),
+        ] {
+            let mut key_masker = masker.create_redis_masker(name.as_bytes()).unwrap();
+            let masked = key_masker.mask_content(None, value.as_bytes()).unwrap();
+            assert_eq!(masked, expected.as_bytes(), "{name}");
         }
     }
 

@@ -177,7 +177,9 @@ pub fn find_safe_kind(
     let has_root = parents.first().is_some_and(|root| root.as_ref() == "response");
     let parent_word = parents[usize::from(has_root)..]
         .last()
-        .and_then(|parent| split_name_words(parent.as_ref()).last());
+        .and_then(|parent| split_name_words(parent.as_ref()).last())
+        // An envelope owns nothing either, unlike the qualifier in `result_code`.
+        .filter(|word| !is_listed("result", word));
     let owner = qualifiers.last().copied().or(parent_word).unwrap_or_default();
     let kind = match [AMOUNT_WORDS, ENUM_WORDS].map(|list| is_listed(list, last_word)) {
         _ if classify_path(keys) > Sensitivity::Doubtful => return None,

@@ -200,6 +200,7 @@ pub fn restrict_by_owner(
     let kind = match suggestion {
         IDENTIFIER => SafeKind::Identifier,
         TIMESTAMP => SafeKind::Time,
+        AMOUNT => SafeKind::Amount,
         _ if suggestion.is_enum() => SafeKind::Enum,
         _ => SafeKind::Other,
     };

@@ -65,6 +65,13 @@ fn is_sensitive_run(run: &[u8], nesting: Nesting) -> bool {
     if nesting == Nesting::Outer && digits.iter().all(u8::is_ascii_hexdigit) {
         return hex::decode(digits).is_ok_and(|bytes| has_sensitive_text(&bytes));
     }
+    // A run includes the `x` of the prefixes `0x` and `\x`.
+    if let ([b'0', b'x', digits @ ..] | [b'x', digits @ ..], Nesting::Outer) = (run, nesting)
+        && hex::decode(&digits[..digits.len().min(MAX_ENCODED_LENGTH)])
+            .is_ok_and(|bytes| has_sensitive_text(&bytes))
+    {
+        return true;
+    }
     // Base64 of this length has both cases. A path, a slug or a hexadecimal ID has one.
     if !run.iter().any(u8::is_ascii_uppercase) || !run.iter().any(u8::is_ascii_lowercase) {
         return false;

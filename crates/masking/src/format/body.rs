@@ -4,7 +4,7 @@ use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use shadowtee_codec::Format;
 
-use super::charset::is_mostly_utf8;
+use super::charset::decode_mislabeled_utf8;
 use super::parameters::find_parameter;
 use super::percent::Dialect;
 use crate::budget::count_step;
@@ -94,10 +94,13 @@ impl<'a> Walker<'a> {
             return self.mask_multipart(cursor, content, content_type).map(Into::into);
         }
         let (encoding, mark_length) = find_encoding(content, content_type, format)?;
-        let encoding =
-            if encoding.is_single_byte() && is_mostly_utf8(content) { UTF_8 } else { encoding };
-        let text = encoding
-            .decode_without_bom_handling_and_without_replacement(&content[mark_length..])
+        let utf8_text = decode_mislabeled_utf8(content, encoding);
+        let encoding = if utf8_text.is_some() { UTF_8 } else { encoding };
+        let text = utf8_text
+            .or_else(|| {
+                encoding
+                    .decode_without_bom_handling_and_without_replacement(&content[mark_length..])
+            })
             .ok_or_else(|| {
                 MaskError::undecodable(format!("the body is not valid {}", encoding.name()))
             })?;

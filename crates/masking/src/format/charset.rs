@@ -1,5 +1,9 @@
 //! Recognizes UTF-8 that is labeled as a single-byte charset, or has a few invalid bytes.
 
+use std::borrow::Cow;
+
+use encoding_rs::{Encoding, WINDOWS_1252};
+
 /// Whether most of the non-ASCII `bytes` are in valid UTF-8 sequences. In a single-byte charset
 /// those are mostly punctuation, which no token changes, and real text has almost none by chance.
 pub fn is_mostly_utf8(bytes: &[u8]) -> bool {
@@ -9,4 +13,32 @@ pub fn is_mostly_utf8(bytes: &[u8]) -> bool {
         invalid_count += chunk.invalid().len();
     }
     valid_count > invalid_count
+}
+
+/// Returns the text of `bytes` if they are UTF-8 although their label is the single-byte `encoding`.
+/// Bytes outside valid sequences are decoded with `encoding`.
+pub fn decode_mislabeled_utf8<'b>(
+    bytes: &'b [u8],
+    encoding: &'static Encoding,
+) -> Option<Cow<'b, str>> {
+    /// Text in a single-byte charset has fewer consecutive UTF-8 sequences by chance.
+    const MIN_SEQUENCE_COUNT: usize = 3;
+    if !encoding.is_single_byte() || !is_mostly_utf8(bytes) {
+        return None;
+    }
+    if let Ok(text) = str::from_utf8(bytes) {
+        return Some(text.into());
+    }
+    // ISO-8859-1 is the default label of many servers, and other labels are usually correct.
+    let mut runs =
+        bytes.utf8_chunks().flat_map(|chunk| chunk.valid().split(|symbol: char| symbol.is_ascii()));
+    if encoding != WINDOWS_1252 && runs.all(|run| run.chars().count() < MIN_SEQUENCE_COUNT) {
+        return None;
+    }
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.push_str(&encoding.decode_without_bom_handling(chunk.invalid()).0);
+    }
+    Some(text.into())
 }

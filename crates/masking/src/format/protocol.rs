@@ -145,6 +145,31 @@ fn is_identifier(word: &str) -> bool {
         || (word.len() > MAX_MIXED_LENGTH && numbers.count() > 1)
 }
 
+/// Whether the integer `word` is a date of this century, as in `Gecko/20100101`.
+fn is_build_date(word: &str) -> bool {
+    word.len() == 8 && word.starts_with("20") && &word[4..6] <= "12" && &word[6..] <= "31"
+}
+
+/// Whether the byte of `text` at `index` starts a group of a MAC address with hyphens.
+fn is_in_mac_address(text: &str, index: usize) -> bool {
+    const SHAPE: &[u8] = b"00-00-00-00-00-00";
+    let mut starts = (0..SHAPE.len()).step_by(3).filter_map(|offset| index.checked_sub(offset));
+    starts.any(|start| {
+        text.as_bytes().get(start..start + SHAPE.len()).is_some_and(|bytes| {
+            bytes.iter().zip(SHAPE).all(|(byte, expected)| match expected {
+                b'0' => byte.is_ascii_hexdigit(),
+                _ => byte == expected,
+            })
+        })
+    })
+}
+
+/// Whether the decimal `word` has the range and the precision of a latitude or a longitude.
+fn is_coordinate(word: &str) -> bool {
+    word.split_once('.')
+        .is_some_and(|(degrees, fraction)| degrees.len() <= 3 && fraction.len() >= 4)
+}
+
 impl Grammar {
     pub const COUNT: usize = 5;
 
@@ -163,7 +188,16 @@ impl Grammar {
             {
                 false
             }
-            SpanKind::Integer if self == Self::Products => is_version || !is_identifier(word),
+            _ if self == Self::Products && is_in_mac_address(text, range.start) => false,
+            SpanKind::Integer if self == Self::Products => {
+                !is_identifier(word) || (is_version && is_build_date(word))
+            }
+            SpanKind::Decimal if self == Self::Products => {
+                is_version
+                    || before.ends_with('.')
+                    || after.starts_with('.')
+                    || !is_coordinate(word)
+            }
             SpanKind::Integer | SpanKind::Decimal | SpanKind::DateTime => true,
             SpanKind::Ipv4 => is_version,
             SpanKind::Word if word.is_ascii() => {

@@ -303,3 +303,36 @@ fn utf8_with_the_label_of_a_single_byte_charset_is_masked_as_utf8() {
     // The text ends in half of a character.
     assert!(mask_body("", content_type, &format!("{form}%D7")).starts_with(&expected));
 }
+
+#[test]
+fn a_single_byte_body_with_some_utf8_sequences_is_masked() {
+    let mask_text = |charset: &str, body: &[u8]| {
+        let content_type = format!("text/plain; charset={charset}");
+        mask_request("", "POST /", &[("content-type", &content_type)], body).unwrap().body
+    };
+    let encoding = encoding_rs::WINDOWS_1251;
+    let masked = mask_text("windows-1251", &encoding.encode("Ліс").0);
+    let token = tokenize("Ліс");
+    assert!(masked == token.as_bytes() || encoding.decode(&masked).0 == token);
+    for charset in ["iso-8859-1", "windows-1251"] {
+        let masked = mask_text(charset, &["דוד כהן ".as_bytes(), b"\xa7"].concat());
+        assert_eq!(masked, tokenize("דוד כהן §").as_bytes(), "{charset}");
+    }
+}
+
+#[test]
+fn a_large_array_without_a_query_key_is_no_graphql_batch() {
+    let object = r#"{"a":null,"b":null,"c":null,"d":null,"e":null}"#;
+    let objects = vec![object; 53_000].join(",");
+    let template = format!(r#"[{{"a":"«jquery»","b":"«query»"}},{objects}]"#);
+    assert_body("", "application/json", &template);
+}
+
+#[test]
+fn detectors_read_hexadecimal_with_a_prefix() {
+    let digits = hex::encode("morwenna@example.com");
+    for template in [format!(r#"{{"a":"«0x{digits}»"}}"#), format!(r#"{{"a":"\\«x{digits}»"}}"#)]
+    {
+        assert_body("shared.keep = ['body.a']", "application/json", &template);
+    }
+}

@@ -185,6 +185,10 @@ fn a_user_agent_keeps_no_identifier_of_a_device() {
         "«9774d56d682e549c»",
         "«356938035643809»",
         "«a4:5e:60:12:34:f1»",
+        "«a4-83-e7-12-9c-0b»",
+        "device/«356938035643817»",
+        "user/«48211937»",
+        "«51.507412»,-«0.127823»",
     ] {
         assert_header("", "user-agent", &format!("Shop/5.2 (Mobile; {identifier})"));
     }
@@ -234,4 +238,20 @@ fn a_numbered_repeated_or_wrapped_password_is_redacted() {
         assert_body(policy, JSON, r#"{"first_name":{"value":"«Ottoline»"}}"#);
     }
     assert_body("", JSON, r#"{"changePassword":{"status":"«done»"}}"#);
+}
+
+#[test]
+fn a_login_a_health_record_and_a_code_in_an_envelope_are_not_safe() {
+    use shadowtee_masking::{Sensitivity, classify_route, find_safe_kind};
+    for (route, expected) in [
+        ("/api/Users/login", Sensitivity::Identity),
+        ("/magic-links", Sensitivity::Identity),
+        ("/account/health", Sensitivity::SpecialCategory),
+        ("/api/v1/health/records", Sensitivity::SpecialCategory),
+        ("/api/v1/health", Sensitivity::Unknown),
+    ] {
+        assert_eq!(classify_route(route), expected, "{route}");
+    }
+    assert_eq!(find_safe_kind(&["response", "result", "code"], |_| false), None);
+    assert!(find_safe_kind(&["response", "result_code"], |_| false).is_some());
 }

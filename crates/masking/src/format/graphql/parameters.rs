@@ -106,6 +106,15 @@ fn find_persisted_query(extensions: &str) -> Option<String> {
     Some(extensions[member.value_range].into())
 }
 
+/// Whether the JSON `text` has the key `query` or `persistedQuery` at any depth.
+fn has_query_key(text: &str) -> bool {
+    memmem::find_iter(text.as_bytes(), b"uery\"").any(|index| {
+        let (before, after) = text.split_at(index + "uery\"".len());
+        (before.ends_with("\"query\"") || before.ends_with("\"persistedQuery\""))
+            && after.trim_ascii_start().starts_with(':')
+    })
+}
+
 fn quote_text(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
@@ -119,10 +128,8 @@ impl<'a> Walker<'a> {
         text: &str,
         output: &mut String,
     ) -> Result<bool> {
-        let has_parameter = self.path.starts_with("\0request")
-            && !self.is_redacted(root)
-            // The end of both `"query"` and `"persistedQuery"`.
-            && memmem::find(text.as_bytes(), b"uery\"").is_some();
+        let has_parameter =
+            self.path.starts_with("\0request") && !self.is_redacted(root) && has_query_key(text);
         let Some(objects) = has_parameter.then(|| split_objects(text)).transpose()?.flatten()
         else {
             return Ok(false);
