@@ -110,6 +110,20 @@ impl Generations {
         ready_entries.filter_map(|entry| *entry.lease).collect()
     }
 
+    /// Fails if a generation that is still starting has left `catalog`, because its files are being removed.
+    pub fn check_starting(&self, catalog: &[Generation]) -> Result<(), ReplayError> {
+        let entries = self.entries.borrow();
+        let starting = entries.values().filter(|entry| !entry.environment.initialized());
+        let mut ids = starting.filter_map(|entry| *entry.lease);
+        match ids.find(|&id| catalog.iter().all(|generation| generation.id != id)) {
+            Some(generation) => Err(ReplayError::GenerationLost {
+                generation,
+                cause: "it expired as it started".into(),
+            }),
+            None => Ok(()),
+        }
+    }
+
     /// Discards the environments that have no session, and that a newer, ready one has replaced.
     pub fn remove_drained(&self) {
         let mut entries = self.entries.borrow_mut();

@@ -262,6 +262,7 @@ impl Partition {
         let call_window = self.context.run.spec.replay.call_window;
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
+            self.generations.check_starting(&self.plan.borrow().generations)?;
             let mut scheduler = self.scheduler.borrow_mut();
             scheduler.set_byte_limit(self.context.host.get_partition_buffer_bytes());
             let newest_generation = self.generations.get_newest_ready();
