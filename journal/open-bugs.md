@@ -11,8 +11,9 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | REVIEW-23, in part | An emptied member that forms a one-node group aborts only at the other members' first request. What it saved until then is lost, and the ledger can count unsent requests as `gateway_lost`. Raft messages carry no identity, so a duplicate group with several members is not detected. |  |
-| REVIEW-25 | The marker of a directory that an earlier release used has no `.owner` file, so `claim_volatile_file` does not void it, and OPERATE-10 recurs. |  |
-| REVIEW-24 | `ready` checks only the groups that a node lists, so it passes briefly before an emptied node has started a split's shards. |  |
+| LOGBUG-1, in part | One run after the fix had 1,226 of 1,236 captures, with no entry missing on any node. Inferred: nodes that were not yet restarted still purged by size, which would be a fault of the script. | `log/ready_before_backfill_loses_captures.py` |
+| REVIEW-25 | The marker of a directory that an earlier release used has no `.owner` file, so `claim_volatile_file` does not void it, and OPERATE-10 recurs. | `reviews/stale_directory_of_earlier_release.py` |
+| REVIEW-24 | `ready` checks only the groups that a node lists, so it passes briefly before an emptied node has started a split's shards. | `reviews/ready_before_added_shard_starts.py` |
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Two lost disks and `--trust-disk` can lose entries too. |  |
 | L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. |  |
 | L3 | A failover drops a session whose earlier requests exceed 32 MiB or were purged (`replay/src/history.rs`). |  |
@@ -27,6 +28,8 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | USER-24 | One shuffled list makes a whole HTML page unordered, because `diff/src/body/mod.rs` makes the page one flat array. | `user/shuffled_list_makes_whole_page_unordered.py` |
 | USER-21 | Without a control, `diff/src/pair.rs` accepts any time in a field that is not kept. | `user/wrong_tokenized_date_matches_without_control.py` |
 | VERDICT-4, in part | State that leaks into another request's effects fails the gate, and into responses from 24 requests on. But a request whose first round gets a process that has not served its route matches. | `verdicts/state_shared_between_requests_is_match.py` |
+| DATABASE-20, in part | 1 of 12 regressed requests matched in one of three runs after the fix, on a725bfa. The gate failed. The cause is unknown. | `database/startup_ddl_turns_mismatch_into_match.py` |
+| DATABASE-23, in part | The same, in the same batch of scripts, so the cause may be a common one. | `database/wrong_cyclic_sequence_value_matches.py` |
 | RECORD-4, in part | Without a change log, a regression that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. |  |
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. |  |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. |  |
@@ -49,11 +52,9 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-37 | A draft keeps a login's bearer token, diagnoses under `/account/health`, and `result.code`. `classify_route` (`masking/src/owners.rs`) lacks those routes, and `find_safe_kind` takes an envelope for a code's kind. |  |
-| REVIEW-35 | The follower compares only the names of types, so a domain or composite attribute that becomes text passes `write_number` unmasked, and the server's error is logged with it. |  |
-| REVIEW-32 | A name that a service read as Latin-1 and encoded as UTF-8 again is stored byte for byte, a variant of LEAK-14. |  |
-| REVIEW-33 | In `User-Agent`, any integer after `/` passes as a version. A MAC address with hyphens and coordinates pass too. |  |
-| REVIEW-34 | `masking/src/detect/encoded.rs` does not decode hexadecimal after `\x` or `0x`. |  |
+| REVIEW-37, in part | `classify_route` (`masking/src/owners.rs`) has no word for `/users/{id}/conditions`, so a draft keeps its codes. |  |
+| REVIEW-35, in part | The follower compares only the names of types. By the code, text that replaces an interval, a geometric type, or a kept UUID or enum in a domain or composite is logged with the server's error. |  |
+| REVIEW-32 | A name that a service read as Latin-1 and encoded as UTF-8 again is stored byte for byte, a variant of LEAK-14. | `reviews/double_encoded_name_stored.py` |
 | S1 | Without `known_keys`, a key that is one word cannot be told from a field's name, and is stored. | `a_key_that_is_one_name_is_tokenized_without_known_keys` |
 | S2 | Booleans are masked by a denylist of names. | `a_personal_boolean_with_an_unknown_name_is_redacted` |
 | S3 | The detectors do not find names, addresses or bare numbers in a kept field or an `X-Request-Id`. | `a_name_in_a_request_id_is_tokenized` |
@@ -63,13 +64,13 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. |  |
 | S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. |  |
 | CONNECT-25 | With a cookie as the session key, a request without it gets a call context before it is sampled (`tee/src/producer/copy.rs`), so its calls are saved. | `connectors/unsampled_calls_are_saved.py` |
-| REVIEW-6 | So does a request whose upgrade is then accepted. The fix of CONNECT-3 introduced this. | `reviews/accepted_upgrade_saves_calls.py` |
+| REVIEW-6, in part | So does a request whose offer of h2c, TLS or HTTP is then accepted. |  |
 
 ## Effects on production
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-4 | If a provider's first chunk is malformed, `pump_body` (`proxy/src/message.rs`) fails before the head is flushed. The reused connection closes without a byte, and libcurl repeats the `POST`. After a malformed head, a `DELETE` and an HTTP/1.0 `POST` are repeated too. | `reviews/unflushed_response_head_repeats_post.py` |
+| REVIEW-4, in part | By the code, libcurl repeats a `DELETE` or an HTTP/1.0 `POST` after a malformed or partial response head. |  |
 | E2 | A `POST` that crosses the upstream's close gets 502, because nothing proves that it was not processed. |  |
 | CONNECT-14, in part | h2 resets a client's stream whose query has a raw `"`, `<` or `>`, and has no option for that. | `connectors/http2_rejects_raw_query.py` |
 | E5, in part | Trailers after an HTTP/2 body with a length reach HTTP/1.1 only if they were announced. |  |
@@ -88,12 +89,10 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-41 | Since the fix of STORE-4, a background job's `DEL` of a missing key is a write. With a key that differs between processes, production's own version fails the gate. |  |
+| REVIEW-41 | Since the fix of STORE-4, a background job's `DEL` of a missing key is a write. With a key that differs between processes, production's own version fails the gate. | `reviews/background_no_op_removal_fails_gate.py` |
 | REVIEW-14 | Since the fix of USER-2, a field such as `took_ms` is a random number that must be near the control's. | `reviews/faster_candidate_mismatches_in_timing_field.py` |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. |  |
 | RECORD-13, in part | A lane lacks the session's writes to a sandbox service, so a correct read is `not_reproduced`. | `promises/lane_lacks_sandbox_service_write.py` |
-| RECORD-14, in part | An old patch overrode the session's later write. After the first fix, the script still had 1 or 2 false mismatches. 45024b9 addresses an update that was missed; no passing run is recorded yet. | `promises/stale_patch_overrides_later_write.py` |
-| WORKLOAD-4 | In 1 of 25 runs of `promises/patches_lost_at_failover.py --control` on 1932c43, a lane lacked a session's write without any fault. The cause is unknown, and RECORD-10's fix may cover it. |  |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. |  |
 | F2 | No gap marks a session whose dropped request replaced its cookie, or was dropped before the tee had an agent. |  |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. |  |
@@ -103,11 +102,8 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| REVIEW-36 | Since the fix of DATABASE-2, `LockMonitor` ends `pg_dump` at the first conflict, so frequent exclusive locks prevent every snapshot. |  |
-| REVIEW-40 | `LockMonitor` fails the snapshot if the role may not execute `pg_terminate_backend`. |  |
-| REVIEW-39 | Since the fix of STORE-14, a Redis counter under `attempts:password:{id}` is redacted, so `INCR` fails on both sides. |  |
-| REVIEW-38 | Since the fix of USER-9, `classify_route` takes any `sessions` for a credential, so a draft tokenizes a checkout session's amounts. |  |
-| REVIEW-31 | Since the fix of LEAK-14, a body that is mostly UTF-8 is decoded as UTF-8 without replacement, so valid bodies in a single-byte charset are `undecodable`. |  |
+| REVIEW-36 | Since the fix of DATABASE-2, `LockMonitor` ends `pg_dump` at the first conflict, so frequent exclusive locks prevent every snapshot. | `reviews/frequent_lock_starves_snapshot.py` |
+| REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. The gate passes. | `reviews/batched_counter_is_inconclusive.py` |
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
 | H1 | Each such request still gets a session replay, so `run stop --wait` can time out. | `promises/known_b7_h1_session_gaps.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. |  |
@@ -121,7 +117,6 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 | LEAK-17 | `masking/src/column.rs` tokenizes `hstore` and `macaddr` by word, not by span. `write_other` should call `write_text`. | `masking/column_type_gets_second_token.py` |
 | LEAK-18 | The token of two integers around a colon can be a valid time's (`masking/src/token/span.rs`). It needs a span kind whose token stays on its side of 24 and 60. | `masking/colon_separated_values_share_token.py` |
 | LEAK-19 | `masking/src/format/percent.rs` writes a token's character that the form's charset lacks as `&#265;`. The form should become UTF-8 then. | `masking/legacy_charset_form_gets_second_token.py` |
-| REVIEW-5 | `mask_graphql_json` searches a whole body for `uery"`, and applies GraphQL's limit before it checks a key. | `reviews/json_array_taken_for_graphql_batch.py` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. |  |
 
 ## Overload and availability
@@ -130,6 +125,8 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 |---|---|---|
 | CORE-3 | `fetch_histories` (`replay/src/history.rs`) searches `idle_timeout` back for every new session and doubles the step, so it can need an object store that is down. | `core/store_outage_stalls_live_run.py` |
 | LOGBUG-5, in part | Admission does not count index spans of up to 10 MiB, so a log with a smaller reserve can fill again after a purge. | `log/full_log_never_purges.py` |
+| LOGBUG-6, in part | The fix is unconfirmed: the script takes over 10 minutes, and has not finished since. | `log/long_outage_extends_itself.py` |
+| LOGBUG-13, in part | The same. | `log/drop_history_compaction_changes_reports.py` |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |

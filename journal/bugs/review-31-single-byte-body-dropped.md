@@ -1,4 +1,4 @@
-# A valid body in a single-byte charset was dropped
+# A valid body in a single-byte charset was dropped (REVIEW-31)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** Short Windows-1251 text, and UTF-8 with one Latin-1 byte, were `undecodable`.

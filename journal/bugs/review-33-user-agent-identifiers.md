@@ -1,4 +1,4 @@
-# Some device identifiers in `User-Agent` were stored
+# Some device identifiers in `User-Agent` were stored (REVIEW-33)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** `device/IMEI`, `user/48211937`, a MAC address with hyphens and coordinates were stored in clear.

@@ -1,4 +1,4 @@
-# The detectors missed hexadecimal with a prefix
+# The detectors missed hexadecimal with a prefix (REVIEW-34)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** An email address in hexadecimal after `0x` or `\x` was stored unchanged in a kept field.

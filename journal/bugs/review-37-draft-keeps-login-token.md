@@ -1,4 +1,4 @@
-# A draft kept a login token, diagnoses and one-time codes
+# A draft kept a login token, diagnoses and one-time codes (REVIEW-37)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** `id` of `/api/Users/login`, `type` of `/account/health` and `result.code` were stored in clear.

@@ -1,4 +1,4 @@
-# A draft tokenized the amounts of a checkout session
+# A draft tokenized the amounts of a checkout session (REVIEW-38)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** Production's own version got no match on `POST /checkout/sessions`.

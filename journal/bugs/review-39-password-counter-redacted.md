@@ -1,4 +1,4 @@
-# A Redis counter of password attempts was redacted
+# A Redis counter of password attempts was redacted (REVIEW-39)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** `INCR attempts:password:7` failed on the snapshot, so every request was inconclusive.

@@ -1,4 +1,4 @@
-# Snapshots failed without the privilege to terminate a session
+# Snapshots failed without the privilege to terminate a session (REVIEW-40)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** Where `EXECUTE` on `pg_terminate_backend` was revoked from `PUBLIC`, `up` failed with "the lock monitor

@@ -1,4 +1,4 @@
-# A large JSON array was dropped as a GraphQL batch
+# A large JSON array was dropped as a GraphQL batch (REVIEW-5)
 
 - **Found by:** an independent reviewer (a model).
 - **Symptom:** An array of 60,000 objects with the value `"jquery"` was dropped as `masking_limit`.
