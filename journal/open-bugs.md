@@ -125,8 +125,7 @@ An empty cell means that no test shows what is open. A fix of LEAK-16 to 19 chan
 |---|---|---|
 | CORE-3 | `fetch_histories` (`replay/src/history.rs`) searches `idle_timeout` back for every new session and doubles the step, so it can need an object store that is down. | `core/store_outage_stalls_live_run.py` |
 | LOGBUG-5, in part | Admission does not count index spans of up to 10 MiB, so a log with a smaller reserve can fill again after a purge. | `log/full_log_never_purges.py` |
-| LOGBUG-6, in part | The fix is unconfirmed: the script takes over 10 minutes, and has not finished since. | `log/long_outage_extends_itself.py` |
-| LOGBUG-13, in part | The same. | `log/drop_history_compaction_changes_reports.py` |
+| LOGBUG-13, in part | The fix is unconfirmed. The counts stayed constant for 10 minutes, but that run was stopped before the 15 that the script takes. | `log/drop_history_compaction_changes_reports.py` |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
