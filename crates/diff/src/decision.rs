@@ -89,10 +89,19 @@ impl RoundResult {
             && self.reference.iter().all(|found| found.kind != DifferenceKind::Reordered)
     }
 
-    fn is_match(&self) -> bool {
+    /// Whether [`Self::is_candidate_reproduced`] may hold only for the round's sequence values and time, as
+    /// when the control's number is one below production's and the candidate adds one.
+    pub(crate) fn may_be_coincidence(&self, profile: &Profile, route: &str) -> bool {
+        self.is_candidate_reproduced()
+            && !self.reference.iter().any(Deviation::is_structural)
+            && !self.reference.iter().all(|it| profile.is_candidate_constant(route, &it.field))
+    }
+
+    fn is_match(&self, Conditions { profile, route, .. }: Conditions) -> bool {
         self.candidate.is_empty()
             && (self.is_reproduced()
                 || (self.is_candidate_reproduced()
+                    && !self.may_be_coincidence(profile, route)
                     && (self.is_control_usable || self.is_read_only && !self.has_unanswered_call)))
     }
 }
@@ -100,8 +109,8 @@ impl RoundResult {
 /// `results` has one entry for each round so far, and is not empty.
 pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) -> Decision {
     let Conditions { profile, route, .. } = conditions;
-    let clean_index =
-        conditions.match_across_rounds.or_else(|| results.iter().position(RoundResult::is_match));
+    let clean_index = (conditions.match_across_rounds)
+        .or_else(|| results.iter().position(|result| result.is_match(conditions)));
     if let Some(index) = clean_index {
         return match results {
             [only] if only.needs_second_draw => Decision::Repeat(Repetition::default()),
@@ -116,6 +125,11 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         let needs_new_processes = needs_new_processes && results.len() >= WARM_ROUND_COUNT;
         Decision::Repeat(Repetition { needs_new_processes, needs_full_wait, ..Default::default() })
     };
+    if results.iter().all(|result| result.input_id == results[0].input_id)
+        && results.iter().any(|result| result.may_be_coincidence(profile, route))
+    {
+        return repeat(false, false);
+    }
     let is_unstable = |deviation: &Deviation| profile.is_unstable(route, &deviation.field);
     let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
 
@@ -177,7 +191,7 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         }
         if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
             // The rounds that need no restart come first, since they are far cheaper.
-            let is_restart_due = indexes.len() + min_process_count >= min_round_count;
+            let is_restart_due = results.len() + min_process_count >= min_round_count;
             return repeat(
                 needs_new_processes && is_restart_due,
                 needs_full_wait && indexes.len() > 1,
@@ -269,7 +283,7 @@ fn decide_after_clean_round(
     };
     let was_seen = unexplained.iter().any(was_seen);
     let fresh_index =
-        results.iter().position(|result| result.has_new_processes && result.is_match());
+        results.iter().position(|result| result.has_new_processes && result.is_match(conditions));
     if let Some(index) = fresh_index.filter(|_| !was_seen) {
         return Decision::Match(index);
     }

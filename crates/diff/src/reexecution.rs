@@ -197,6 +197,15 @@ impl Reexecution {
         if is_repeated_exactly && !self.is_reproduced() && result.is_control_usable {
             scope.learn_digests(&round.production, &result.reference);
         }
+        let has_other_inputs = |earlier: &RoundResult| {
+            earlier.input_id != result.input_id && earlier.is_candidate_reproduced()
+        };
+        if result.is_candidate_reproduced() && self.results.iter().any(has_other_inputs) {
+            let mut profile = comparator.settings.profile.borrow_mut();
+            for deviation in &result.reference {
+                profile.record_constant_candidate(&route, &deviation.field);
+            }
+        }
         self.rounds.push(round);
         self.results.push(result);
         self.update_decision(comparator);
@@ -372,9 +381,12 @@ impl Reexecution {
 
     /// A service that chooses its path at random may take production's in a different round on each side.
     fn find_match_across_rounds(&self, scope: &Scope) -> Option<usize> {
-        let find_last = |test: fn(&RoundResult) -> bool| self.results.iter().rposition(test);
-        let control_index = find_last(RoundResult::is_reproduced)?;
-        let index = find_last(RoundResult::is_candidate_reproduced)?;
+        let control_index = self.results.iter().rposition(RoundResult::is_reproduced)?;
+        let index = self.results.iter().rposition(|result| {
+            result.is_candidate_reproduced()
+                && (result.input_id == self.results[control_index].input_id
+                    || !result.may_be_coincidence(&scope.profile(), scope.route))
+        })?;
         (self.rounds[index].has_rows_of(scope, &self.rounds[control_index])).then_some(index)
     }
 

@@ -68,6 +68,7 @@ pub(crate) struct RoundResult {
     pub(crate) has_unanswered_call: bool,
     /// As in [`Findings`].
     pub(crate) needs_second_draw: bool,
+    pub(crate) input_id: u64,
     pub(crate) has_new_processes: bool,
     pub(crate) has_full_wait: bool,
     pub(crate) has_running_clock: bool,
@@ -240,6 +241,7 @@ impl Round {
                 && !has_unanswered_call,
             is_read_only: is_read
                 || !(scope.settings.has_database || scope.settings.has_message_sink),
+            input_id: self.input_id,
             has_new_processes: self.has_new_processes,
             has_full_wait: self.has_full_wait,
             has_running_clock: self.has_running_clock,

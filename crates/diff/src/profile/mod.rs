@@ -57,6 +57,8 @@ struct FieldProfile {
     has_varied: bool,
     /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
     is_intermittent: bool,
+    /// Whether the candidate has had production's value with two sets of inputs, and the control with neither.
+    is_candidate_constant: bool,
     /// The kinds of difference for which a second control would be blamed here.
     uncheckable_kinds: Vec<DifferenceKind>,
     /// Whether a difference of the candidate here has outlasted restarts of both sides.
@@ -151,6 +153,14 @@ impl Profile {
 
     pub fn record_intermittence(&mut self, route: &str, field: &str) {
         self.update_field(route, field, |field| field.is_intermittent = true);
+    }
+
+    pub fn is_candidate_constant(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| field.is_candidate_constant)
+    }
+
+    pub fn record_constant_candidate(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.is_candidate_constant = true);
     }
 
     pub fn record_control_difference(&mut self, route: &str, field: &str) {

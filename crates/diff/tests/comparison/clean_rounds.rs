@@ -74,3 +74,38 @@ fn a_cache_that_only_undone_rows_have_outdated_matches() {
     });
     assert_eq!(description, "match");
 }
+
+/// Compares a request whose response has a number from a sequence. `production_number` is production's, and
+/// the candidate adds `offset`. The first round draws 101, and each further set of inputs the next.
+fn describe_pickup_number(strategy: Strategy, production_number: u64, offset: u64) -> String {
+    Session { strategy, ..Session::new() }.describe_service("POST /a", |execution| {
+        let number = match execution.role {
+            Role::Production => production_number,
+            _ => execution.serial % 100 + 100 + execution.select(0, offset),
+        };
+        respond_ok(&format!("{{\"pickup\":{number}}}"))
+    })
+}
+
+#[test]
+fn a_wrong_value_from_a_sequence_is_no_match_where_it_happens_to_be_productions() {
+    for strategy in [Strategy::Lane, Strategy::SessionReplay] {
+        for production_number in 100..108 {
+            let descriptions =
+                [0, 1].map(|offset| describe_pickup_number(strategy, production_number, offset));
+            let expected = ["match", "mismatch; body.pickup changed"];
+            assert_eq!(descriptions, expected, "{strategy:?}, {production_number}");
+        }
+    }
+}
+
+#[test]
+fn a_candidate_that_always_has_productions_value_needs_further_rounds_only_once() {
+    let mut session = Session::new();
+    let round_counts = [(); 2].map(|()| {
+        let sides = ["7", "8", "7"].map(|value| respond_ok(&format!("{{\"fee\":{value}}}")));
+        assert_eq!(session.describe("POST /a", sides), "match");
+        std::mem::take(&mut session.counters.round_count)
+    });
+    assert_eq!(round_counts, [2, 1]);
+}
