@@ -10,3 +10,6 @@
   cache differs there too. It now counts only if the sides also differed in the concurrent replay.
 - **Test:** `a_value_that_leaks_from_an_earlier_request_is_no_match` in `crates/diff/tests/comparison/clean_rounds.rs`.
   `tests/cases/verdicts/state_shared_between_requests_is_match.py` still fails.
+- **Second fix:** If the sides differed in the concurrent replay, a lane's processes that have not served the route
+  first execute its previous request. The script then had no match in 60.
+- **Cost:** One further round for each route after a lane's start or restart.

@@ -199,6 +199,11 @@ impl Effect {
         if let Self::Write(write) = self { Some(write) } else { None }
     }
 
+    /// Whether this is the end of the service's process.
+    pub fn is_crash(&self) -> bool {
+        self.as_write() == Some(&StoreWrite::from_crash())
+    }
+
     /// The row changes. Only a transaction has any.
     pub fn as_rows(&self) -> &[RowChange] {
         if let Self::Transaction(rows) = self { rows } else { &[] }

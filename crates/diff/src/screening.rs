@@ -1,6 +1,6 @@
 //! The comparison of a request that ran among others. It can show a match, and nothing else.
 
-use shadowtee_capture::{Capture, Request, RowOperation};
+use shadowtee_capture::{Capture, Request, RowChange, RowOperation};
 use shadowtee_verdict::{
     Channel, Comparison, InconclusiveReason, Measurement, Side, Suspect, VerdictKind,
 };
@@ -272,12 +272,17 @@ impl Comparator {
         screening.notes = scope.notes.take();
     }
 
-    /// Whether the request's response and calls match, by all that has been learned so far. An
-    /// accepted difference counts once an execution alone has shown that it is the candidate's.
-    pub fn is_screened_match(&self, screening: &mut Screening) -> bool {
+    /// Removes the deviations that have been found to be noise since the last call.
+    pub fn update_screening(&self, screening: &mut Screening) {
         if screening.profile_version != self.profile_version() {
             self.remove_noise(screening);
         }
+    }
+
+    /// Whether the request's response and calls match, by all that has been learned so far. An
+    /// accepted difference counts once an execution alone has shown that it is the candidate's.
+    pub fn is_screened_match(&self, screening: &mut Screening) -> bool {
+        self.update_screening(screening);
         let scope = Scope::new(&self.settings, &screening.route, Default::default());
         let is_accepted = |deviation: &Deviation| {
             scope.profile().is_regression(scope.route, &deviation.field)
@@ -334,6 +339,21 @@ impl Comparator {
         pair.compare_rows(left, right);
         scope.learn_variations(&pair.findings.deviations, Inputs::Equal, true);
         !pair.findings.deviations.is_empty()
+    }
+
+    /// Whether two transactions of one side make the same changes, in the sense of [`Self::pair_effects`].
+    /// It learns nothing from them.
+    pub fn are_transactions_equal(
+        &self,
+        [left, right]: [&[RowChange]; 2],
+        timestamp: shadowtee_capture::Timestamp,
+    ) -> bool {
+        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
+        let mut pair = Pair::new(&scope, Relation::Sides, &session);
+        pair.time_tolerance = TimeTolerance::Everywhere;
+        pair.compare_rows(left.iter(), right.iter());
+        scope.remove_side_noise(&mut pair.findings, Inputs::Different, None, ReuseCheck::Skipped);
+        pair.findings.deviations.is_empty()
     }
 
     /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that

@@ -9,6 +9,7 @@ use shadowtee_verdict::Side;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::background::{BackgroundJobs, hash_value};
+use crate::intake::RecordedRequest;
 
 /// Further routes share one entry.
 const MAX_ROUTE_COUNT: usize = 1 << 14;
@@ -98,6 +99,8 @@ pub(crate) struct RouteHistory {
     target_counts: HashMap<String, u64>,
     /// The targets on which a side has had more effects than the other in one round.
     surplus_targets: HashSet<(Side, Vec<String>)>,
+    /// The last of its requests that was queued for a lane.
+    pub last_lane_request: Option<RecordedRequest>,
     /// How long after its response a request is awaited.
     pub settle_time: Duration,
     /// The longest time from one of its requests to a Kafka message, once an execution has awaited one.

@@ -1,7 +1,7 @@
 //! The words of messages and rows, as hashes. Two things that share a rare one are probably related.
 
 use percent_encoding::percent_decode;
-use shadowtee_capture::{Headers, Request, Response};
+use shadowtee_capture::{Headers, Request, Response, RowChange};
 use shadowtee_diff::{Effect, decode_jwt_claims};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,7 +50,11 @@ impl Values {
         if let Some(write) = effect.as_write() {
             self.add_texts(write.list_contents().into_iter(), Words::Identifiers);
         }
-        let columns = effect.as_rows().iter().flat_map(|row| {
+        self.add_rows(effect.as_rows().iter());
+    }
+
+    pub fn add_rows<'a>(&mut self, rows: impl Iterator<Item = &'a RowChange>) {
+        let columns = rows.flat_map(|row| {
             let values = if row.new_values.is_empty() { &row.old_values } else { &row.new_values };
             row.table.columns.iter().zip(values)
         });

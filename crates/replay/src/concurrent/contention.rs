@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{RowChange, Timestamp};
+use shadowtee_diff::{Comparator, Round};
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
-use crate::routes::{RouteKey, Routes};
+use crate::routes::{RouteKey, Routes, hash_rows};
 
 /// What has become of an effect that had no equal counterpart in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,8 @@ pub(crate) struct ContendedEffect {
     pub targets: Vec<String>,
     /// Hashes of its first rows.
     pub rows: Vec<u64>,
+    /// The rows themselves, if it is a small transaction that no request has been blamed for a race with.
+    pub(super) changes: RefCell<Vec<RowChange>>,
     pub state: Cell<EffectState>,
     pub is_explained: Cell<bool>,
     /// An unpaired effect of the other side on the same targets. The two differ only in values, as
@@ -34,6 +37,8 @@ pub(crate) struct ContendedEffect {
     pub(super) opposite: RefCell<Option<Weak<Self>>>,
     /// Whether an execution alone has one net change in place of any number of such effects.
     pub(super) is_folded: bool,
+    /// Whether it is the end of a service's process.
+    pub is_crash: bool,
     /// The routes of the contenders that were in progress, each with whether one shares a value.
     pub(super) active_routes: Vec<(RouteKey, bool)>,
     pub(super) summary: Rc<RefCell<RunSummary>>,
@@ -91,6 +96,40 @@ pub(crate) struct Contention {
     pub lateness: Duration,
     pub max_delay: Duration,
     pub is_linked: bool,
+}
+
+/// Returns the side that wrote a row otherwise under concurrency than it did alone in `round`, while the
+/// other side wrote it alike, as after a lost update. Each effect is counted for one request.
+pub(crate) fn take_racing_side(
+    contentions: &[Contention],
+    round: &Round,
+    comparator: &Comparator,
+) -> Option<Side> {
+    let timestamp = round.production.capture.header.timestamp;
+    let (mut equal_effects, mut other_effects) = ([None; 2], [None; 2]);
+    for effect in contentions.iter().filter(|it| it.lateness.is_zero()).map(|it| &*it.effect) {
+        let (changes, side) = (effect.changes.borrow(), effect.side as usize);
+        if effect.state.get() != EffectState::Unpaired || changes.is_empty() {
+            continue;
+        }
+        let own_effects = &round.list_observations().nth(side)?.effects;
+        let mut counterparts = (own_effects.iter())
+            .filter(|own| hash_rows(own).any(|row| effect.rows.contains(&row)))
+            .peekable();
+        if counterparts.peek().is_some() {
+            let is_equal = counterparts
+                .any(|own| comparator.are_transactions_equal([own.as_rows(), &changes], timestamp));
+            let effects = if is_equal { &mut equal_effects } else { &mut other_effects };
+            effects[side].get_or_insert(effect);
+        }
+    }
+    let pairs = [(0, 1), (1, 0)].map(|(own, other)| other_effects[own].zip(equal_effects[other]));
+    let ([Some((racing, equal)), None] | [None, Some((racing, equal))]) = pairs else {
+        return None;
+    };
+    racing.changes.take();
+    equal.changes.take();
+    Some(racing.side)
 }
 
 impl Contention {

@@ -20,7 +20,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
-pub(crate) use self::contention::{ContendedEffect, Contention, EffectState};
+pub(crate) use self::contention::{ContendedEffect, Contention, EffectState, take_racing_side};
 use self::overtaking::Overtaking;
 use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
@@ -38,6 +38,8 @@ use crate::values::{Values, Words};
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
 /// One stall of an interceptor fails its sandbox sooner. On an overloaded host, they may never end.
 const MAX_STALL_WAIT: Duration = Duration::from_secs(20);
+/// How long after a request's failure the end of its process can be reported.
+const MAX_EXIT_DELAY: Duration = Duration::from_secs(1);
 /// An estimate of what a request occupies in the pool and in the recorders.
 const OPEN_REQUEST_BYTES: usize = 2 * size_of::<OpenRequest>() + 128;
 
@@ -63,6 +65,8 @@ pub(crate) struct ScreenedRequest {
     pub follows_late_work: bool,
     /// Whether a write of its session was answered less than `call_window` before, and may have such work.
     pub follows_write: bool,
+    /// When production answered the last write of its session, if that preceded its start.
+    pub previous_write_at: Timestamp,
     /// Its route's settle time when it was answered.
     pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
@@ -139,6 +143,8 @@ pub(crate) struct Environment {
     failed_at: Cell<Option<Instant>>,
     /// When an interceptor was last seen to be stalled.
     stalled_at: Cell<Option<Instant>>,
+    /// When the worker or a store last ended a pause that can make a service exceed `request_timeout`.
+    resumed_at: Cell<Option<Instant>>,
     /// The profile's version at the last retry of pairing, and the earliest time of the next.
     next_retry: Cell<(u64, Instant)>,
 }
@@ -170,6 +176,7 @@ impl Environment {
             in_flight_count: Cell::new(0),
             failed_at: Cell::default(),
             stalled_at: Cell::default(),
+            resumed_at: Cell::default(),
             next_retry: Cell::new((0, Instant::now())),
         });
         for (&side, effects) in Side::ALL.iter().zip(startups) {
@@ -300,7 +307,8 @@ impl Environment {
         {
             session.last_late_work_at.set(timestamp);
         }
-        let follows_write = timestamp < session.last_write_at.get() + call_window;
+        let last_write_at = session.last_write_at.get();
+        let follows_write = timestamp < last_write_at + call_window;
         if !is_safe_method(&capture.exchange.request.method) {
             session.last_write_at.set(timestamp);
         }
@@ -350,6 +358,9 @@ impl Environment {
             discontinuity,
             follows_late_work,
             follows_write,
+            previous_write_at: Some(last_write_at)
+                .filter(|&it| it <= started_at)
+                .unwrap_or_default(),
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
             follows_failure,
@@ -368,9 +379,18 @@ impl Environment {
         let reads = self.instances.iter().map(Instance::read_commits);
         let commits = futures::future::try_join_all(reads).await?;
         let interval = previous_read_at..Instant::now();
+        if interval.end - interval.start > self.context.run.spec.replay.request_timeout / 2 {
+            self.resumed_at.set(Some(interval.end));
+        }
+        // The requests in flight can fail before the end of their process is known.
+        let failed_at = self.failed_at.get().filter(|&time| time + MAX_EXIT_DELAY > interval.start);
+        let exit_start = failed_at.map_or(interval.start, |time| time.min(interval.start));
         for (instance, commits) in self.instances.iter().zip(commits) {
-            let transactions = commits.into_iter().chain(instance.take_crash()).map(|effect| {
-                UnownedEffect { effect, recording: None, interval: interval.clone() }
+            let hang = instance.take_hang(self.resumed_at.get().max(self.stalled_at.get()));
+            let effects = commits.into_iter().chain(instance.take_crash().or(hang));
+            let transactions = effects.map(|effect| {
+                let start = if effect.is_crash() { exit_start } else { interval.start };
+                UnownedEffect { effect, recording: None, interval: start..interval.end }
             });
             // The keys of paired transactions explain values in the other effects.
             for unowned in transactions.chain(instance.recorder.take_unowned_effects()) {

@@ -195,11 +195,16 @@ impl EffectPool {
                 kind: get_uncompared_kind(&effect.unowned.effect),
                 targets: list_targets(&effect.unowned.effect),
                 rows: hash_rows(&effect.unowned.effect).take(MAX_ROW_COUNT).collect(),
+                changes: RefCell::new(match effect.unowned.effect.as_rows() {
+                    rows if rows.len() <= MAX_ROW_COUNT => rows.to_vec(),
+                    _ => Vec::new(),
+                }),
                 state: Cell::new(state),
                 is_explained: Cell::new(false),
                 opposite: RefCell::default(),
                 is_folded: (effect.unowned.effect.as_write())
                     .is_some_and(|write| write.operation == WRITE_OPERATION),
+                is_crash: effect.unowned.effect.is_crash(),
                 active_routes: active_routes.into_iter().collect(),
                 summary: self.summary.clone(),
                 timestamp,

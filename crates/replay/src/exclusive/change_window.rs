@@ -10,6 +10,7 @@ use shadowtee_capture::{RowChange, RowOperation, Timestamp};
 use shadowtee_database::{ChangeLogBatch, LoggedChange, LoggedTransaction};
 
 use super::state_search::StateRange;
+use crate::values::Values;
 
 /// A lane can go back this far, for a request that is suspected later than its successors.
 const RETENTION: Duration = Duration::from_secs(60);
@@ -23,6 +24,9 @@ const MAX_VISIBILITY_DELAY: Duration = Duration::from_millis(250);
 /// How many transactions are searched for the update that a stale read missed, and for how many values.
 const MAX_STALE_COUNT: usize = 1 << 14;
 const MAX_STALE_VALUE_COUNT: usize = 16;
+/// How many transactions are searched for a request's identifiers, and how many of them are returned.
+const MAX_LINK_SEARCH_COUNT: usize = 1024;
+const MAX_LINKED_COUNT: usize = 3;
 
 pub(super) type State = usize;
 
@@ -125,10 +129,11 @@ impl ChangeWindow {
     }
 
     /// Returns the states that a request in flight during `interval` can have seen, or `None` if the
-    /// window lacks some. The lane is at `current_state`.
+    /// window lacks some. Its session's last write was answered at `written_at`. The lane is at `current_state`.
     pub fn find_states(
         &self,
         interval: Range<Timestamp>,
+        written_at: Timestamp,
         clock_error: Duration,
         current_state: State,
     ) -> Option<StateRange> {
@@ -148,6 +153,7 @@ impl ChangeWindow {
             oldest: barrier.map_or(oldest, |(state, _)| state + 1),
             earliest: self.find_state(start),
             nominal: self.find_state(interval.start),
+            after_session: self.find_state((written_at + error).clamp(start, end)),
             latest: self.find_state(end),
         };
         let can_go_back = self
@@ -158,6 +164,20 @@ impl ChangeWindow {
             && states.oldest <= states.earliest
             && can_go_back)
             .then_some(states)
+    }
+
+    /// Returns the states before the transactions in `states` that share the most of `values`.
+    pub fn find_linked_states(&self, states: Range<State>, values: &Values) -> Vec<State> {
+        let count_shared = |(state, transaction): (State, &LoggedTransaction)| {
+            let mut own = Values::default();
+            own.add_rows(transaction.changes.iter().map(|change| &change.row));
+            let count = own.iter().filter(|&hash| values.contains(hash)).count();
+            (count > 0).then_some((count, state))
+        };
+        let transactions = self.list_transactions(states).rev().take(MAX_LINK_SEARCH_COUNT);
+        let mut linked = Vec::from_iter(transactions.filter_map(count_shared));
+        linked.sort_unstable();
+        linked.into_iter().rev().take(MAX_LINKED_COUNT).map(|found| found.1).collect()
     }
 
     /// Returns the newest state before `state` that lacks an update from the first to the second of each

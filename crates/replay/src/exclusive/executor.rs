@@ -10,7 +10,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_database::SequenceValues;
 use shadowtee_diff::{
     CallAnswer, Caveat, Effect, Observation, Production, Round, RowPatch, SessionIdentifiers,
-    StoreWrite, is_safe_method,
+    is_safe_method,
 };
 use shadowtee_verdict::InconclusiveReason;
 use tokio::time::{sleep, sleep_until};
@@ -22,7 +22,7 @@ use crate::credentials::AssumedSignature;
 use crate::http_client::WireRequest;
 use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
-use crate::routes::add_wait_margin;
+use crate::routes::{RouteKey, add_wait_margin};
 use crate::values::{Values, Words};
 
 /// The clock stands still for this long, so that both sides see one instant. Then it runs, for a
@@ -74,11 +74,11 @@ pub(super) struct UndoableSide {
 
 /// What was written before an undo: the writes of each side's stores.
 #[derive(Default)]
-pub(super) struct SuspendedWrites(Vec<Vec<SavedWrites>>);
+pub(super) struct SuspendedWrites(Vec<Vec<Option<SavedWrites>>>);
 
 impl SuspendedWrites {
     pub fn count_rows(&self) -> usize {
-        self.0.iter().flatten().map(|writes| writes.row_count).sum()
+        self.0.iter().flatten().flatten().map(|writes| writes.row_count).sum()
     }
 }
 
@@ -95,6 +95,8 @@ pub(super) struct Executor {
     /// The candidate, then the control if the run has one.
     pub sides: Vec<UndoableSide>,
     has_new_processes: bool,
+    /// The routes that the processes have served.
+    served_routes: foldhash::HashSet<RouteKey>,
     has_unlogged_access: bool,
     collected_at: Instant,
 }
@@ -123,6 +125,7 @@ impl Executor {
             context: context.clone(),
             sides,
             has_new_processes: true,
+            served_routes: Default::default(),
             has_unlogged_access: false,
             collected_at: Instant::now(),
         })
@@ -137,7 +140,12 @@ impl Executor {
             side.instance.read_startup_commits().await?;
         }
         self.has_new_processes = true;
+        self.served_routes.clear();
         Ok(())
+    }
+
+    pub fn has_served_route(&self, route: RouteKey) -> bool {
+        self.served_routes.contains(&route)
     }
 
     /// Whether a side has written between executions, in a way that no known background job does.
@@ -231,10 +239,16 @@ impl Executor {
 
     /// Undoes the writes, and returns what restores them.
     pub async fn suspend_writes(&mut self) -> Result<SuspendedWrites, ReplayError> {
-        let sides =
-            self.list_stores().map(|stores| stores.iter().map(Store::save_writes).collect());
+        let sides = self
+            .list_stores()
+            .map(|stores| stores.iter().map(Store::save_writes).map(Some).collect());
         let writes = SuspendedWrites(sides.collect());
         self.undo_writes().await.map(|()| writes)
+    }
+
+    /// Returns what restores the writes to the stores that have no change log.
+    pub fn save_unlogged_writes(&self) -> SuspendedWrites {
+        SuspendedWrites(self.list_stores().map(Stores::save_unlogged_writes).collect())
     }
 
     /// Makes `writes` again, on the state that their undo left.
@@ -308,6 +322,7 @@ impl Executor {
         let has_unlogged_access = self.sides[0].instance.count_service_traffic().await?
             || self.sides.iter().any(|side| side.instance.stores.has_unlogged_access());
         self.has_unlogged_access |= has_unlogged_access;
+        self.served_routes.insert(subject.route);
         // Production's own attempts of this kind are not recorded.
         let mut connections = std::mem::take(&mut candidate.request.refused_connections);
         let shared_connections =
@@ -578,7 +593,6 @@ fn has_related_effect(subject: &Subject, observation: &Observation, first_index:
     let is_recorded = |effect: &Effect| {
         effect.as_call().is_some_and(|call| matches!(call.answer, CallAnswer::Recording(index) if index < subject.production.calls.len()))
     };
-    let is_crash = |effect: &Effect| effect.as_write() == Some(&StoreWrite::from_crash());
-    later.iter().any(|effect| is_recorded(effect) || is_crash(effect))
+    later.iter().any(|effect| is_recorded(effect) || effect.is_crash())
         || known_values.intersects(&new_values)
 }

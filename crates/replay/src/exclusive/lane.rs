@@ -17,7 +17,7 @@ use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::Subject;
 use super::change_window::{ChangeWindow, State};
-use super::executor::{Execution, Executor, RoundOptions, UndoableSide};
+use super::executor::{Execution, Executor, RoundOptions, SuspendedWrites, UndoableSide};
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
@@ -74,6 +74,8 @@ pub(crate) struct Lane {
     next_stale_search_at: Instant,
     /// Whether the services may have cached the rows of such a state.
     has_stale_memory: bool,
+    /// What the subject's `earlier_writes` left in the stores that have no change log.
+    session_writes: Option<SuspendedWrites>,
 }
 
 impl Lane {
@@ -95,6 +97,7 @@ impl Lane {
             input_id: 0,
             next_stale_search_at: Instant::now(),
             has_stale_memory: false,
+            session_writes: None,
         })
     }
 
@@ -133,6 +136,7 @@ impl Lane {
         {
             self.executor.probe_background_jobs(None).await?;
         }
+        self.execute_earlier_requests(subject, range.earliest).await?;
         let (mut measuring, mut has_measured_write) = (Measuring::IfDue, false);
         loop {
             let job_version = self.get_job_version();
@@ -178,6 +182,32 @@ impl Lane {
                 has_unlogged_access,
             }));
         }
+    }
+
+    /// Executes the requests whose traces `subject` needs, each on its own state or else on `default_state`.
+    /// Processes that have not served its route cannot show what one request leaves for the next.
+    async fn execute_earlier_requests(
+        &mut self,
+        subject: &Subject,
+        default_state: State,
+    ) -> Result<(), ReplayError> {
+        self.session_writes = None;
+        let predecessor = subject
+            .predecessor
+            .as_deref()
+            .filter(|_| !self.executor.has_served_route(subject.route));
+        let own_requests = subject.earlier_writes.iter().map(|request| (request, true));
+        for (other, is_own) in predecessor.map(|it| (it, false)).into_iter().chain(own_requests) {
+            let state = self.find_states(other).map_or(default_state, |range| range.earliest);
+            let inputs = (state.min(default_state), other.get_start().min(subject.get_start()));
+            self.input_id += 1;
+            self.execute_without_undo(other, &Patches::default(), inputs, Repetition::default())
+                .await?;
+            self.session_writes = is_own.then(|| self.executor.save_unlogged_writes());
+            self.executor.undo_writes().await?;
+            self.executor.take_unlogged_access();
+        }
+        Ok(())
     }
 
     /// Repeats `subject` on `state` only to learn which of its values vary.
@@ -230,9 +260,14 @@ impl Lane {
                 break;
             }
         }
+        Ok(self.find_states(subject))
+    }
+
+    fn find_states(&self, subject: &Subject) -> Option<StateRange> {
         let clock_error =
             Duration::from_micros(subject.production.capture.header.clock_error_us.into());
-        Ok(self.window.find_states(start..end, clock_error, self.states[0]))
+        let interval = subject.get_start()..subject.get_end();
+        self.window.find_states(interval, subject.previous_write_at, clock_error, self.states[0])
     }
 
     async fn move_to_state(&mut self, target: State) -> Result<(), ReplayError> {
@@ -264,10 +299,26 @@ impl Lane {
         &mut self,
         subject: &Subject,
         patches: &Patches,
+        inputs: (State, Timestamp),
+        repetition: Repetition,
+    ) -> Result<Option<Execution>, ReplayError> {
+        let execution = self.execute_without_undo(subject, patches, inputs, repetition).await?;
+        self.executor.undo_writes().await?;
+        Ok(execution)
+    }
+
+    async fn execute_without_undo(
+        &mut self,
+        subject: &Subject,
+        patches: &Patches,
         (state, time): (State, Timestamp),
         repetition: Repetition,
     ) -> Result<Option<Execution>, ReplayError> {
         self.move_to_state(state).await?;
+        if let Some(writes) = self.session_writes.take() {
+            self.executor.resume_writes(writes).await?;
+            self.session_writes = Some(self.executor.save_unlogged_writes());
+        }
         self.executor
             .apply_patches(&patches.list_through(self.window.get_timestamp(state)))
             .await?;
@@ -287,7 +338,6 @@ impl Lane {
         if let Some(execution) = &execution {
             subject.min_wait.update(|wait| wait.max(execution.required_wait));
         }
-        self.executor.undo_writes().await?;
         Ok(execution)
     }
 
@@ -300,7 +350,9 @@ impl Lane {
         let exchange = &subject.production.capture.exchange;
         let may_write = !is_safe_method(&exchange.request.method)
             && exchange.outcome.response().is_some_and(|response| response.status < 400);
-        let (mut search, mut best) = (StateSearch::new(range, may_write), None);
+        let states = range.earliest..if may_write { range.latest } else { range.earliest };
+        let linked_states = self.window.find_linked_states(states, &subject.request_values);
+        let (mut search, mut best) = (StateSearch::new(range, may_write, &linked_states), None);
         let (start, end) = (subject.get_start(), subject.get_end());
         while let Some(state) = search.take_next_state() {
             if search.is_narrow_search_over()

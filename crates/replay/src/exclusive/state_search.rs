@@ -2,7 +2,8 @@
 //!
 //! An equal response does not prove a state. Once a request's own commit is applied, an idempotent
 //! service returns the stored response and skips its logic. So the control's transactions must also
-//! be production's next ones. The search does no I/O.
+//! be production's next ones. A state in which it writes nothing may also precede the commit that made
+//! it write. The search does no I/O.
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,8 @@ pub(super) struct StateRange {
     pub earliest: State,
     /// The one at the request's start, if the clocks have no error.
     pub nominal: State,
+    /// The earliest one that has the commits of its session's earlier requests, despite those errors.
+    pub after_session: State,
     pub latest: State,
 }
 
@@ -52,17 +55,26 @@ pub(super) struct StateSearch {
     /// Whether production's response says that it may have written.
     may_write: bool,
     untried: VecDeque<State>,
+    /// A request that may write is taken to have written nothing only after attempts on all of these.
+    required: Vec<State>,
     attempts: Vec<(State, Attempt)>,
     /// Whether a state just before the request's own commit has been tried.
     has_tried_own_commit: bool,
 }
 
 impl StateSearch {
-    pub fn new(range: StateRange, may_write: bool) -> Self {
-        let StateRange { oldest, earliest, nominal, latest } = range;
+    /// `linked_states` precede the transactions that may be the request's own.
+    pub fn new(range: StateRange, may_write: bool, linked_states: &[State]) -> Self {
+        let StateRange { oldest, earliest, nominal, after_session, latest } = range;
+        let mut untried = VecDeque::from([after_session]);
+        untried.extend(Some(earliest).filter(|_| earliest != after_session));
+        let is_inner = |state: &State| *state < latest && !untried.contains(state);
+        untried.extend(Some(nominal).filter(is_inner));
         // One attempt is at the request's end, even in the same state.
-        let inner = Some(nominal).filter(|&state| earliest < state && state < latest);
-        let mut untried = VecDeque::from_iter([earliest].into_iter().chain(inner).chain([latest]));
+        untried.push_back(latest);
+        let mut required = Vec::from_iter(untried.iter().chain(linked_states).copied());
+        required.sort_unstable();
+        required.dedup();
         let mut old_states = (oldest..earliest).rev().take(MAX_OLD_STATE_COUNT);
         let mut intervals = VecDeque::from([(earliest, latest)]);
         while untried.len() < WIDE_ATTEMPT_COUNT - MAX_OLD_STATE_COUNT
@@ -70,48 +82,76 @@ impl StateSearch {
         {
             if end - start > 1 {
                 let middle = start.midpoint(end);
-                untried.extend(Some(middle).filter(|_| Some(middle) != inner));
+                untried.extend(Some(middle).filter(|middle| !untried.contains(middle)));
                 intervals.extend([(start, middle), (middle, end)]);
             }
         }
         untried.extend(&mut old_states);
-        Self { range, may_write, untried, attempts: Vec::new(), has_tried_own_commit: false }
+        let attempts = Vec::new();
+        Self { range, may_write, untried, required, attempts, has_tried_own_commit: false }
+    }
+
+    fn is_tried(&self, state: State) -> bool {
+        self.attempts.iter().any(|tried| tried.0 == state)
+    }
+
+    /// Iterates over the states on which the request was reproduced without a write.
+    fn list_read_only_states(&self) -> impl Iterator<Item = State> {
+        let is_read_only = |found: &&(State, Attempt)| found.1 == Attempt::READ_ONLY;
+        self.attempts.iter().filter(is_read_only).map(|found| found.0)
+    }
+
+    /// Whether some state has led to production's response with writes that production lacks.
+    fn has_unmatched_write(&self) -> bool {
+        let unmatched = Attempt { distance: 0, rows: RowEvidence::NotFound };
+        self.attempts.iter().any(|found| found.1 == unmatched)
+    }
+
+    fn get_narrow_attempt_count(&self) -> usize {
+        let has_read_only_state = self.list_read_only_states().next().is_some();
+        NARROW_ATTEMPT_COUNT.max(self.required.len() * usize::from(has_read_only_state))
     }
 
     /// Whether the likeliest states have been tried.
     pub fn is_narrow_search_over(&self) -> bool {
-        self.attempts.len() == NARROW_ATTEMPT_COUNT
+        self.attempts.len() == self.get_narrow_attempt_count()
     }
 
     /// Returns the next state to try, or `None` if none can be better than the best so far.
     pub fn take_next_state(&mut self) -> Option<State> {
         if self.is_exact() || self.attempts.len() >= WIDE_ATTEMPT_COUNT {
-            None
-        } else {
-            self.untried.pop_front()
+            return None;
         }
+        if let Some(read_only) = self.list_read_only_states().min()
+            && self.is_tried(self.range.earliest)
+        {
+            if read_only > self.range.earliest {
+                // Only an earlier state can show that this one has the request's own commit.
+                self.untried.retain(|&other| other < read_only);
+            } else if let Some(&state) = self.required.iter().find(|&&it| !self.is_tried(it)) {
+                self.untried.retain(|&other| other != state);
+                return Some(state);
+            }
+        }
+        self.untried.pop_front()
     }
 
     /// Returns whether `attempt` is the best so far.
     pub fn add_attempt(&mut self, state: State, attempt: Attempt) -> bool {
         let is_best = self.get_best().is_none_or(|(_, best)| attempt.rank() < best.rank());
         self.attempts.push((state, attempt));
-        match attempt.rows {
-            RowEvidence::Found { next_state, .. } if next_state <= self.range.latest => {
-                if next_state == state {
-                    self.has_tried_own_commit = true;
-                    // What still differs then is masked or generated.
-                    self.untried.retain(|_| attempt.distance > 0);
-                } else if self.attempts.iter().all(|tried| tried.0 != next_state) {
-                    self.untried.retain(|&other| other != next_state);
-                    self.untried.push_front(next_state);
-                }
+        if let RowEvidence::Found { next_state, .. } = attempt.rows
+            && next_state <= self.range.latest
+        {
+            if next_state == state {
+                self.has_tried_own_commit = true;
+                // What still differs then is masked or generated.
+                self.untried.retain(|_| attempt.distance > 0);
+                self.required.retain(|_| attempt.distance > 0);
+            } else if !self.is_tried(next_state) {
+                self.untried.retain(|&other| other != next_state);
+                self.untried.push_front(next_state);
             }
-            // Only an earlier state can show that this one has the request's own commit.
-            RowEvidence::NoWrites if attempt.distance == 0 => {
-                self.untried.retain(|&other| other < state)
-            }
-            _ => {}
         }
         is_best
     }
@@ -138,11 +178,16 @@ impl StateSearch {
 
     /// Whether the best attempt reproduces all that production did.
     pub fn is_exact(&self) -> bool {
-        self.get_best().is_some_and(|(state, attempt)| {
+        self.get_best().is_some_and(|(_, attempt)| {
             attempt.distance == 0
                 && match attempt.rows {
                     RowEvidence::Found { difference_count, .. } => difference_count == 0,
-                    RowEvidence::NoWrites => !self.may_write || state <= self.range.earliest,
+                    RowEvidence::NoWrites => {
+                        !self.may_write
+                            || self.list_read_only_states().any(|it| it <= self.range.earliest)
+                                && self.required.iter().all(|&state| self.is_tried(state))
+                                && !self.has_unmatched_write()
+                    }
                     RowEvidence::NotFound => false,
                 }
         })
@@ -153,10 +198,14 @@ impl StateSearch {
         self.get_best().is_some_and(|(state, attempt)| match attempt.rows {
             RowEvidence::Found { .. } => true,
             RowEvidence::NoWrites => {
-                let is_tried = |earlier| self.attempts.iter().any(|tried| tried.0 == earlier);
+                let StateRange { earliest, latest, .. } = self.range;
+                let end = match self.list_read_only_states().min() {
+                    Some(first) if first <= earliest && self.has_unmatched_write() => latest,
+                    first => first.unwrap_or(state),
+                };
                 !self.may_write
                     || self.has_tried_own_commit
-                    || (self.range.earliest..state).all(is_tried)
+                    || (earliest..end).all(|state| self.is_tried(state))
             }
             RowEvidence::NotFound => false,
         })
@@ -164,7 +213,8 @@ impl StateSearch {
 
     /// Whether an attempt after the likeliest ones reproduced the request. `None` if there was none.
     pub fn was_wide_search_useful(&self) -> Option<bool> {
-        let (best, wide_attempts) = (self.get_best()?, self.attempts.get(NARROW_ATTEMPT_COUNT..)?);
+        let best = self.get_best()?;
+        let wide_attempts = self.attempts.get(self.get_narrow_attempt_count()..)?;
         (!wide_attempts.is_empty()).then(|| {
             best.1.distance == 0
                 && (wide_attempts.contains(&best) || best.1.rows == RowEvidence::NoWrites)
@@ -173,6 +223,8 @@ impl StateSearch {
 }
 
 impl Attempt {
+    const READ_ONLY: Self = Self { distance: 0, rows: RowEvidence::NoWrites };
+
     fn rank(self) -> (usize, usize) {
         let rows = match self.rows {
             RowEvidence::Found { difference_count, .. } => difference_count,
@@ -193,10 +245,17 @@ mod tests {
         may_write: bool,
         execute: impl Fn(State) -> Attempt,
     ) -> (State, bool, usize) {
-        let mut search = StateSearch::new(
-            StateRange { oldest: 8, earliest: 10, nominal: 10, latest },
-            may_write,
-        );
+        finish_search(StateSearch::new(build_range(latest), may_write, &[]), execute)
+    }
+
+    fn build_range(latest: State) -> StateRange {
+        StateRange { oldest: 8, earliest: 10, nominal: 10, after_session: 10, latest }
+    }
+
+    fn finish_search(
+        mut search: StateSearch,
+        execute: impl Fn(State) -> Attempt,
+    ) -> (State, bool, usize) {
         while let Some(state) = search.take_next_state() {
             search.add_attempt(state, execute(state));
         }
@@ -216,9 +275,48 @@ mod tests {
     }
 
     #[test]
+    fn a_request_that_several_states_reproduce_gets_one_with_the_commits_of_its_session() {
+        let range = StateRange { after_session: 12, ..build_range(20) };
+        for may_write in [false, true] {
+            let search = StateSearch::new(range, may_write, &[]);
+            let (state, is_verified, _) = finish_search(search, |_| build_read(true));
+            assert_eq!((state, is_verified), (12, true));
+        }
+    }
+
+    #[test]
+    fn a_write_that_another_commit_enabled_in_flight_is_found() {
+        // The enabling commit leads to state 100, and the request's own from 217 to 218.
+        let build_service = |repeated_rows| {
+            move |state| match state {
+                ..100 => build_read(true),
+                100..=217 => Attempt {
+                    distance: 0,
+                    rows: RowEvidence::Found { difference_count: 0, next_state: 217 },
+                },
+                _ => Attempt { distance: 0, rows: repeated_rows },
+            }
+        };
+        assert_eq!(run_search(300, true, build_service(RowEvidence::NotFound)), (155, true, 3));
+        let search = StateSearch::new(build_range(300), true, &[217]);
+        assert_eq!(finish_search(search, build_service(RowEvidence::NoWrites)), (217, true, 2));
+    }
+
+    #[test]
+    fn a_request_that_writes_nothing_is_unverified_if_an_untried_state_may_have_its_write() {
+        assert_eq!(run_search(10, true, |_| build_read(true)), (10, true, 1));
+        assert_eq!(run_search(300, true, |_| build_read(true)), (10, true, 2));
+        let execute = |state| match state {
+            300 => Attempt { distance: 0, rows: RowEvidence::NotFound },
+            _ => build_read(true),
+        };
+        assert!(!run_search(300, true, execute).1);
+    }
+
+    #[test]
     fn a_large_clock_error_costs_one_attempt() {
-        let range = StateRange { oldest: 0, earliest: 10, nominal: 700, latest: 2000 };
-        let mut search = StateSearch::new(range, false);
+        let range = StateRange { oldest: 0, nominal: 700, ..build_range(2000) };
+        let mut search = StateSearch::new(range, false, &[]);
         assert_eq!([(); 2].map(|()| search.take_next_state()), [Some(10), Some(700)]);
     }
 
@@ -241,10 +339,8 @@ mod tests {
     #[test]
     fn a_write_with_other_values_is_measured_before_its_stored_response_is_accepted() {
         for (distance, expected) in [(4, Some(10)), (OTHER_PATH_DISTANCE, None)] {
-            let mut search = StateSearch::new(
-                StateRange { oldest: 10, earliest: 10, nominal: 10, latest: 11 },
-                true,
-            );
+            let mut search =
+                StateSearch::new(StateRange { oldest: 10, ..build_range(11) }, true, &[]);
             let rows = RowEvidence::Found { difference_count: 2, next_state: 10 };
             search.add_attempt(10, Attempt { distance, rows });
             search.add_attempt(11, build_read(true));

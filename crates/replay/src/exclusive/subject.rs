@@ -5,17 +5,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shadowtee_capture::{CaptureKind, Failure, Outcome, Timestamp};
-use shadowtee_diff::{Caveat, Production};
+use shadowtee_diff::{Caveat, Production, is_safe_method};
 use shadowtee_log::TimeRange;
 use shadowtee_verdict::InconclusiveReason;
 
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::history::fetch_histories;
 use crate::intake::RecordedRequest;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::{RouteKey, get_route_key};
 use crate::run_log::RunLog;
 use crate::values::{Values, Words};
+
+/// A lane executes at most this many of a session's earlier requests.
+const MAX_EARLIER_WRITE_COUNT: usize = 32;
 
 pub(crate) struct Subject {
     pub production: Production,
@@ -35,6 +39,12 @@ pub(crate) struct Subject {
     pub shown_fields: Vec<String>,
     /// Whether the sides did the same there.
     pub were_sides_equal: bool,
+    /// When production answered the last write of its session that preceded it.
+    pub previous_write_at: Timestamp,
+    /// Another request of its route, for a process that has served none.
+    pub predecessor: Option<Box<Self>>,
+    /// The earlier requests of its session that a lane executes first, in order.
+    pub earlier_writes: Vec<Self>,
 }
 
 impl Subject {
@@ -94,7 +104,34 @@ impl Subject {
             has_deviated: Cell::default(),
             shown_fields: Vec::new(),
             were_sides_equal: false,
+            previous_write_at: Timestamp::default(),
+            predecessor: None,
+            earlier_writes: Vec::new(),
         }))
+    }
+
+    /// Fills `earlier_writes` with the last requests before `request` that may have written.
+    pub async fn load_earlier_writes(
+        &mut self,
+        context: &RunContext,
+        log: &RunLog,
+        request: &RecordedRequest,
+    ) -> Result<(), ReplayError> {
+        let limits = (&context.run.spec.replay).into();
+        let histories = fetch_histories(log, limits, &[request], self.get_start()).await?;
+        let mut requests =
+            histories.into_values().flat_map(|found| found.requests).collect::<Vec<_>>();
+        while self.earlier_writes.len() < MAX_EARLIER_WRITE_COUNT
+            && let Some(earlier) = requests.pop().filter(|it| it.timestamp() < self.get_end())
+        {
+            let earlier = Self::load(context, log, &earlier).await?;
+            self.earlier_writes.extend(
+                earlier
+                    .filter(|it| !is_safe_method(&it.production.capture.exchange.request.method)),
+            );
+        }
+        self.earlier_writes.reverse();
+        Ok(())
     }
 
     /// When production received it.

@@ -13,7 +13,7 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, Observation, StoreWrite};
@@ -62,6 +62,8 @@ pub(crate) struct Instance {
     taken_crash_count: Cell<u64>,
     /// When the service last responded or was restarted.
     alive_at: Cell<Instant>,
+    /// Since when it had answered nothing at its last restart for that, until [`Self::take_hang`].
+    hung_since: Cell<Option<Instant>>,
     pub recorder: Rc<EffectRecorder>,
     pub stores: Stores,
     /// The latest time that the clock has shown since the last execution started, until it was last set.
@@ -134,6 +136,7 @@ impl Instance {
             logged_crash_count: Cell::new(0),
             taken_crash_count: Cell::new(0),
             alive_at: Cell::new(Instant::now()),
+            hung_since: Cell::default(),
             recorder: launcher.recorder,
             context,
             stores,
@@ -226,6 +229,13 @@ impl Instance {
             .then(|| Effect::Write(StoreWrite::from_crash().into()))
     }
 
+    /// Returns the end of the service's process as an effect, if it was restarted since the last call for
+    /// answering nothing. It may have waited for the sandbox or a store until `stalled_at`.
+    pub fn take_hang(&self, stalled_at: Option<Instant>) -> Option<Effect> {
+        let hung_since = self.hung_since.take()?;
+        (stalled_at < Some(hung_since)).then(|| Effect::Write(StoreWrite::from_crash().into()))
+    }
+
     /// Whether calls may be waiting for the interceptor.
     pub fn is_stalled(&self) -> bool {
         self.sandbox.sandbox.is_interceptor_stalled()
@@ -286,6 +296,7 @@ impl Instance {
                     "restarting the {}, which answered nothing for request_timeout",
                     self.side
                 );
+                self.hung_since.set(Some(started_at));
                 self.restart();
             }
             _ => {}
@@ -357,10 +368,13 @@ impl Instance {
     }
 
     /// Makes the writes again that each of its stores has saved.
-    pub async fn redo_writes(&self, writes: Vec<SavedWrites>) -> Result<(), ReplayError> {
+    pub async fn redo_writes(&self, writes: Vec<Option<SavedWrites>>) -> Result<(), ReplayError> {
         let mut writes = writes.into_iter();
-        let mut take_writes = || writes.next().expect("each store has saved its writes");
-        self.call_stores(|store| store.redo_writes(take_writes())).await.map(drop)
+        let calls = self.call_stores(|store| {
+            let redo = writes.next().flatten().map(|writes| store.redo_writes(writes));
+            async { OptionFuture::from(redo).await.unwrap_or(Ok(())) }
+        });
+        calls.await.map(drop)
     }
 
     fn count_uncompared(&self, kind: UncomparedKind, name: &str, count: u64) {

@@ -14,7 +14,7 @@ use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use super::images::{ImageCell, Images};
 use super::launcher::Launcher;
-use super::store::{PostgresqlImage, PostgresqlStore, RedisImage, Store, StoreError};
+use super::store::{PostgresqlImage, PostgresqlStore, RedisImage, SavedWrites, Store, StoreError};
 use crate::ReplayError;
 
 /// The default has no store.
@@ -73,6 +73,14 @@ impl Stores {
     /// Returns the database whose later changes in production are logged.
     pub fn find_followed_database(&self) -> Option<&PostgresqlStore> {
         self.list_databases().find(|database| database.change_log().is_some())
+    }
+
+    /// Returns what `undo_writes` would undo in each store, except in the followed database.
+    pub fn save_unlogged_writes(&self) -> Vec<Option<SavedWrites>> {
+        let followed = self.find_followed_database();
+        let is_followed =
+            |store: &dyn Store| followed.is_some_and(|it| std::ptr::addr_eq(it, store));
+        self.iter().map(|store| (!is_followed(store)).then(|| store.save_writes())).collect()
     }
 
     /// Whether a write has been read since the baseline was set or restored.

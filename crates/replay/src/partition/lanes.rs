@@ -100,6 +100,14 @@ impl Partition {
             subject.min_wait.set(self.plan_min_wait(&suspect));
             subject.were_sides_equal = !screened.may_differ();
             subject.shown_fields = screened.screening.list_candidate_fields();
+            subject.previous_write_at = screened.previous_write_at;
+            if let Some(request) = suspect.predecessor.as_ref().filter(|_| screened.may_differ()) {
+                subject.predecessor =
+                    Subject::load(context, &self.log, request).await?.map(Box::new);
+            }
+            if suspect.needs_earlier_writes {
+                subject.load_earlier_writes(context, &self.log, &screened.request).await?;
+            }
             let patches = screened.session.patches.borrow().clone();
             let execution = async {
                 // A lane cannot go back to an older generation, but its window may still reach that far.
@@ -168,6 +176,13 @@ impl Partition {
         let suspect = match result {
             Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
                 suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
+                if suspect.lacks_own_writes
+                    && self.is_unconfirmed_mismatch(&reexecution, screened)
+                    && !std::mem::replace(&mut suspect.needs_earlier_writes, true)
+                {
+                    self.lanes.push(suspect);
+                    return Ok(());
+                }
                 let session = &screened.session;
                 // Where the concurrent replay lacked production's state, so would a session replay.
                 suspect.lacks_own_rows = session.has_unpatched_rows.get()

@@ -1,12 +1,12 @@
 //! Decides which of a request's executions gives its verdict, and settles it.
 
-use shadowtee_diff::{Caveat, Effect, Measuring, Reexecution};
+use shadowtee_diff::{Caveat, Effect, Measuring, Reexecution, Round};
 use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
 
 use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
-use crate::concurrent::{Contention, EffectState, ScreenedRequest};
+use crate::concurrent::{Contention, EffectState, ScreenedRequest, take_racing_side};
 use crate::routes::{hash_rows, list_targets};
 
 impl Partition {
@@ -20,10 +20,9 @@ impl Partition {
         let (comparator, screened) = (&self.context.comparator, &suspect.screened);
         let has_unpatched_rows = suspect.lacks_own_rows;
         let needs_session = match self.get_final_verdict(&reexecution) {
-            // The concurrent replay has all of the session's writes.
             VerdictKind::Mismatch => {
                 (has_unpatched_rows || suspect.lacks_own_writes)
-                    && !reexecution.is_shown_by(&screened.screening)
+                    && self.is_unconfirmed_mismatch(&reexecution, screened)
             }
             // The cause may be what the session left in memory, or in a row that no patch restores.
             VerdictKind::Match => {
@@ -50,6 +49,17 @@ impl Partition {
         }
         suspect.lane_result = Some(reexecution);
         Some(suspect)
+    }
+
+    /// Whether `reexecution` is a mismatch that the concurrent replay, which has all of the session's
+    /// writes, has not shown.
+    pub(super) fn is_unconfirmed_mismatch(
+        &self,
+        reexecution: &Reexecution,
+        screened: &ScreenedRequest,
+    ) -> bool {
+        self.get_final_verdict(reexecution) == VerdictKind::Mismatch
+            && !reexecution.is_shown_by(&screened.screening)
     }
 
     /// Whether to replay the session of a request that matches in a lane, and whose rows differed in the
@@ -108,6 +118,13 @@ impl Partition {
     ) {
         use VerdictKind::{Inconclusive, Match, Mismatch};
         let comparator = &self.context.comparator;
+        // The noise that it has shown may have hidden that the concurrent replay had production's order.
+        if result.as_ref().is_ok_and(|result| !result.is_reproduced())
+            && !suspect.keeps_response_order
+            && suspect.update_response_order(comparator)
+        {
+            return self.session_replays.push(suspect);
+        }
         let Some(mut lane_result) = suspect.lane_result.take() else {
             return self.weigh_only_session_result(*suspect, need, result);
         };
@@ -152,10 +169,9 @@ impl Partition {
                         Some(InconclusiveReason::State)
                     }
                     (Mismatch, _) => Some(InconclusiveReason::NotReproduced),
-                    (Match, Err(InconclusiveReason::Budget)) => Some(InconclusiveReason::Budget),
-                    (Match, result) => (suspect.lacks_own_writes
-                        && !result
-                            .is_ok_and(|it| it.are_sides_equal() || it.is_accepted(comparator)))
+                    (Match, Err(reason)) => Some(reason),
+                    (Match, Ok(result)) => (suspect.lacks_own_writes
+                        && !(result.are_sides_equal() || result.is_accepted(comparator)))
                     .then_some(InconclusiveReason::State),
                     _ => None,
                 };
@@ -250,7 +266,7 @@ impl Partition {
         let lacks_other_rows = stage == Stage::Session
             && self.context.run.spec.database.is_some()
             && !screened.follows_late_work
-            && !screened.follows_write
+            && (!screened.follows_write || screened.screening.has_call_deviation())
             && !screened.session.has_unanswered_request.get();
         // Only the concurrent replay had other sessions' writes, such as a filled cache. That may be
         // a race only if the control has such differences too.
@@ -263,6 +279,18 @@ impl Partition {
             && verdict == VerdictKind::Match;
         for contention in &screened.contentions {
             let effect = &*contention.effect;
+            // That the request failed with its process does not make it the cause.
+            if effect.is_crash {
+                let has_failed = |round: &Round| {
+                    let side = round.list_observations().nth(effect.side as usize);
+                    side.is_some_and(|side| {
+                        side.outcome.response().is_none()
+                            || side.effects.iter().any(Effect::is_crash)
+                    })
+                };
+                effect.is_explained.update(|is_explained| is_explained || has_failed(round));
+                continue;
+            }
             let has_target = effect.targets.iter().any(|target| targets.contains(target));
             let is_surplus = effect.is_surplus();
             // A request that matches alone may have had one effect more in a race, if that names it or its
@@ -285,6 +313,9 @@ impl Partition {
                 // It took another path in the concurrent replay, and may have had the effect there.
                 contention.excuse();
             }
+        }
+        if verdict == VerdictKind::Match && lone_side.is_none() {
+            lone_side = take_racing_side(&screened.contentions, round, comparator);
         }
         let mut refusals = Vec::new();
         for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {

@@ -214,9 +214,7 @@ impl Partition {
                 discontinuity: suspect.screened.discontinuity,
                 first_wait: self.plan_first_wait(suspect),
                 were_sides_equal: !suspect.screened.may_differ(),
-                // The concurrent replay has the order of the responses.
-                is_ordered_by_end: !suspect.screened.may_write()
-                    && suspect.screened.screening.is_reproduced(),
+                is_ordered_by_end: suspect.keeps_response_order,
                 min_wait: self.plan_min_wait(suspect),
                 measuring: self.plan_measuring(suspect),
             });
@@ -232,12 +230,13 @@ impl Partition {
         let mut queue = self.session_replays.queue.borrow_mut();
         // A session that reaches `max_age` continues under its ID, on another generation.
         while !is_full((suspects.len(), byte_count), 1)
-            && let Some(suspect) = queue.pop_if(session, |next| {
+            && let Some(mut suspect) = queue.pop_if(session, |next| {
                 let first = suspects.first().map(|entry| &entry.0.screened.session);
                 first.is_none_or(|first| Rc::ptr_eq(first, &next.screened.session))
             })
         {
             let size = suspect.screened.request.get_decoded_size();
+            suspect.update_response_order(&self.context.comparator);
             let entry = match suspect.lane_result {
                 Some(_) => self.check_session_backoff(suspect).map(|it| (it, Need::Suspicion)),
                 None => self.triage(suspect, false),

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use shadowtee_capture::Timestamp;
-use shadowtee_diff::Reexecution;
+use shadowtee_diff::{Comparator, Reexecution};
 use shadowtee_verdict::InconclusiveReason;
 
 use super::Partition;
 use super::session_queue::Order;
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
+use crate::intake::RecordedRequest;
 use crate::routes::add_wait_margin;
 
 /// A few executions of each writing route wait this long, to find its late effects.
@@ -21,16 +22,22 @@ pub(super) struct Suspect {
     pub is_verified: bool,
     /// Its execution in a lane, if that leaves the verdict open.
     pub lane_result: Option<Reexecution>,
+    /// The request of its route that was queued for a lane before it, if its sides may have differed.
+    pub predecessor: Option<RecordedRequest>,
     /// Whether a lane has failed while it executed the request.
     pub has_failed_lane: bool,
     /// Whether the sides have differed in a lane that then failed.
     pub has_unfinished_deviation: bool,
     /// Whether it follows every write of its session that it overlaps.
     pub is_ordered_by_end: bool,
+    /// Whether a session replay executes it before every request that production answered later.
+    pub keeps_response_order: bool,
     /// The time of the patches from a first execution that is to be repeated.
     pub provisional_commit: Option<Timestamp>,
     /// Whether its lane used a store that lacks the writes of the session's earlier requests.
     pub lacks_own_writes: bool,
+    /// Whether a lane executes those requests first.
+    pub needs_earlier_writes: bool,
     /// Whether its lane may have lacked a row that the candidate wrote for those requests.
     pub lacks_own_rows: bool,
 }
@@ -49,14 +56,25 @@ impl Suspect {
         Self {
             screened,
             is_ordered_by_end,
+            keeps_response_order: false,
             provisional_commit: None,
             is_verified: false,
             lane_result: None,
+            predecessor: None,
             has_failed_lane: false,
             has_unfinished_deviation: false,
             lacks_own_writes: false,
+            needs_earlier_writes: false,
             lacks_own_rows: false,
         }
+    }
+
+    /// Sets and returns `keeps_response_order`. The concurrent replay has that order.
+    pub fn update_response_order(&mut self, comparator: &Comparator) -> bool {
+        comparator.update_screening(&mut self.screened.screening);
+        self.keeps_response_order =
+            !self.screened.may_write() && self.screened.screening.is_reproduced();
+        self.keeps_response_order
     }
 
     pub fn get_order(&self) -> Order {
@@ -86,7 +104,14 @@ impl Partition {
             }
         }
         match self.triage(Box::new(Suspect::new(screened)), has_lanes) {
-            Some((suspect, _)) if has_lanes => self.lanes.push(suspect),
+            Some((mut suspect, _)) if has_lanes => {
+                let (screened, mut routes) = (&suspect.screened, self.context.routes.borrow_mut());
+                let last_request = &mut routes.get_mut(screened.route).last_lane_request;
+                suspect.predecessor = last_request
+                    .replace(screened.request.clone())
+                    .filter(|_| screened.may_differ());
+                self.lanes.push(suspect);
+            }
             Some((suspect, _)) => self.session_replays.push(suspect),
             None => {}
         }
