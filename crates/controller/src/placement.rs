@@ -13,6 +13,9 @@ pub struct PlacedPartition<'a> {
     /// Whether it is replaying. A move rebuilds its live sessions, so only one partition moves for
     /// balance at a time, and only while all are replaying.
     pub is_replaying: bool,
+    /// Whether its run has an end that another partition has reached. It is not moved for balance then,
+    /// since it would lose its executions without a verdict, and all that it has measured.
+    pub is_run_ending: bool,
 }
 
 /// Returns the partitions to assign, each with its current epoch and its new owner.
@@ -50,7 +53,7 @@ pub fn plan_moves<'a>(
         && let Some((&source, source_load)) = loads.iter().max_by_key(|(_, load)| **load)
         && source_load - target_load > 1
     {
-        let partition = placed.iter().find(|partition| partition.owner == Some(source));
+        let partition = placed.iter().find(|it| it.owner == Some(source) && !it.is_run_ending);
         moves.extend(partition.map(|partition| (partition.assignment, target)));
     }
     moves
@@ -75,6 +78,7 @@ mod tests {
                 owner,
                 needs_restart: false,
                 is_replaying: true,
+                is_run_ending: false,
             })
             .collect()
     }
@@ -108,6 +112,14 @@ mod tests {
         assert_eq!(get_targets(plan_moves(&partitions, &[&a, &b], |_| false)), ["b"]);
         partitions[0].owner = Some(&b);
         partitions[0].is_replaying = false;
+        assert!(plan_moves(&partitions, &[&a, &b], |_| false).is_empty());
+    }
+
+    #[test]
+    fn moves_no_partition_to_a_worker_that_has_finished_its_part_of_the_run() {
+        let (a, b) = (build_worker("a"), build_worker("b"));
+        let mut partitions = build_partitions(&[Some(&a); 2]);
+        partitions.iter_mut().for_each(|partition| partition.is_run_ending = true);
         assert!(plan_moves(&partitions, &[&a, &b], |_| false).is_empty());
     }
 

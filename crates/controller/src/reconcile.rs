@@ -143,6 +143,15 @@ impl Controller {
         let moves: Vec<_> = self.group.read_state(|state| {
             let (mut registry, now) = (self.registry.lock(), Instant::now());
             registry.prune(now, |run| state.runs.get(&run).is_some_and(Run::is_running));
+            let is_ending = |run: &Run| {
+                let ids =
+                    run.partitions.iter().map(|it| PartitionId { run: run.id, slots: it.slots });
+                let mut states = ids.filter_map(|id| find_partition(shards, id));
+                run.end.is_some() && states.any(|state| state.is_finished())
+            };
+            let running = state.runs.values().filter(|run| run.is_running());
+            let ending_runs =
+                Vec::from_iter(running.filter(|run| is_ending(run)).map(|run| run.id));
             let partitions: Vec<_> = state
                 .iter_open_partitions()
                 .filter(|&(assignment, _)| {
@@ -157,6 +166,7 @@ impl Controller {
                             .is_some_and(|state| state.epoch > assignment.epoch),
                     is_replaying: owner
                         .is_some_and(|owner| registry.is_replaying(owner, assignment)),
+                    is_run_ending: ending_runs.contains(&assignment.run),
                 })
                 .collect();
             let moves = plan_moves(&partitions, &registry.list_available_workers(now), |worker| {

@@ -4,7 +4,7 @@
 //! stopped. Further passes need new sandboxes, and have runners of their own.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -55,8 +55,9 @@ pub(super) struct SessionReplays {
     queue: RefCell<SessionQueue<Box<Suspect>>>,
     /// Indexed by `PassKind`.
     runners: [RunnerPool; 2],
-    /// The jobs that need a further pass, each with the time at which it was queued.
-    further_jobs: RefCell<VecDeque<(PendingJob, Instant)>>,
+    /// The jobs that need a further pass, by number, since the cursor waits for the oldest. Each has the
+    /// time at which it was queued.
+    further_jobs: RefCell<BTreeMap<u64, (PendingJob, Instant)>>,
     /// The jobs that wait for another with the same deviations, which usually decides them too.
     deferred_jobs: RefCell<Vec<PendingJob>>,
     investigations: RefCell<HashMap<u64, Investigation>>,
@@ -91,7 +92,7 @@ impl SessionReplays {
         match kind {
             PassKind::First if is_full(self.unsettled_size.get(), MAX_UNSETTLED_FACTOR) => None,
             PassKind::First => self.queue.borrow().get_waiting_since(),
-            PassKind::Further => self.further_jobs.borrow().front().map(|entry| entry.1),
+            PassKind::Further => self.further_jobs.borrow().values().map(|entry| entry.1).min(),
         }
     }
 
@@ -115,7 +116,7 @@ impl SessionReplays {
                 investigations.entry(hash).or_default().active_count += 1;
             }
         }
-        self.further_jobs.borrow_mut().push_back((pending, Instant::now()));
+        self.further_jobs.borrow_mut().insert(pending.number, (pending, Instant::now()));
         self.runners[PassKind::Further as usize].notify_runners();
     }
 
@@ -169,7 +170,9 @@ impl Partition {
         while used_at.elapsed() < IDLE_TIMEOUT {
             let pending = match kind {
                 PassKind::First => self.take_new_job(id),
-                PassKind::Further => replays.further_jobs.borrow_mut().pop_front().map(|it| it.0),
+                PassKind::Further => {
+                    replays.further_jobs.borrow_mut().pop_first().map(|(_, it)| it.0)
+                }
             };
             let Some(mut pending) = pending else {
                 if !pool.wait_for_work(id).await {
