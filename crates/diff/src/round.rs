@@ -106,7 +106,7 @@ impl Round {
 
     /// Whether production had a server error that the reference side did not have. Its cause, such as an
     /// outage, is not recorded.
-    pub(crate) fn has_unreproduced_error(&self) -> bool {
+    pub fn has_unreproduced_error(&self) -> bool {
         let outcomes = [&self.production.capture.exchange.outcome, &self.get_reference().1.outcome];
         let [production, reference] = outcomes.map(get_status);
         production >= Some(500) && reference.is_some_and(|status| status < 500)

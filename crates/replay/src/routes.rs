@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{Capture, RecordHeader};
+use shadowtee_capture::{Capture, RecordHeader, Timestamp};
 use shadowtee_diff::{Effect, Round, format_table_name, to_unix_seconds};
 use shadowtee_verdict::Side;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -21,6 +21,8 @@ const MIN_KNOWN_EXECUTION_COUNT: u64 = 32;
 const FIRST_VERIFICATION_COUNTS: [u64; 2] = [32, 256];
 /// One in this many matches is executed again, after a route's first ones.
 const VERIFICATION_INTERVAL: u64 = 100;
+/// A route that lanes have not reproduced gets another attempt after this much recorded time.
+const LANE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A route's settle time exceeds its latest effect by a quarter and by this much.
 const SETTLE_MARGIN: Duration = Duration::from_millis(20);
 
@@ -122,7 +124,10 @@ pub(crate) struct RouteHistory {
     /// Trying more than the likeliest states.
     pub wide_searches: Backoff,
     /// Executing it in a lane, which it has made unusable or which did not reproduce it.
-    pub lane_executions: Backoff,
+    lane_executions: Backoff,
+    /// The recorded time of its last request that got a lane, and whether a lane has ever been of use.
+    lane_attempt_at: Timestamp,
+    has_useful_lane: bool,
     /// Replaying its session after no state of production reproduced it.
     pub session_replays: Backoff,
     /// The same after it matched in a lane, because its rows differed in the concurrent replay.
@@ -200,6 +205,23 @@ impl RouteHistory {
         is_allowed
             || self.is_always_verified
             || xxh3_64(&header.id.0).is_multiple_of(VERIFICATION_INTERVAL)
+    }
+
+    /// Returns whether its request at `timestamp` is executed in a lane. The cause of useless executions may
+    /// have passed, and it never concerned a match of a route that lanes can reproduce.
+    pub fn try_acquire_lane(&mut self, timestamp: Timestamp, is_verification: bool) -> bool {
+        let is_allowed = self.lane_executions.try_acquire()
+            || is_verification && self.has_useful_lane
+            || timestamp > self.lane_attempt_at + LANE_RETRY_INTERVAL;
+        if is_allowed {
+            self.lane_attempt_at = self.lane_attempt_at.max(timestamp);
+        }
+        is_allowed
+    }
+
+    pub fn record_lane_attempt(&mut self, was_useful: bool) {
+        self.has_useful_lane |= was_useful;
+        self.lane_executions.record_attempt(was_useful);
     }
 
     /// Lets another match replace a selected one that was not executed.
@@ -298,7 +320,7 @@ impl Routes {
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_capture::{CaptureId, CaptureKind, Slot, Timestamp};
+    use shadowtee_capture::{CaptureId, CaptureKind, Slot};
 
     use super::*;
 
@@ -313,6 +335,17 @@ mod tests {
         for route in [1, 2] {
             assert_eq!(routes.get_producer_wait(route, true, window), Duration::from_millis(2520));
         }
+    }
+
+    #[test]
+    fn useless_lane_executions_skip_neither_later_requests_nor_the_matches_of_a_reproduced_route() {
+        let (mut history, now) = (RouteHistory::default(), Timestamp(0));
+        (0..100).for_each(|_| history.record_lane_attempt(false));
+        assert!(!history.try_acquire_lane(now, true));
+        let later = now + LANE_RETRY_INTERVAL * 2;
+        assert_eq!([(); 2].map(|()| history.try_acquire_lane(later, false)), [true, false]);
+        (0..100).for_each(|index| history.record_lane_attempt(index == 0));
+        assert_eq!([true, false].map(|it| history.try_acquire_lane(later, it)), [true, false]);
     }
 
     #[test]

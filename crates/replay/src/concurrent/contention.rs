@@ -133,9 +133,10 @@ pub(crate) fn take_racing_side(
 }
 
 impl Contention {
-    /// Keeps the effect from being reported as uncompared. A refusal is always reported.
+    /// Keeps the effect from being reported as uncompared. A refusal or a crash is still reported.
     pub fn excuse(&self) {
-        self.effect.is_explained.update(|is_explained| is_explained || self.effect.kind.is_some());
+        let is_excusable = self.effect.kind.is_some() && !self.effect.is_crash;
+        self.effect.is_explained.update(|is_explained| is_explained || is_excusable);
     }
 
     /// Whether the effect is unpaired, and shares a rare value only with requests of `route`, such as this one.

@@ -197,6 +197,25 @@ impl Environment {
         self.list_stores().any(|stores| stores.find_followed_database().is_some())
     }
 
+    /// Whether no service is restarting.
+    pub fn is_ready(&self) -> bool {
+        self.instances.iter().all(Instance::is_ready)
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<(), ReplayError> {
+        for instance in &self.instances {
+            instance.wait_until_ready().await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a store has failed after `delay`, or a service does not start again.
+    pub async fn check_health(&self, delay: Duration) -> Result<(), ReplayError> {
+        tokio::time::sleep(delay).await;
+        self.read_effects().await?;
+        self.wait_until_ready().await
+    }
+
     /// Stores the services' output, and keeps time passing for a request that waits for it. Call it
     /// several times a second.
     pub fn run_maintenance(&self) {
@@ -254,9 +273,7 @@ impl Environment {
         };
         // The requests that are ready are sent in a row, so that a service wakes once for them all.
         tokio::task::yield_now().await;
-        for instance in &self.instances {
-            instance.wait_until_ready().await?;
-        }
+        self.wait_until_ready().await?;
         let (id, route) = (capture.header.id, get_route_key(capture));
         context.decode_uncorrelated_recordings(capture.header.timestamp);
         self.advance_clock(capture);

@@ -67,6 +67,8 @@ pub(crate) struct Lane {
     window: ChangeWindow,
     /// When `window` last grew, or was long enough.
     advanced_at: Instant,
+    /// Whether the last request had no state only because the change log, which has not ended, was behind.
+    is_stalled: bool,
     /// Indexed by side.
     states: [State; 2],
     input_id: u64,
@@ -93,6 +95,7 @@ impl Lane {
             executor,
             window: ChangeWindow::new(generation.timestamp),
             advanced_at: Instant::now(),
+            is_stalled: false,
             states: [0; 2],
             input_id: 0,
             next_stale_search_at: Instant::now(),
@@ -107,6 +110,10 @@ impl Lane {
 
     fn get_change_log(&self) -> Option<&ChangeLogDescription> {
         self.executor.sides[0].instance.stores.find_followed_database()?.change_log()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
     }
 
     pub fn is_over_quota(&self) -> bool {
@@ -238,6 +245,7 @@ impl Lane {
     /// Reads the change log past the request, and applies what lies well before it.
     async fn load_states(&mut self, subject: &Subject) -> Result<Option<StateRange>, ReplayError> {
         let (start, end) = (subject.get_start(), subject.get_end());
+        self.is_stalled = false;
         loop {
             let oldest = self.window.find_oldest_needed(start);
             if self.states[0] < oldest {
@@ -251,13 +259,20 @@ impl Lane {
             let complete_through = self.window.complete_through();
             let batch = self.reader.read_batch().await;
             let has_transactions = batch.as_ref().is_ok_and(|batch| !batch.transactions.is_empty());
+            // A saved range has time to wait for the snapshot node.
+            let timeout = match batch.is_err() && !self.context.run.is_live {
+                true => self.context.run.spec.replay.max_lag,
+                false => STALL_TIMEOUT,
+            };
             batch.into_iter().for_each(|batch| self.window.add_batch(batch));
             if has_transactions || self.window.complete_through() > complete_through {
                 self.advanced_at = Instant::now();
-            } else if self.advanced_at.elapsed() < STALL_TIMEOUT {
+            } else if self.advanced_at.elapsed() < timeout {
                 tokio::time::sleep(POLL_INTERVAL).await;
             } else {
-                break;
+                let range = self.find_states(subject);
+                self.is_stalled = range.is_none();
+                return Ok(range);
             }
         }
         Ok(self.find_states(subject))

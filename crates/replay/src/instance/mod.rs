@@ -241,9 +241,13 @@ impl Instance {
         self.sandbox.sandbox.is_interceptor_stalled()
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.service.get_status().is_ready
+    }
+
     /// Waits for the restart of a service that has crashed.
     pub async fn wait_until_ready(&self) -> Result<(), ReplayError> {
-        if self.service.get_status().is_ready {
+        if self.is_ready() {
             return Ok(());
         }
         let service = self.context.get_service(self.side).expect("the side has a service");
@@ -308,7 +312,7 @@ impl Instance {
     async fn connect(&self, connect_timeout: Duration) -> Result<Option<Connection>, ReplayError> {
         let mut deadline = Instant::now() + connect_timeout;
         while Instant::now() < deadline {
-            if !self.service.get_status().is_ready {
+            if !self.is_ready() {
                 self.wait_until_ready().await?;
                 deadline = Instant::now() + connect_timeout;
             }

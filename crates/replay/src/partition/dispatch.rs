@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropReason, Timestamp};
-use shadowtee_diff::Production;
+use shadowtee_diff::{Production, StoreWrite};
+use shadowtee_verdict::UncomparedKind;
 
 use super::Partition;
 use super::settlement::Settlement;
@@ -155,6 +156,11 @@ impl Partition {
         let (id, detector) = (request.record.header.id, &self.poison_detector);
         let Some(production) = production.filter(|_| !detector.borrow().is_poison(id)) else {
             session.has_gap.set(true);
+            if let Some(side) = detector.borrow().get_crashing_side(id) {
+                let (kind, label) =
+                    (UncomparedKind::UnownedWrite, StoreWrite::from_crash().format_label());
+                self.context.summary.borrow_mut().add_uncompared_effect(side, kind, &label, 1);
+            }
             return Ok(Err(DropReason::Unreplayable));
         };
         let runs_alone = detector.borrow().is_suspect(id);
@@ -162,6 +168,12 @@ impl Partition {
             true => (None, Some(self.isolation_lock.write().await)),
             false => (Some(self.isolation_lock.read().await), None),
         };
+        if runs_alone {
+            let detection_time = detector.borrow().get_remaining_detection_time();
+            Box::pin(environment.check_health(detection_time)).await?;
+        }
+        // A request that only waits for a service is not the cause of its failure.
+        environment.wait_until_ready().await?;
         detector.borrow_mut().record_start(id);
         detector.borrow_mut().running_alone = runs_alone.then_some(id);
         let initial_lag = self.lag_limit.borrow().get_least_lag();
@@ -169,11 +181,10 @@ impl Partition {
             environment.execute(request, production, session, sequence, initial_lag).await?;
         if runs_alone {
             let detection_time = detector.borrow().get_detection_time();
-            tokio::time::sleep(detection_time).await;
-            Box::pin(environment.read_effects()).await?;
+            Box::pin(environment.check_health(detection_time)).await?;
             detector.borrow_mut().running_alone = None;
         }
-        detector.borrow_mut().record_end(id);
+        detector.borrow_mut().record_end(id, session.has_unanswered_request.get());
         session.has_gap.update(|has_gap| has_gap || result.is_err());
         Ok(result)
     }

@@ -9,7 +9,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use shadowtee_capture::{GenerationId, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_verdict::VerdictKind;
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::Partition;
 use super::runners::{RunnerId, RunnerPool};
@@ -92,8 +92,8 @@ impl Partition {
         let subject = Subject::load(context, &self.log, &screened.request).await?;
         let generation =
             subject.as_ref().and_then(|subject| self.select_lane_generation(subject.get_start()));
-        let is_allowed =
-            context.routes.borrow_mut().get_mut(screened.route).lane_executions.try_acquire();
+        let is_allowed = (context.routes.borrow_mut().get_mut(screened.route))
+            .try_acquire_lane(screened.request.timestamp(), need == Need::Verification);
         let mut result = None;
         if let Some((mut subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
             subject.next_wait.set(self.plan_first_wait(&suspect));
@@ -132,17 +132,19 @@ impl Partition {
                 );
             }
             // A lane cannot reproduce a request whose masked token is looked up by its hash, for example.
-            let is_useful = execution.as_ref().is_ok_and(|result| {
-                result.as_ref().is_none_or(|found| {
-                    found.reexecution.is_reproduced() || context.run.spec.control.is_none()
-                })
-            });
-            context
-                .routes
-                .borrow_mut()
-                .get_mut(screened.route)
-                .lane_executions
-                .record_attempt(is_useful);
+            let was_useful = match &execution {
+                Ok(Some(LaneResult { reexecution, .. })) => {
+                    let has_failed = reexecution.get_deciding_round().has_unreproduced_error();
+                    let is_reproduced =
+                        reexecution.is_reproduced() || context.run.spec.control.is_none();
+                    (!has_failed).then_some(is_reproduced)
+                }
+                Ok(None) => None,
+                Err(_) => Some(false),
+            };
+            if let Some(was_useful) = was_useful {
+                context.routes.borrow_mut().get_mut(screened.route).record_lane_attempt(was_useful);
+            }
             let mut failure_counts = self.lanes.failure_counts.borrow_mut();
             match execution {
                 Ok(Some(found))
@@ -227,7 +229,12 @@ impl Partition {
                     screened.screening.route()
                 );
                 screened.record_missing_patches();
-                if need == Need::Verification && is_allowed {
+                let is_stalled = is_allowed && lane.as_ref().is_some_and(Lane::is_stalled);
+                if need == Need::Verification && is_stalled {
+                    self.settle_screened(*suspect, Some(InconclusiveReason::State));
+                    return Ok(());
+                }
+                if need == Need::Verification {
                     context.routes.borrow_mut().get_mut(screened.route).cancel_verification(true);
                 }
                 // Without a change log, session replays have their own sample of matches.

@@ -173,14 +173,18 @@ impl Partition {
         loop {
             let ended_requests = self.poison_detector.borrow().get_ended(Instant::now());
             sleep(FINALIZE_INTERVAL).await;
+            let mut is_ready = true;
             for environment in self.generations.get_ready_environments() {
+                is_ready &= environment.is_ready();
                 for screened in environment.close_requests().await? {
                     self.route_screened(screened, environment.has_change_log());
                 }
             }
             self.add_lane_if_needed();
             self.add_session_runners();
-            self.poison_detector.borrow_mut().clear(&ended_requests);
+            if is_ready {
+                self.poison_detector.borrow_mut().clear(&ended_requests);
+            }
             self.buffer_signal.notify_one();
             self.dispatch_signal.notify_one();
         }

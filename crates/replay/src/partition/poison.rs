@@ -11,6 +11,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shadowtee_capture::CaptureId;
+use shadowtee_verdict::Side;
+
+use crate::ReplayError;
 
 /// How long a failure that a request has caused usually takes to be noticed, at most.
 const USUAL_DETECTION_TIME: Duration = Duration::from_millis(250);
@@ -31,7 +34,8 @@ pub(super) struct PoisonDetector {
     /// The suspects that have run alone in this attempt, each with the time of its end.
     isolated: Vec<(CaptureId, Instant)>,
     pub running_alone: Option<CaptureId>,
-    poison_requests: BTreeSet<CaptureId>,
+    /// Each with the side whose service did not start again after it, if that was the failure.
+    poison_requests: HashMap<CaptureId, Option<Side>>,
 }
 
 impl PoisonDetector {
@@ -54,8 +58,19 @@ impl PoisonDetector {
         self.unchecked.insert(id, None);
     }
 
-    pub fn record_end(&mut self, id: CaptureId) {
-        self.unchecked.insert(id, Some(Instant::now()));
+    /// Returns how long a failure can still be that of a request which has not run alone.
+    pub fn get_remaining_detection_time(&self) -> Duration {
+        let is_isolated = |id: &CaptureId| self.isolated.iter().any(|entry| entry.0 == *id);
+        match self.unchecked.keys().all(is_isolated) {
+            true => Duration::ZERO,
+            false => self.get_detection_time(),
+        }
+    }
+
+    /// A request that `has_failed` stays unchecked until the end of its service's process must be known.
+    pub fn record_end(&mut self, id: CaptureId, has_failed: bool) {
+        let delay = if has_failed { SLOW_DETECTION_TIME } else { Duration::ZERO };
+        self.unchecked.insert(id, Some(Instant::now() + delay));
         self.isolated.extend(self.suspects.take(&id).map(|id| (id, Instant::now())));
     }
 
@@ -75,22 +90,27 @@ impl PoisonDetector {
         }
     }
 
-    /// Ends an attempt. Returns whether it has identified a poison request.
-    pub fn end_attempt(&mut self, has_environment_failed: bool) -> bool {
+    /// Ends an attempt with `error`. Returns whether it has identified a poison request.
+    pub fn end_attempt(&mut self, error: &ReplayError) -> bool {
         let (unchecked, running_alone) =
             (std::mem::take(&mut self.unchecked), self.running_alone.take());
         let isolated = std::mem::take(&mut self.isolated);
-        if !has_environment_failed {
+        if !error.is_environment_failure() {
             return false;
         }
         let poison_request = running_alone.filter(|_| self.check_delay == SLOW_DETECTION_TIME);
-        self.poison_requests.extend(poison_request);
+        let side = if let ReplayError::Restart { side, .. } = error { Some(*side) } else { None };
+        self.poison_requests.extend(poison_request.map(|id| (id, side)));
         if poison_request.is_none() && (running_alone.is_some() || !isolated.is_empty()) {
             let recent = isolated.iter().filter(|entry| entry.1.elapsed() < SLOW_DETECTION_TIME);
             self.suspects.extend(recent.map(|entry| entry.0));
             self.check_delay = SLOW_DETECTION_TIME;
         }
         let unchecked: BTreeSet<_> = unchecked.into_keys().collect();
+        if running_alone.is_none() && isolated.is_empty() && !self.suspects.is_empty() {
+            // The failure came before any suspect, so it was noticed too late.
+            self.check_delay = SLOW_DETECTION_TIME;
+        }
         self.suspects.extend(unchecked.intersection(&self.previously_unchecked));
         self.previously_unchecked = unchecked;
         poison_request.is_some()
@@ -101,7 +121,11 @@ impl PoisonDetector {
     }
 
     pub fn is_poison(&self, id: CaptureId) -> bool {
-        self.poison_requests.contains(&id)
+        self.poison_requests.contains_key(&id)
+    }
+
+    pub fn get_crashing_side(&self, id: CaptureId) -> Option<Side> {
+        *self.poison_requests.get(&id)?
     }
 }
 
@@ -115,16 +139,16 @@ mod tests {
         for attempt_count in 1..=3 {
             detector.begin_attempt(attempt_count);
             detector.record_start(ids[0]);
-            detector.record_end(ids[0]);
+            detector.record_end(ids[0], false);
             detector.record_start(ids[1]);
             detector.running_alone = detector.is_suspect(ids[1]).then_some(ids[1]);
-            assert!(!detector.end_attempt(true));
+            assert!(!detector.end_attempt(&ReplayError::Panicked));
         }
         detector.begin_attempt(4);
         assert!(detector.is_suspect(ids[0]));
         assert_eq!(detector.get_detection_time(), SLOW_DETECTION_TIME);
         detector.running_alone = Some(ids[0]);
-        assert!(detector.end_attempt(true));
+        assert!(detector.end_attempt(&ReplayError::Panicked));
         assert_eq!(ids.map(|id| detector.is_poison(id)), [true, false]);
     }
 
@@ -134,10 +158,10 @@ mod tests {
         for attempt_count in 1..=4 {
             detector.begin_attempt(attempt_count);
             detector.record_start(id);
-            detector.record_end(id);
+            detector.record_end(id, false);
             let checked = detector.get_ended(Instant::now() + Duration::from_millis(600));
             detector.clear(&checked);
-            detector.end_attempt(true);
+            detector.end_attempt(&ReplayError::Panicked);
         }
         detector.begin_attempt(5);
         assert!(detector.is_suspect(id));

@@ -146,7 +146,7 @@ impl Supervisor {
             let Err(error) = tasks.run_until(context.supervise(partition.replay())).await else {
                 return Ok(());
             };
-            if poison_detector.borrow_mut().end_attempt(error.is_environment_failure()) {
+            if poison_detector.borrow_mut().end_attempt(&error) {
                 attempt_count = 0;
             }
             if let ReplayError::GenerationLost { generation, .. } = error {
