@@ -1,6 +1,7 @@
 //! Keeps the agent out of production's way, and its unmasked memory off every disk.
 
 use std::io;
+use std::time::Duration;
 
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
@@ -10,6 +11,7 @@ use shadowtee_tee::{SWAP_REMEDY, can_swap};
 /// A thread at this nice value gets about a tenth of the CPU time of a competing one at 0.
 const NICE_VALUE: i32 = 10;
 const OOM_SCORE_ADJUSTMENT: &str = "900";
+const SWAP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Makes the process the first choice of the OOM killer, and calls [`protect_memory`].
 pub fn harden_process(allow_swap: bool) -> io::Result<()> {
@@ -32,7 +34,8 @@ pub fn lower_thread_priority(is_idle: bool) -> io::Result<()> {
 /// Disables core dumps, locks the process's memory, and keeps panic messages, which can quote
 /// unmasked data, out of stderr.
 ///
-/// Unless `allow_swap` is set, it fails if unmasked data could still reach swap.
+/// Unless `allow_swap` is set, it fails if unmasked data could still reach swap, and ends the process
+/// if that becomes possible later.
 pub fn protect_memory(allow_swap: bool) -> io::Result<()> {
     process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
@@ -40,7 +43,26 @@ pub fn protect_memory(allow_swap: bool) -> io::Result<()> {
         let location = panic.location().map(ToString::to_string);
         tracing::error!(location, "panicked; the message is withheld, as it may quote user data");
     }));
-    if !lock_memory() && !allow_swap && can_swap() {
+    if lock_memory() || allow_swap {
+        return Ok(());
+    }
+    check_swap()?;
+    std::thread::Builder::new().name("swap-monitor".into()).spawn(monitor_swap).map(drop)
+}
+
+fn monitor_swap() {
+    loop {
+        std::thread::sleep(SWAP_POLL_INTERVAL);
+        if let Err(error) = check_swap() {
+            tracing::error!("swap was enabled: {error}");
+            shadowtee_logging::flush_streams();
+            std::process::exit(2);
+        }
+    }
+}
+
+fn check_swap() -> io::Result<()> {
+    if can_swap() {
         return Err(io::Error::other(format!(
             "this process cannot lock its memory, so unmasked data could be swapped to disk; \
              {SWAP_REMEDY}"

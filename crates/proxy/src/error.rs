@@ -74,23 +74,20 @@ pub(crate) enum ExchangeError {
     Connect(io::Error),
     #[error("upstream: {0}")]
     Upstream(io::Error),
+    /// The upstream's connection ended without a byte of the response, as a stale one does.
+    #[error("upstream: {0}")]
+    Closed(io::Error),
     #[error("no data in either direction within stream_timeout")]
     Timeout,
 }
 
 impl ExchangeError {
-    /// A request that the upstream never processed counts as a failure to connect, so that it is
-    /// not replayed.
-    pub fn from_upstream(error: io::Error, is_unprocessed: bool) -> Self {
-        if is_unprocessed { Self::Connect(error) } else { Self::Upstream(error) }
-    }
-
     /// What the upstream did wrong, if anything.
     pub fn to_failure(&self) -> Option<Failure> {
         match self {
             Self::Refused(_) | Self::Client(_) => None,
             Self::Connect(_) => Some(Failure::ConnectFailed),
-            Self::Upstream(_) => Some(Failure::Reset),
+            Self::Upstream(_) | Self::Closed(_) => Some(Failure::Reset),
             Self::Timeout => Some(Failure::Timeout),
         }
     }
@@ -104,7 +101,9 @@ impl ExchangeError {
             Self::Refused(refusal) => return Some(*refusal),
             Self::Client(error) => return error.get_ref()?.downcast_ref().copied(),
             Self::Connect(_) => (StatusCode::BAD_GATEWAY, "cannot connect to the upstream"),
-            Self::Upstream(_) => (StatusCode::BAD_GATEWAY, "the upstream sent no valid response"),
+            Self::Upstream(_) | Self::Closed(_) => {
+                (StatusCode::BAD_GATEWAY, "the upstream sent no valid response")
+            }
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, "the upstream did not respond in time"),
         };
         is_gateway.then_some(Refusal::new(status, message))

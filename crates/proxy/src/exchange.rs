@@ -67,7 +67,7 @@ pub(crate) async fn forward_request(
     let worker = &*client.worker;
     let origin = route::select_origin(client, &request)?;
     let copy = client.start_copy_and_rewrite(&mut request);
-    let exchange = Exchange {
+    let mut exchange = Exchange {
         worker,
         client_id: client.id,
         request,
@@ -78,7 +78,10 @@ pub(crate) async fn forward_request(
         expects_whole_request: Cell::new(false),
         watchdog: Watchdog::new(worker.settings.config.stream_timeout),
     };
-    let result = if exchange.needs_http2() {
+    let uses_http2 = exchange.needs_http2()
+        || (exchange.request.may_be_two_way_stream()
+            && Box::pin(worker.pool.probe_http2(&origin)).await);
+    let result = if uses_http2 {
         Box::pin(exchange.forward_over_http2(&origin, source, sink)).await
     } else {
         exchange.forward_over_http1(&origin, source, sink).await
@@ -105,8 +108,16 @@ impl Exchange<'_> {
         self.retry_buffer.borrow().is_complete() && self.upload.get() != Upload::HalfClosed
     }
 
+    /// The upstream may have made calls for the last attempt, which are not those of the next one.
+    fn renew_call_context(&mut self) {
+        let copy = self.copy.get_mut();
+        if copy.renew_id() {
+            route::rewrite_baggage(copy, true, &mut self.request.fields);
+        }
+    }
+
     async fn forward_over_http1(
-        &self,
+        &mut self,
         origin: &Origin,
         source: &mut impl RequestSource,
         sink: &mut impl ResponseSink,
@@ -137,16 +148,17 @@ impl Exchange<'_> {
                     return Ok(Completion::Ended);
                 }
                 Err(ExchangeError::Upstream(error))
-                    if is_reused
-                        && !reader.has_received_data()
-                        && self.upload.get() != Upload::HalfClosed =>
+                    if !reader.has_received_data() && self.upload.get() != Upload::HalfClosed =>
                 {
-                    pool.record_http1_close(origin, reader.count_requests() - 1);
+                    if is_reused {
+                        pool.record_http1_close(origin, reader.count_requests() - 1);
+                    }
                     // No close proves that a written request was not processed: a server may
                     // still read after its FIN, and may reset after it has read.
-                    if !self.is_safe() {
-                        return Err(ExchangeError::Upstream(error));
+                    if !(is_reused && self.is_safe()) {
+                        return Err(ExchangeError::Closed(error));
                     }
+                    self.renew_call_context();
                 }
                 Err(error) => return Err(error),
             }
@@ -154,7 +166,7 @@ impl Exchange<'_> {
     }
 
     async fn forward_over_http2(
-        &self,
+        &mut self,
         origin: &Origin,
         source: &mut impl RequestSource,
         sink: &mut impl ResponseSink,
@@ -174,14 +186,19 @@ impl Exchange<'_> {
             let error =
                 match self.relay(source, sink, &mut request_stream, &mut response_stream).await {
                     Ok(_) => return Ok(Completion::Ended),
-                    Err(ExchangeError::Upstream(error)) if !sink.has_responded() => error,
+                    Err(ExchangeError::Upstream(error)) if !sink.has_responded() => {
+                        http2::classify_failure(error)
+                    }
                     Err(error) => return Err(error),
                 };
-            let is_unprocessed = http2::is_unprocessed(&error);
+            let is_unprocessed = matches!(error, ExchangeError::Connect(_));
             let is_repeatable = is_unprocessed
                 || (is_reused && !upstream.is_open() && std::mem::take(&mut may_repeat));
             if !(is_repeatable && self.can_retry() && attempt_count < MAX_HTTP2_ATTEMPT_COUNT) {
-                return Err(ExchangeError::from_upstream(error, is_unprocessed));
+                return Err(error);
+            }
+            if !is_unprocessed {
+                self.renew_call_context();
             }
         }
     }

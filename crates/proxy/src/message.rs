@@ -101,13 +101,23 @@ pub(crate) struct Request {
     pub upgrade: Option<Vec<u8>>,
     /// Whether `TE` lists `trailers`.
     pub accepts_trailers: bool,
+    /// Whether the client sent it over HTTP/2.
+    pub is_http2: bool,
 }
 
 impl Request {
     pub fn is_grpc(&self) -> bool {
-        let content_type = self.fields.get_all("content-type").next().unwrap_or_default();
-        RpcFormat::from_content_type(content_type)
-            .is_some_and(|it| it.protocol == RpcProtocol::Grpc)
+        self.get_rpc_protocol() == Some(RpcProtocol::Grpc)
+    }
+
+    /// Whether it may be a Connect stream in both directions, which only HTTP/2 carries.
+    pub fn may_be_two_way_stream(&self) -> bool {
+        self.is_http2 && self.get_rpc_protocol() == Some(RpcProtocol::ConnectStream)
+    }
+
+    fn get_rpc_protocol(&self) -> Option<RpcProtocol> {
+        let content_type = self.fields.get_all("content-type").next()?;
+        Some(RpcFormat::from_content_type(content_type)?.protocol)
     }
 }
 
@@ -121,11 +131,21 @@ pub(crate) struct Response {
     pub upgrade: Option<Vec<u8>>,
     /// Whether the sender closes the connection after this response.
     pub is_last: bool,
+    /// Whether trailers may follow even a body with a length, as in HTTP/2.
+    pub may_have_trailers: bool,
 }
 
 impl Response {
     pub fn new(status: StatusCode, fields: Fields, body_size: BodySize) -> Self {
-        Self { status, reason: None, fields, body_size, upgrade: None, is_last: false }
+        Self {
+            status,
+            reason: None,
+            fields,
+            body_size,
+            upgrade: None,
+            is_last: false,
+            may_have_trailers: false,
+        }
     }
 }
 

@@ -144,7 +144,7 @@ pub(crate) fn rewrite_request(client: &Client, copy: &ExchangeCopy, request: &mu
     }
 }
 
-fn rewrite_baggage(copy: &ExchangeCopy, adds_member: bool, fields: &mut Fields) {
+pub(crate) fn rewrite_baggage(copy: &ExchangeCopy, adds_member: bool, fields: &mut Fields) {
     let has_member = |value| CallContext::find_member_value(value).is_some();
     if adds_member || fields.get_all(BAGGAGE_HEADER).any(has_member) {
         let baggage = copy.build_baggage(fields.get_all(BAGGAGE_HEADER));

@@ -25,11 +25,14 @@ const PROBE_DURATION: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a connection attempt runs before the next address is tried too (RFC 8305).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// How long an origin that has refused HTTP/2 is not asked again.
+const HTTP2_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 
 struct Connections {
     http1: IdlePool<Box<http1::Connection>>,
     /// Each with the time at which it was last seen in use.
     http2: Vec<(http2::Connection, Instant)>,
+    http2_refused_at: Option<Instant>,
 }
 
 pub(crate) struct Pool {
@@ -90,7 +93,34 @@ impl Pool {
     }
 
     pub async fn connect_http2(&self, origin: &Origin) -> io::Result<http2::Connection> {
-        let connection = http2::Connection::handshake(self.connect(origin, true).await?).await?;
+        self.open_http2(origin, false).await
+    }
+
+    /// Returns whether `origin` speaks HTTP/2. It sends no request to find out.
+    pub async fn probe_http2(&self, origin: &Origin) -> bool {
+        let refused_at = self.origins.borrow().get(origin).and_then(|it| it.http2_refused_at);
+        if self.find_http2(origin).is_some() {
+            return true;
+        }
+        if refused_at.is_some_and(|time| time.elapsed() < HTTP2_PROBE_INTERVAL) {
+            return false;
+        }
+        let result = timeout(self.settings.config.connect_timeout, self.open_http2(origin, true));
+        match result.await {
+            Ok(Ok(_)) => return true,
+            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+            _ => self.update_origin(origin, |it| it.http2_refused_at = Some(Instant::now())),
+        }
+        false
+    }
+
+    async fn open_http2(
+        &self,
+        origin: &Origin,
+        awaits_peer: bool,
+    ) -> io::Result<http2::Connection> {
+        let socket = self.connect(origin, true).await?;
+        let connection = http2::Connection::handshake(socket, awaits_peer).await?;
         self.update_origin(origin, |it| it.http2.push((connection.clone(), Instant::now())));
         Ok(connection)
     }
@@ -99,7 +129,7 @@ impl Pool {
     pub fn evict_idle(&self) {
         let mut origins = self.origins.borrow_mut();
         let keeps_unused_origins = origins.len() <= MAX_UNUSED_ORIGIN_COUNT;
-        origins.retain(|_, Connections { http1, http2 }| {
+        origins.retain(|_, Connections { http1, http2, .. }| {
             http1.evict_connections(Instant::now());
             http2.retain_mut(|(connection, last_used)| {
                 if connection.count_exchanges() > 0 {
@@ -118,6 +148,7 @@ impl Pool {
             None => origins.entry(origin.clone()).or_insert(Connections {
                 http1: IdlePool::new(self.settings.config.upstream_idle_timeout, PROBE_DURATION),
                 http2: Vec::new(),
+                http2_refused_at: None,
             }),
         });
     }

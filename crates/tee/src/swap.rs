@@ -11,12 +11,16 @@ pub const SWAP_REMEDY: &str = "give it CAP_IPC_LOCK, LimitMEMLOCK=infinity or Me
 
 /// Whether the host has swap that this process's control groups let it use.
 pub fn can_swap() -> bool {
-    let has_swap = read_to_string("/proc/swaps").is_ok_and(|swaps| swaps.lines().count() > 1);
+    read_to_string("/proc/swaps").is_ok_and(|swaps| swaps.lines().count() > 1)
+        && !is_swap_forbidden()
+}
+
+fn is_swap_forbidden() -> bool {
     let membership = read_to_string("/proc/self/cgroup").unwrap_or_default();
     let group = membership.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
     let forbids_swap = |group: &Path| {
         read_to_string(Path::new(CGROUP_ROOT).join(group).join("memory.swap.max"))
             .is_ok_and(|limit| limit.trim() == "0")
     };
-    has_swap && !Path::new(group).ancestors().any(forbids_swap)
+    Path::new(group).ancestors().any(forbids_swap)
 }

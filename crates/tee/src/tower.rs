@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST, TRAILER, UPGRADE};
-use http::{HeaderMap, HeaderValue, Method, Request, Response, request};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, Version, request};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
 use shadowtee_capture::{BAGGAGE_HEADER, Failure, Scheme};
@@ -108,13 +108,14 @@ where
         let copy = self.layer.start_copy(&mut head);
         let copy = SharedCopy(copy.needs_response_head().then(|| Arc::new(Mutex::new(copy))));
         let is_head = head.method == Method::HEAD;
+        let is_http2 = head.version == Version::HTTP_2;
         let remaining = get_content_length(&head.headers);
         let body = TeeBody::new(
             body,
             Observer { copy: copy.clone(), is_response: false, remaining, expects_trailers: false },
         );
         let inner = self.inner.call(Request::from_parts(head, body));
-        ResponseFuture { inner, guard: CancelOnDrop(copy), is_head }
+        ResponseFuture { inner, guard: CancelOnDrop(copy), is_head, is_http2 }
     }
 }
 
@@ -149,6 +150,7 @@ pin_project! {
         inner: F,
         guard: CancelOnDrop,
         is_head: bool,
+        is_http2: bool,
     }
 }
 
@@ -169,7 +171,9 @@ where
         });
         let is_bodiless = *this.is_head || matches!(status, 204 | 304);
         let remaining = if is_bodiless { Some(0) } else { get_content_length(response.headers()) };
-        let expects_trailers = response.headers().contains_key(TRAILER);
+        let expects_trailers = *this.is_http2
+            || response.version() == Version::HTTP_2
+            || response.headers().contains_key(TRAILER);
         let observer = Observer { copy, is_response: true, remaining, expects_trailers };
         Poll::Ready(Ok(response.map(|body| TeeBody::new(body, observer))))
     }
@@ -180,7 +184,7 @@ struct Observer {
     is_response: bool,
     /// What `Content-Length` still promises. hyper stops polling a body when it reaches zero.
     remaining: Option<u64>,
-    /// Whether the head announced trailers, which HTTP/2 can send after such a body.
+    /// Whether trailers may follow such a body, as in HTTP/2.
     expects_trailers: bool,
 }
 

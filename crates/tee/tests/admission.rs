@@ -249,3 +249,71 @@ fn a_drop_names_its_session_until_the_queue_is_full() {
     (0..16_384 + 5).for_each(|_| _ = send("shed", b""));
     assert_eq!(reader.count_untraced_drops(), 5);
 }
+
+fn build_cookie_config(sample_ratio: f64) -> CaptureConfig {
+    let session_key = Some(SessionKey::Cookie("sid".into()));
+    CaptureConfig { session_key, sample_ratio, ..build_config() }
+}
+
+#[test]
+fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_ones() {
+    let config =
+        CaptureConfig { max_body_bytes: "4 B".parse().unwrap(), ..build_cookie_config(1.0) };
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    let mut position = 0;
+    let mut assert_gaps = |reader: &mut TeeReader, cookies: [&str; 2], body, expected: &[&str]| {
+        let [old_cookie, new_cookie] = cookies.map(|value| format!("sid={value}"));
+        let headers = [("cookie", &*old_cookie), ("set-cookie", &*new_cookie)];
+        copy_exchange(&tee, Inbound, "/", &headers, body);
+        let gaps =
+            Vec::from_iter((position..).map_while(|index| reader.get_dropped_request(index)));
+        position += gaps.len() as u64;
+        let expected = expected.iter().map(|value| SessionHash::from_key(value.as_bytes()));
+        assert!(gaps.iter().map(|gap| gap.session).eq(expected), "{cookies:?}");
+        assert_eq!(reader.count_untraced_drops(), 0);
+    };
+    assert_gaps(&mut reader, ["", "guest"], b"", &[]);
+    assert_gaps(&mut reader, ["guest", "guest"], b"", &[]);
+    assert_gaps(&mut reader, ["guest", "member"], b"", &["member"]);
+    assert_gaps(&mut reader, ["", "oversized"], b"oversized", &["oversized"]);
+    reader.set_sole_gateway(true);
+    assert_gaps(&mut reader, ["continued", "continuation"], b"", &[]);
+    reader.set_sole_gateway(false);
+    reader.set_lease_limit(0);
+    assert_gaps(&mut reader, ["old", "new"], b"", &["old", "new"]);
+}
+
+#[test]
+fn a_request_without_the_cookie_has_no_calls_copied_if_nothing_is_sampled() {
+    let (tee, _reader) = TestAgent::start().start_tee(&build_cookie_config(0.0), RING_BYTES);
+    let request = copy_exchange(&tee, Inbound, "/", &[], b"");
+    let outcome = send_call(&tee, &request, "/charges").outcome();
+    assert_eq!(outcome, Some(Ineligible(IneligibleReason::Sampling)));
+}
+
+/// Makes a call for `request`, whose response then makes it ineligible.
+fn assert_call_shares_fate(tee: &Tee, mut request: ExchangeCopy, status: u16, cookie: &str) {
+    let call = send_call(tee, &request, "/charges");
+    request.set_response_head(status, to_fields(&[("set-cookie", cookie)]));
+    assert!(matches!(request.outcome(), Some(Ineligible(_))));
+    assert_eq!(call.outcome(), request.outcome(), "the call is copied");
+}
+
+/// CONNECT-25: the call precedes the cookie that decides whether its request is sampled.
+#[test]
+#[should_panic(expected = "the call is copied")]
+fn a_request_that_creates_an_unsampled_session_has_no_calls_copied() {
+    let (tee, _reader) = TestAgent::start().start_tee(&build_cookie_config(1e-9), RING_BYTES);
+    let request = tee.start_copy(Inbound, build_head("/", to_fields(&[])));
+    assert_call_shares_fate(&tee, request, 200, "sid=1");
+}
+
+/// REVIEW-6: the call precedes the response that accepts the offer.
+#[test]
+#[should_panic(expected = "the call is copied")]
+fn a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied() {
+    let (tee, _reader) = TestAgent::start().start_tee(&build_config(), RING_BYTES);
+    let mut head = build_head("/", to_fields(&[("upgrade", "TLS/1.2")]));
+    head.is_upgrade = true;
+    assert_call_shares_fate(&tee, tee.start_copy(Inbound, head), 101, "");
+}

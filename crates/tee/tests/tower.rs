@@ -98,3 +98,18 @@ async fn a_response_that_is_dropped_or_fails_keeps_its_head_only_in_a_call() {
     assert_eq!(reader.read_next().unwrap().exchange.outcome, Outcome::Failure(Failure::Reset));
     assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
 }
+
+#[tokio::test]
+async fn unannounced_trailers_after_an_http2_body_with_a_length_are_copied() {
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), 1 << 20);
+    let service = service_fn(async |_| {
+        let trailers = HeaderMap::from_iter([("sum".parse().unwrap(), 7.into())]);
+        let body = Body::from("pong").with_trailers(async { Some(Ok(trailers)) });
+        Response::builder().header("content-length", 4).body(body)
+    });
+    let request = Request::builder().version(http::Version::HTTP_2).body(Body::empty()).unwrap();
+    let response = TeeLayer::inbound(tee).layer(service).call(request).await.unwrap();
+    response.collect().await.unwrap();
+    let outcome = reader.read_next().unwrap().exchange.outcome;
+    assert_eq!(outcome.response().unwrap().trailers.get("sum"), Some(&b"7"[..]));
+}

@@ -174,6 +174,7 @@ pub(super) fn parse_request(input: &[u8]) -> Result<Option<Parsed<Request>>, Ref
         },
         upgrade: upgrade.map(Vec::from),
         accepts_trailers: sorted.accepts_trailers,
+        is_http2: false,
     };
     Ok(Some(Parsed { message, byte_count, is_chunked, is_http10, is_keep_alive }))
 }
@@ -223,6 +224,7 @@ pub(super) fn parse_response(
     let is_delimited = is_chunked || body_size != BodySize::Unknown;
     let is_keep_alive = sorted.is_keep_alive(is_http10) && is_delimited;
     let message = Response {
+        may_have_trailers: false,
         status,
         reason: head
             .reason

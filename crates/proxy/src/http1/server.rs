@@ -50,7 +50,14 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
         let is_reused = !std::mem::take(&mut is_first);
         let Parsed { message: request, is_http10, is_keep_alive, .. } = parsed;
         let is_head = request.method == Method::HEAD;
-        connection.writer.start_exchange(ResponseContext { is_http10, is_head, is_keep_alive });
+        let is_gateway = client.worker.settings.is_gateway();
+        connection.writer.start_exchange(ResponseContext {
+            is_http10,
+            is_head,
+            // HTTP/1.0 has no interim response for `acknowledge_failed_call`.
+            is_keep_alive: is_keep_alive && (is_gateway || !is_http10),
+            accepts_trailers: request.accepts_trailers && !is_http10,
+        });
         if request.method == Method::CONNECT {
             return Box::pin(tunnel::serve_connect(client, connection, request)).await;
         }
@@ -63,8 +70,8 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
                 return Box::pin(tunnel::relay_bytes(&client, connection, *upstream)).await;
             }
             Err(error) => {
-                if is_reused && !is_idempotent && !client.worker.settings.is_gateway() {
-                    acknowledge_failed_call(writer, &error).await;
+                if is_reused && !is_gateway && !is_repeatable(&error, is_idempotent) {
+                    acknowledge_failed_call(writer).await;
                 }
                 break Some(error);
             }
@@ -74,15 +81,21 @@ pub(crate) async fn serve_connection(client: Rc<Client>, socket: Socket) {
     Box::pin(connection.close(&client, error)).await;
 }
 
-/// A client such as libcurl repeats a request if a reused connection closes without a byte. If the
-/// provider may have processed the call, this sends `100 Continue`, which shows that the connection
-/// was not stale.
-async fn acknowledge_failed_call(writer: &mut Writer, error: &ExchangeError) {
+/// Whether a caller may repeat a call that failed with `error`: the provider has not processed it, or
+/// the caller would have repeated it harmlessly on a connection of its own.
+fn is_repeatable(error: &ExchangeError, is_idempotent: bool) -> bool {
+    match error {
+        ExchangeError::Refused(_) | ExchangeError::Client(_) | ExchangeError::Connect(_) => true,
+        ExchangeError::Closed(_) => is_idempotent,
+        ExchangeError::Upstream(_) | ExchangeError::Timeout => false,
+    }
+}
+
+/// A client such as libcurl repeats a request if a reused connection closes without a byte. This sends
+/// `100 Continue`, which shows that the connection was not stale.
+async fn acknowledge_failed_call(writer: &mut Writer) {
     let interim = Response::new(StatusCode::CONTINUE, Fields::default(), BodySize::Empty);
-    if matches!(error, ExchangeError::Upstream(_) | ExchangeError::Timeout)
-        && !writer.has_responded()
-        && writer.push_response(&interim, false).is_ok()
-    {
+    if !writer.has_responded() && writer.push_response(&interim, false).is_ok() {
         let _ = timeout(LINGER_TIMEOUT, writer.flush()).await;
     }
 }

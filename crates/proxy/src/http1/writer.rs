@@ -41,6 +41,7 @@ pub(super) struct ResponseContext {
     pub is_http10: bool,
     pub is_head: bool,
     pub is_keep_alive: bool,
+    pub accepts_trailers: bool,
 }
 
 pub(crate) struct Writer {
@@ -190,21 +191,30 @@ impl RequestSink for Writer {
 
 impl ResponseSink for Writer {
     fn push_response(&mut self, response: &Response, is_last: bool) -> io::Result<()> {
-        let ResponseContext { is_http10, is_head, .. } = self.context;
+        let ResponseContext { is_http10, is_head, accepts_trailers, .. } = self.context;
         let status = response.status;
         if status.is_informational() && is_http10 {
             return Ok(());
         }
         let reason = response.reason.as_deref().or(status.canonical_reason()).unwrap_or_default();
         self.push(&[b"HTTP/1.1 ", status.as_str().as_bytes(), b" ", reason.as_bytes(), b"\r\n"]);
-        self.push(&[response.fields.as_lines()]);
+        let mut body_size = response.body_size;
+        if accepts_trailers && response.may_have_trailers {
+            // Only a chunked body has trailers.
+            let mut fields = response.fields.clone();
+            fields.remove(b"content-length");
+            self.push(&[fields.as_lines()]);
+            body_size = BodySize::Unknown;
+        } else {
+            self.push(&[response.fields.as_lines()]);
+        }
         if let Some(protocols) = &response.upgrade {
             self.push(&[b"connection: upgrade\r\nupgrade: ", protocols, b"\r\n"]);
         }
         self.has_responded =
             !status.is_informational() || status == StatusCode::SWITCHING_PROTOCOLS;
         if !status.is_informational() {
-            self.coding = match response.body_size {
+            self.coding = match body_size {
                 _ if is_head => Coding::Omitted,
                 BodySize::Unknown if is_http10 => Coding::UntilClose,
                 body_size => body_size.into(),

@@ -14,6 +14,7 @@ use shadowtee_capture::Scheme;
 use super::body::{Incoming, Outgoing};
 use super::convert::{from_request, to_response};
 use super::{MAX_UPSTREAM_STREAM_COUNT, STREAM_WINDOW_BYTES};
+use crate::error::ExchangeError;
 use crate::message::{
     BodySink, BodySize, BodySource, Frame, MAX_HEAD_BYTES, Request, RequestSink, Response,
     ResponseSource,
@@ -44,8 +45,9 @@ pub(crate) struct ResponseStream {
 }
 
 impl Connection {
-    pub async fn handshake(socket: Socket) -> io::Result<Self> {
-        let (sender, connection) = h2::client::Builder::new()
+    /// With `awaits_peer`, it fails unless the upstream answers in HTTP/2.
+    pub async fn handshake(socket: Socket, awaits_peer: bool) -> io::Result<Self> {
+        let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(MAX_UPSTREAM_STREAM_COUNT * STREAM_WINDOW_BYTES)
             // Slow clients leave small frames buffered, which must not fail the other exchanges.
@@ -55,6 +57,12 @@ impl Connection {
             .handshake(socket)
             .await
             .map_err(io::Error::other)?;
+        if awaits_peer && let Some(mut ping_pong) = connection.ping_pong() {
+            tokio::select! {
+                _ = &mut connection => return Err(io::Error::other("the upstream lacks HTTP/2")),
+                pong = ping_pong.ping(h2::Ping::opaque()) => pong.map_err(io::Error::other)?,
+            };
+        }
         tokio::task::spawn_local(connection);
         Ok(Self(Rc::new(Shared {
             sender,
@@ -103,14 +111,22 @@ impl Connection {
     }
 }
 
-/// Whether `error`, from [`ResponseSource::read_response`], guarantees that the upstream has not
-/// processed the stream (RFC 9113, section 8.7). `h2` fails a stream with the peer's GOAWAY only if
-/// the stream's ID is above that frame's last one.
-pub(crate) fn is_unprocessed(error: &io::Error) -> bool {
-    error.get_ref().and_then(|source| source.downcast_ref::<h2::Error>()).is_some_and(|error| {
-        error.is_remote()
-            && (error.is_go_away() || error.reason() == Some(h2::Reason::REFUSED_STREAM))
-    })
+/// Classifies an `error` of [`ResponseSource::read_response`].
+///
+/// A stream that the upstream has not processed (RFC 9113, section 8.7) counts as a failure to connect,
+/// so that it is not replayed. `h2` fails a stream with the peer's GOAWAY only if the stream's ID is
+/// above that frame's last one.
+pub(crate) fn classify_failure(error: io::Error) -> ExchangeError {
+    match error.get_ref().and_then(|source| source.downcast_ref::<h2::Error>()) {
+        Some(cause)
+            if cause.is_remote()
+                && (cause.is_go_away() || cause.reason() == Some(h2::Reason::REFUSED_STREAM)) =>
+        {
+            ExchangeError::Connect(error)
+        }
+        Some(cause) if cause.is_io() => ExchangeError::Closed(error),
+        _ => ExchangeError::Upstream(error),
+    }
 }
 
 impl BodySink for RequestStream {

@@ -70,6 +70,7 @@ pub(super) fn to_request(head: request::Parts, has_ended: bool) -> Result<Reques
         body_size,
         upgrade: None,
         accepts_trailers: head.headers.contains_key(TE),
+        is_http2: true,
     })
 }
 
@@ -118,7 +119,7 @@ pub(super) fn to_response(
         fields.remove(CONTENT_LENGTH.as_ref());
         body_size = BodySize::Unknown;
     }
-    Ok(Response::new(head.status, fields, body_size))
+    Ok(Response { may_have_trailers: !has_ended, ..Response::new(head.status, fields, body_size) })
 }
 
 pub(super) fn from_response(response: &Response) -> io::Result<http::Response<()>> {

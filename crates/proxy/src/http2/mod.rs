@@ -5,7 +5,7 @@ mod client;
 mod convert;
 mod server;
 
-pub(crate) use client::{Connection, is_unprocessed};
+pub(crate) use client::{Connection, classify_failure};
 pub(crate) use server::serve_connection;
 
 /// Per connection of a client. A gRPC channel or a load balancer may keep many streams open.

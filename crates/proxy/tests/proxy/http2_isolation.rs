@@ -116,14 +116,38 @@ fn a_complete_body_does_not_wait_for_the_end_of_its_stream() {
 
 #[test]
 fn announced_trailers_after_a_body_with_a_length_reach_an_http1_client() {
+    assert_trailers_arrive(GET, b"\x00\x07trailer\x03sum");
+}
+
+#[test]
+fn unannounced_trailers_reach_an_http1_client_that_accepts_trailers() {
+    assert_trailers_arrive(&GET.replace("Host", "TE: trailers\r\nHost"), b"");
+}
+
+/// E5: the head has been sent with its length before the trailers are known.
+#[test]
+#[should_panic(expected = "transfer-encoding: chunked")]
+fn unannounced_trailers_reach_any_http1_client() {
+    assert_trailers_arrive(GET, b"");
+}
+
+/// The response to `request` has a length, the HPACK-encoded `extra_fields`, and a trailer.
+fn assert_trailers_arrive(request: &str, extra_fields: &[u8]) {
     let (proxy, upstream) = start_http2_gateway();
     let mut client = proxy.connect();
-    client.send(GET);
+    client.send(request);
     let mut server = Http2Peer::accept(&upstream);
     let stream_id = server.read_request("");
-    server.send_frame(HEADERS, END_HEADERS, stream_id, b"\x88\x0f\x0d\x014\x00\x07trailer\x03sum");
+    server.send_frame(
+        HEADERS,
+        END_HEADERS,
+        stream_id,
+        &[b"\x88\x0f\x0d\x014", extra_fields].concat(),
+    );
     server.send_frame(DATA, 0, stream_id, b"pong");
     server.send_frame(HEADERS, END_HEADERS | END_STREAM, stream_id, b"\x00\x03sum\x017");
-    assert_contains(&client.read_head(), "transfer-encoding: chunked");
+    let head = client.read_head();
+    assert_contains(&head, "transfer-encoding: chunked");
+    assert!(!head.contains("content-length"), "{head}");
     client.expect("4\r\npong\r\n0\r\nsum: 7\r\n\r\n");
 }

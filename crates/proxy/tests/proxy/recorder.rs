@@ -176,6 +176,38 @@ fn a_failed_post_does_not_look_like_a_stale_connection() {
 }
 
 #[test]
+fn an_idempotent_call_looks_stale_only_if_the_provider_sent_nothing() {
+    const DELETE: &str = "DELETE / HTTP/1.1\r\nHost: a\r\n\r\n";
+    const CONTINUE: &str = "HTTP/1.1 100 Continue\r\n\r\n";
+    for (response, expected) in
+        [("", ""), ("HTTP/1.1 200 OK\r\ncontent-", CONTINUE), ("SSH-2.0\r\n\r\n", CONTINUE)]
+    {
+        let upstream = Upstream::bind();
+        let recorder = RunningProxy::start(build_recorder(&upstream.url()));
+        let (mut client, mut server) = recorder.open(&upstream, DELETE);
+        server.read_head();
+        server.send(OK);
+        client.expect(OK).send(DELETE);
+        server.read_head();
+        server.send(response);
+        drop(server);
+        assert_eq!(client.read_to_close(), expected, "{response:?}");
+    }
+}
+
+#[test]
+fn a_recorder_keeps_no_http10_connection() {
+    let upstream = Upstream::bind();
+    let recorder = RunningProxy::start(build_recorder(&upstream.url()));
+    let request = POST.replace("HTTP/1.1", "HTTP/1.0\r\nConnection: keep-alive");
+    let (mut client, mut server) = recorder.open(&upstream, &request);
+    server.read_until("ping");
+    server.send(OK);
+    assert_contains(&client.read_head(), "connection: close");
+    assert_eq!(client.read_to_close(), "pong");
+}
+
+#[test]
 fn a_response_head_is_forwarded_if_an_invalid_chunk_arrives_in_the_same_read() {
     let upstream = Upstream::bind();
     let response = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\n{\r\n";

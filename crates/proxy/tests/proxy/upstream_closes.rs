@@ -3,7 +3,7 @@
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::DropReason;
+use shadowtee_capture::{CallContext, DropReason, RawOrigin, SessionHash};
 use shadowtee_proxy::Mode;
 use shadowtee_testing::{assert_contains, wait_until};
 use socket2::{SockFilter, SockRef};
@@ -201,4 +201,47 @@ fn a_client_keeps_its_connection_when_the_upstream_stops_reading_after_its_respo
     while server.read_frame().0 != HEADERS {}
     server.send_response(stream_id + 2);
     client.expect("HTTP/1.1 204");
+}
+
+#[test]
+fn a_repeated_request_has_only_the_call_context_of_its_last_execution() {
+    let upstream = Upstream::bind();
+    let (proxy, mut reader) = RunningProxy::start_with_tee(build_gateway(&upstream.url()));
+    let read_context = |server: &mut Wire| {
+        let head = server.read_head();
+        let baggage = head.lines().find_map(|line| line.strip_prefix("baggage: ")).unwrap();
+        CallContext::from_baggage(baggage.as_bytes()).unwrap()
+    };
+    let (mut client, mut server) = proxy.open(&upstream, GET);
+    server.read_head();
+    server.send(OK);
+    client.expect(OK).send(GET);
+    let first_context = read_context(&mut server);
+    drop(server);
+    let mut server = upstream.accept();
+    let context = read_context(&mut server);
+    server.send(OK);
+    client.expect(OK);
+    let [_, capture] = [(); 2].map(|()| wait_for_capture(&mut reader));
+    assert!(capture.id == context.parent && capture.id != first_context.parent);
+    let session = SessionHash::from_key(&capture.id.0);
+    assert!(capture.origin == RawOrigin::Inbound { session, call_slot: context.slot });
+    assert_eq!(reader.read_counters().inbound.copied, 2);
+}
+
+/// E2: the proxy cannot tell this server from one that has processed the request.
+#[test]
+#[should_panic(expected = "the request has failed")]
+fn a_post_that_the_upstream_closes_unread_is_answered() {
+    let (proxy, upstream) = RunningProxy::start_gateway();
+    let (mut client, mut server) = proxy.open(&upstream, POST);
+    server.expect(POST).send(OK);
+    client.expect(OK).send(POST);
+    server.0.peek(&mut [0]).unwrap();
+    drop(server);
+    client.0.set_nonblocking(true).unwrap();
+    wait_until("a second attempt", || {
+        assert!(client.0.peek(&mut [0]).is_err(), "the request has failed");
+        upstream.listener.accept().ok()
+    });
 }

@@ -133,6 +133,13 @@ impl Cluster {
         self.processes.remove(name).unwrap().wait().unwrap()
     }
 
+    pub fn wait_for_exit(&mut self, name: &str) -> std::process::ExitStatus {
+        let process = self.processes.get_mut(name).unwrap();
+        let status = shadowtee_testing::wait_until("the exit", || process.try_wait().unwrap());
+        self.processes.remove(name);
+        status
+    }
+
     /// Runs a command of the CLI.
     pub async fn run(&self, arguments: &[&str]) -> Output {
         let mut command = tokio::process::Command::new(&self.program);

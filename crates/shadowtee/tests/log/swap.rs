@@ -79,3 +79,37 @@ async fn a_command_that_could_swap_unmasked_data_does_not_start() {
     let error = read_error("policy suggest --database");
     assert!(error.contains("needs a [database] section"), "{error}");
 }
+
+#[tokio::test]
+async fn swap_that_is_enabled_later_stops_a_tee_and_ends_an_agent() {
+    let mut cluster = Cluster::create(&configure_gateways().await, POLICY);
+    let swap_tables = ["gateway-1", "agent-1"].map(|name| {
+        let path = cluster.path().join(format!("{name}.swaps"));
+        std::fs::write(&path, "Filename\n").unwrap();
+        let script = format!(
+            "mount -t tmpfs none /sys/fs/cgroup && mount --bind {} /proc/swaps \
+             && exec prlimit --memlock=65536 \"$@\"",
+            path.display()
+        );
+        let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "sh"];
+        cluster.wrappers.insert(name.into(), wrapper.map(Into::into).into());
+        path
+    });
+    cluster.start().await;
+    let mut connection = Connection::open(start_gateway(&mut cluster, 1).await).await;
+    connection.send_request(1).await.unwrap();
+    assert_eq!(cluster.wait_for_requests(1).await.cluster.saved, 1);
+
+    std::fs::write(&swap_tables[0], "Filename\n/swapfile\n").unwrap();
+    wait_until_ok(async || {
+        let status = format!("{:?}", cluster.get_status().await);
+        status.contains("could be swapped").then_some(()).ok_or(status)
+    })
+    .await;
+    connection.send_request(2).await.unwrap();
+    let ledger = cluster.wait_for_requests(2).await.cluster;
+    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::NoLease)), (1, 1));
+
+    std::fs::write(&swap_tables[1], "Filename\n/swapfile\n").unwrap();
+    assert_eq!(cluster.wait_for_exit("agent-1").code(), Some(2));
+}

@@ -1,6 +1,6 @@
 //! The tee's background thread, which does everything that needs a system call or an allocation:
-//! it connects to the agent, applies its configuration, watches the local kill switch, writes the
-//! counter file and evicts slow copies.
+//! it connects to the agent, applies its configuration, watches the local kill switch and swap, writes
+//! the counter file and evicts slow copies.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::admission::Rules;
 use super::tee::Shared;
 use crate::log_event::log_event;
-use crate::{SWAP_REMEDY, TeeOptions, handshake, read_monotonic_clock};
+use crate::{SWAP_REMEDY, TeeOptions, can_swap, handshake, read_monotonic_clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -27,7 +27,9 @@ pub fn get_kill_switch_path(agent_socket: &Path) -> PathBuf {
 
 struct Control {
     options: TeeOptions,
-    /// Whether the ring could be swapped to disk.
+    /// Whether the ring is locked in memory.
+    is_locked: bool,
+    /// Whether the ring could be swapped to disk at the last poll.
     is_swappable: bool,
     kill_switch_path: PathBuf,
     connection: Option<OwnedFd>,
@@ -42,12 +44,13 @@ struct Control {
 pub(super) fn spawn_thread(
     shared: &Arc<Shared>,
     options: TeeOptions,
-    is_swappable: bool,
+    is_locked: bool,
 ) -> io::Result<()> {
     let mut control = Control {
         kill_switch_path: get_kill_switch_path(&options.agent_socket),
         options,
-        is_swappable,
+        is_locked,
+        is_swappable: false,
         connection: None,
         logged_error: None,
         config_hash: 0,
@@ -95,7 +98,11 @@ impl Control {
     }
 
     fn update_rules(&mut self, shared: &Shared) -> Result<(), String> {
-        let now = SystemTime::now();
+        let (now, is_swappable) = (SystemTime::now(), !self.is_locked && can_swap());
+        if std::mem::replace(&mut self.is_swappable, is_swappable) != is_swappable {
+            // The configuration is applied again.
+            self.config_hash = 0;
+        }
         if let Some(json) = self.read_new_config(shared) {
             let config: CaptureConfig =
                 serde_json::from_slice(&json).map_err(|error| error.to_string())?;

@@ -12,9 +12,9 @@ use shadowtee_codec::RpcFormat;
 use shadowtee_config::SessionKey;
 
 use super::baggage::{Member, Skip, build_baggage};
+use super::cookie::SessionCookie;
 use super::open_copies::{OpenStream, get_eviction_reason};
 use super::ring::{Chain, RingFull};
-use super::session;
 use super::tee::Shared;
 use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, Origin, Summary};
 use crate::{Direction, DroppedRequest, RequestHead, read_monotonic_clock};
@@ -30,9 +30,8 @@ pub struct ExchangeCopy {
     member: Option<Member>,
     writer: Option<Writer>,
     outcome: Option<CopyOutcome>,
-    /// The hash of the request's session cookie, if a sole gateway saw it. The response may replace
-    /// the cookie even if the exchange is not copied.
-    cookie: Option<(Arc<Shared>, SessionHash)>,
+    /// The response may set the session cookie even if the exchange is not copied.
+    cookie: Option<SessionCookie>,
 }
 
 /// What became of an exchange at the tee.
@@ -68,8 +67,6 @@ struct Writer {
     is_provisional: bool,
     /// The response may still switch protocols, or be the host's own, so the exchange is not counted.
     is_undecided: bool,
-    /// Whether the session key is a cookie, which a response can set.
-    has_cookie_key: bool,
     /// Whether the session is sampled and not shed.
     admission: Result<(), Skip>,
     /// What the request body and the response body may still add.
@@ -127,7 +124,6 @@ impl ExchangeCopy {
                 shared.count_decision(direction, Err(*skip))
             }
         };
-        let cookie = cookie.map(|cookie| (Arc::clone(shared), cookie));
         match decision.and(admission) {
             Ok(writer) => Self {
                 member: writer.get_context().map(Ok),
@@ -188,6 +184,18 @@ impl ExchangeCopy {
         build_baggage(self.member, header_values)
     }
 
+    /// Gives a user's request a new ID before it is sent again, so that the calls of its earlier
+    /// execution are not its own. Returns whether [`Self::build_baggage`] has changed.
+    pub fn renew_id(&mut self) -> bool {
+        let Some(writer) = self.writer.as_mut().filter(|it| it.direction == Direction::Inbound)
+        else {
+            return false;
+        };
+        writer.renew_id();
+        self.member = writer.get_context().map(Ok);
+        true
+    }
+
     /// Appends to the request body.
     #[inline]
     pub fn push_request_body(&mut self, bytes: &[u8]) {
@@ -213,24 +221,26 @@ impl ExchangeCopy {
         headers: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     ) {
         let cookie = self.cookie.take();
-        let record_rotation = || {
-            let (shared, old_cookie) = cookie?;
-            let new_cookie = find_created_cookie(&shared, headers.clone())?;
-            Some(shared.get_rotations()?.record_rotation(old_cookie, new_cookie))
-        };
-        let continued_session = catch_unwind(AssertUnwindSafe(record_rotation)).ok().flatten();
+        let follow_cookie = || cookie.as_ref()?.follow_response(headers.clone());
+        let next_session = catch_unwind(AssertUnwindSafe(follow_cookie)).ok().flatten();
+        let mut is_in_next_session = false;
         self.update(|writer| {
             if writer.is_undecided && status == SWITCHING_PROTOCOLS {
                 return Err(writer.skip(IneligibleReason::Upgrade));
             }
             writer.summary.responded_at = read_monotonic_clock().0;
             writer.summary.status = Ok(status);
-            if writer.has_cookie_key {
-                writer.adopt_created_session(continued_session, headers.clone());
+            if let (Origin::Inbound { session, .. }, Some(next_session)) =
+                (&mut writer.summary.origin, next_session)
+            {
+                (*session, is_in_next_session) = (next_session.0.to_le_bytes(), true);
             }
             writer.settle_provisional()?;
             writer.write_fields(FrameKind::ResponseHeader, headers)
         });
+        if let Some((cookie, next_session)) = cookie.zip(next_session) {
+            cookie.report_missing_requests(next_session, is_in_next_session);
+        }
     }
 
     /// Appends to the response body.
@@ -336,12 +346,6 @@ impl ExchangeCopy {
 
     fn stop(&mut self, stop: Stop) {
         let Some(mut writer) = self.writer.take() else { return };
-        if writer.is_provisional
-            && !matches!(stop, Stop::Published | Stop::Dropped(DropReason::Aborted))
-        {
-            // The response, which the tee will not see, may create a session.
-            writer.shared.ring.segment.header().drops.count_untraced();
-        }
         self.outcome = Some(match writer.settle_provisional().err().unwrap_or(stop) {
             Stop::Published => CopyOutcome::Published,
             Stop::Skipped(skip) => skip.into(),
@@ -361,16 +365,6 @@ impl Drop for ExchangeCopy {
     fn drop(&mut self) {
         self.update(|_| Err(Stop::Dropped(DropReason::Aborted)));
     }
-}
-
-/// Returns the hash of the session cookie that a response with `headers` sets.
-fn find_created_cookie<'a>(
-    shared: &Shared,
-    headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-) -> Option<SessionHash> {
-    let rules = shared.rules.load();
-    let key = rules.as_ref()?.session_key.as_ref()?;
-    headers.filter_map(|(name, value)| session::find_in_response(key, name, value)).last()
 }
 
 /// Whether an exchange that asks for an upgrade is an ordinary one if the server declines.
@@ -395,13 +389,17 @@ fn is_http_transport(protocol: &[u8]) -> bool {
     ["h2c", "tls", "http"].iter().any(|known| name.eq_ignore_ascii_case(known.as_bytes()))
 }
 
+fn build_inbound_origin(session: SessionHash) -> Origin {
+    Origin::Inbound { session: session.0.to_le_bytes(), call_slot: session.slot() }
+}
+
 impl Writer {
     /// Applies the rules, and sets `cookie` as [`ExchangeCopy::cookie`] describes. Counts nothing.
     fn create<'a, H>(
         shared: &Arc<Shared>,
         direction: Direction,
         head: &RequestHead<'a, H>,
-        cookie: &mut Option<SessionHash>,
+        cookie: &mut Option<SessionCookie>,
     ) -> Result<Self, Skip>
     where
         H: Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
@@ -417,16 +415,23 @@ impl Writer {
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
         let (id, token) = shared.allocate_id();
         let has_cookie_key = matches!(rules.session_key, Some(SessionKey::Cookie(_)));
+        let started_at = read_monotonic_clock().0;
         let (mut is_provisional, mut admission) = (false, Ok(()));
         let origin = if direction == Direction::Outbound {
             rules.classify_call(head)?
         } else {
             let mut session = rules.find_session(head.headers.clone());
-            if let Some(rotations) = shared.get_rotations().filter(|_| has_cookie_key) {
-                (*cookie, session) = (session, session.map(|key| rotations.get_session(key)));
+            let eligibility = rules.check_route(head);
+            // At a `sample_ratio` of 0, no response can create a sampled session.
+            is_provisional = has_cookie_key
+                && session.is_none()
+                && eligibility.is_ok()
+                && rules.sample_ratio > 0.0;
+            if has_cookie_key && (session.is_some() || is_provisional) {
+                let started_at = MonotonicTime(started_at);
+                session = cookie.insert(SessionCookie::new(shared, session, started_at)).session;
             }
-            rules.check_route(head)?;
-            is_provisional = session.is_none() && has_cookie_key;
+            eligibility?;
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
             if !is_provisional {
                 admission = rules.check_session(session, shared.get_shed_ratio(session));
@@ -435,9 +440,8 @@ impl Writer {
                     return Err(skip);
                 }
             }
-            Origin::Inbound { session: session.0.to_le_bytes(), call_slot: session.slot() }
+            build_inbound_origin(session)
         };
-        let started_at = read_monotonic_clock().0;
         let (scheme, status) = (head.scheme, Err(Failure::Reset));
         Ok(Self {
             shared: Arc::clone(shared),
@@ -457,7 +461,6 @@ impl Writer {
             },
             is_provisional,
             is_undecided: false,
-            has_cookie_key,
             admission,
             body_budgets: [rules.max_body_bytes; 2],
             is_rpc: head.headers.clone().any(|(name, value)| {
@@ -474,18 +477,11 @@ impl Writer {
         Some(CallContext { parent: self.summary.id, slot: call_slot })
     }
 
-    /// Moves the request to the session whose cookie the response sets, if it sets one.
-    fn adopt_created_session<'a>(
-        &mut self,
-        continued_session: Option<SessionHash>,
-        headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-    ) {
-        let find_session =
-            || Some(self.shared.get_session(find_created_cookie(&self.shared, headers)?));
-        if let Origin::Inbound { session, .. } = &mut self.summary.origin
-            && let Some(created) = continued_session.or_else(find_session)
-        {
-            *session = created.0.to_le_bytes();
+    fn renew_id(&mut self) {
+        let is_own_session = self.get_shared_session().is_none();
+        self.summary.id = self.shared.allocate_id().0;
+        if is_own_session {
+            self.summary.origin = build_inbound_origin(SessionHash::from_key(&self.summary.id.0));
         }
     }
 
@@ -504,9 +500,11 @@ impl Writer {
         if std::mem::take(&mut self.is_provisional)
             && let Origin::Inbound { session, .. } = self.summary.origin
         {
-            let Some(rules) = &*self.shared.rules.load() else { return Ok(()) };
             let session = SessionHash(u128::from_le_bytes(session));
-            self.admission = rules.check_session(session, self.shared.get_shed_ratio(session));
+            self.admission = match &*self.shared.rules.load() {
+                Some(rules) => rules.check_session(session, self.shared.get_shed_ratio(session)),
+                None => Err(Skip::Dropped(DropReason::NoLease)),
+            };
         }
         self.admit().map_err(Stop::Skipped)
     }
@@ -583,10 +581,6 @@ impl Writer {
             // `set_request_head` publishes the copy, and no more of the body is written until then.
             self.body_budgets = [0; 2];
             return Ok(());
-        }
-        if self.is_provisional {
-            // The response, which the tee will not see, may create a session.
-            self.shared.ring.segment.header().drops.count_untraced();
         }
         (self.has_request_ended, self.has_response_ended) = (true, true);
         self.publish_if_complete()

@@ -3,6 +3,7 @@
 mod admission;
 mod baggage;
 mod control;
+mod cookie;
 mod copy;
 mod open_copies;
 mod ring;

@@ -99,7 +99,7 @@ impl Tee {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let segment = Segment::create((options.ring_bytes / CHUNK_BYTES as u64) as u32)?;
-        let is_swappable = segment.lock_pages().is_err() && crate::can_swap();
+        let is_locked = segment.lock_pages().is_ok();
         let producer = ProducerId(rand::random());
         segment.header().producer.store(u64::from_be_bytes(producer.0), Relaxed);
         segment.header().started_at.store(read_monotonic_clock().0, Relaxed);
@@ -114,7 +114,7 @@ impl Tee {
             producer,
             next_sequence: AtomicU64::new(0),
         });
-        control::spawn_thread(&shared, options, is_swappable)?;
+        control::spawn_thread(&shared, options, is_locked)?;
         Ok(Self(shared))
     }
 
