@@ -8,6 +8,13 @@ use smallvec::SmallVec;
 
 const METRICS_SUCCESS: u32 = 0;
 
+/// `attribute_id`
+#[repr(u32)]
+enum Attribute {
+    UpstreamLocalAddress = 51,
+    UpstreamRequestAttemptCount = 53,
+}
+
 /// `envoy_buffer` and `module_buffer`.
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -68,6 +75,16 @@ unsafe extern "C" {
     ) -> u32;
     fn envoy_dynamic_module_callback_http_get_cluster_name(
         stream: *mut c_void,
+        output: *mut Buffer,
+    ) -> bool;
+    fn envoy_dynamic_module_callback_http_filter_get_attribute_int(
+        stream: *mut c_void,
+        attribute: Attribute,
+        output: *mut u64,
+    ) -> bool;
+    fn envoy_dynamic_module_callback_http_filter_get_attribute_string(
+        stream: *mut c_void,
+        attribute: Attribute,
         output: *mut Buffer,
     ) -> bool;
     fn envoy_dynamic_module_callback_http_get_headers_size(
@@ -152,6 +169,31 @@ impl EnvoyStream {
         let mut name = Buffer::NULL;
         // SAFETY: the hook that received `self` is running, and Envoy writes one buffer.
         unsafe { envoy_dynamic_module_callback_http_get_cluster_name(self.0, &mut name) }
+    }
+
+    /// Returns how many times the router has tried to send the request.
+    pub fn get_attempt_count(&self) -> u64 {
+        let (attribute, mut count) = (Attribute::UpstreamRequestAttemptCount, 0);
+        // SAFETY: the hook that received `self` is running, and Envoy writes one integer.
+        unsafe {
+            envoy_dynamic_module_callback_http_filter_get_attribute_int(
+                self.0, attribute, &mut count,
+            )
+        };
+        count
+    }
+
+    /// Whether the router's last attempt got a connection, and so may have sent the request.
+    pub fn has_upstream_connection(&self) -> bool {
+        let (attribute, mut address) = (Attribute::UpstreamLocalAddress, Buffer::NULL);
+        // SAFETY: the hook that received `self` is running, and Envoy writes one buffer.
+        unsafe {
+            envoy_dynamic_module_callback_http_filter_get_attribute_string(
+                self.0,
+                attribute,
+                &mut address,
+            )
+        }
     }
 
     /// Returns the fields, pseudo-headers included.

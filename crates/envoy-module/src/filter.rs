@@ -112,8 +112,14 @@ impl Filter {
 
     /// The router rewrites the head in place after this filter has seen it, and the candidate must
     /// get what production got. A call is recorded as the service sent it.
+    ///
+    /// A request that the router has retried is dropped. Production may have executed it several times,
+    /// with one call context, and a replay executes it once.
     fn record_routed_request_head(&mut self, stream: &EnvoyStream) {
         if self.config.direction == Direction::Inbound && !self.has_response_head {
+            if stream.get_attempt_count() > 1 {
+                self.copy.cancel();
+            }
             self.copy
                 .set_request_head(build_request_head(&stream.get_headers(HeaderType::Request)));
         }
@@ -172,7 +178,7 @@ impl Filter {
         let is_connect_failure = ["connection_failure", "connection_timeout", "overflow"]
             .iter()
             .any(|part| details.contains(part));
-        self.copy.fail(if is_connect_failure {
+        self.copy.fail(if is_connect_failure || !stream.has_upstream_connection() {
             Failure::ConnectFailed
         } else if details.contains("timeout") {
             Failure::Timeout

@@ -249,31 +249,76 @@ fn send_http2_frame(client: &mut Wire, kind: u8, flags: u8, stream_id: u8, paylo
 /// With a retry policy, the router buffers the request body behind the filter. HTTP/2 ends the
 /// stream with its last bytes, which some Envoy versions move to that buffer before the hook runs.
 #[test]
-fn a_retried_request_is_copied_once_with_its_whole_body() {
+fn a_retried_call_is_copied_once_with_its_whole_body() {
     let (data, headers, settings, end_stream, end_headers) = (0, 1, 4, 1, 4);
     let mut agent = TestAgent::start();
-    let route = "route: {cluster: service, retry_policy: {retry_on: 5xx}}";
-    let envoy =
-        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, route), &[]);
+    let route = "{cluster: provider, retry_policy: {retry_on: 5xx}}";
+    let envoy = Envoy::start_with(
+        &agent.socket,
+        &EXAMPLE_CONFIG.replace("{cluster: provider}", route),
+        &[],
+    );
     let mut reader = agent.accept(&build_config());
-    let mut user = Wire::connect(envoy.users);
+    let mut user = Wire::connect(envoy.calls);
     user.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
     send_http2_frame(&mut user, settings, 0, 0, b"");
     // HPACK for `POST http://shop.test/`.
     send_http2_frame(&mut user, headers, end_headers, 1, b"\x83\x86\x84\x01\x09shop.test");
     send_http2_frame(&mut user, data, 0, 1, b"one");
-    let mut service = envoy.service.accept();
+    let mut service = envoy.provider.accept();
     service.read_until("one\r\n");
     send_http2_frame(&mut user, data, end_stream, 1, b"two");
     service.read_until("0\r\n\r\n");
     service.send("HTTP/1.1 503 Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
-    let mut service = envoy.service.accept();
+    let mut service = envoy.provider.accept();
     service.read_until("0\r\n\r\n");
     service.send(RESPONSE);
     let exchange = wait_for_capture(&mut reader).exchange;
     assert_eq!(exchange.request.body, "onetwo");
     assert_eq!(exchange.outcome.response().unwrap().status, 201);
-    assert_eq!(reader.read_counters().inbound.copied, 1);
+    assert_eq!(reader.read_counters().calls.copied, 1);
+}
+
+#[test]
+fn a_request_that_envoy_retries_leaves_a_gap_in_its_session() {
+    let mut agent = TestAgent::start();
+    let route = "route: {cluster: service, retry_policy: {retry_on: 5xx}}";
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, route), &[]);
+    let mut reader = agent.accept(&build_config());
+    for statuses in [&["503", "201"][..], &["202"]] {
+        let mut user = Wire::connect(envoy.users);
+        user.send(&REQUEST.replace("host:", "x-customer: 7\r\nhost:"));
+        for status in statuses {
+            let mut service = envoy.service.accept();
+            service.read_until("ping");
+            service.send(
+                &RESPONSE.replace("201 Created", &format!("{status} A\r\nconnection: close")),
+            );
+        }
+        user.read_until("pong");
+    }
+    assert_eq!(wait_for_capture(&mut reader).exchange.outcome.response().unwrap().status, 202);
+    assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
+    let session = reader.get_dropped_request(0).unwrap().session;
+    assert!(session == shadowtee_capture::SessionHash::from_key(b"7"));
+}
+
+#[test]
+fn a_timeout_is_saved_only_if_the_request_had_a_connection() {
+    let mut agent = TestAgent::start();
+    let route = "route: {cluster: service, timeout: 2s}";
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, route), &[]);
+    let mut reader = agent.accept(&build_config());
+    assert_contains(&Wire::connect(envoy.users).send(REQUEST).read_head(), "HTTP/1.1 504");
+    assert_eq!(wait_for_capture(&mut reader).exchange.outcome, Outcome::Failure(Failure::Timeout));
+
+    // The first connection is still in the accept queue, so the kernel ignores the next SYN.
+    net::listen(&envoy.service.listener, 0).unwrap();
+    assert_contains(&Wire::connect(envoy.users).send(REQUEST).read_head(), "HTTP/1.1 504");
+    assert!(reader.read_next().is_none());
+    assert_eq!(reader.read_counters().inbound.dropped.get(DropReason::Aborted), 1);
 }
 
 #[test]
@@ -531,4 +576,25 @@ fn a_request_with_its_whole_length_is_complete_without_end_stream() {
     service.read_until("ping");
     service.send(RESPONSE);
     assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
+}
+
+/// B9: the router adds the field before any filter sees the response.
+#[test]
+#[should_panic(expected = "the capture has the route's field")]
+fn a_field_that_the_route_adds_to_the_response_is_not_copied() {
+    let mut agent = TestAgent::start();
+    let route = format!(
+        "response_headers_to_add: [{{header: {{key: x-edge, value: a}}}}], {SERVICE_ROUTE}"
+    );
+    let envoy =
+        Envoy::start_with(&agent.socket, &EXAMPLE_CONFIG.replace(SERVICE_ROUTE, &route), &[]);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send(REQUEST);
+    let mut service = envoy.service.accept();
+    service.read_until("ping");
+    service.send(RESPONSE);
+    let outcome = wait_for_capture(&mut reader).exchange.outcome;
+    let field = outcome.response().unwrap().headers.get("x-edge");
+    assert_eq!(field, None, "the capture has the route's field");
 }
