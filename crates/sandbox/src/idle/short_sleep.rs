@@ -7,6 +7,8 @@
 use std::time::Duration;
 
 const MAX_DURATION: Duration = Duration::from_millis(10);
+/// A thread whose system call cannot be read is in no short sleep once it has slept for this long.
+pub(super) const UNTRACED_SLEEP_DURATION: Duration = Duration::from_millis(25);
 /// A thread that is found in this many short sleeps in a row is a poller, which counts as asleep.
 pub(super) const POLLER_SLEEP_COUNT: u32 = 50;
 pub(super) const TIMESPEC_BYTES: usize = size_of::<libc::timespec>();

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
+use std::time::Instant;
 
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, openat, seek, statat};
 use rustix::io::{Errno, Result, pread};
@@ -11,7 +12,8 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::short_sleep::{
-    POLLER_SLEEP_COUNT, TIMESPEC_BYTES, find_duration_address, is_short_duration,
+    POLLER_SLEEP_COUNT, TIMESPEC_BYTES, UNTRACED_SLEEP_DURATION, find_duration_address,
+    is_short_duration,
 };
 
 /// One permit for each descriptor that stays open, in all sandboxes together. Further files are opened
@@ -46,6 +48,8 @@ struct Thread {
     schedstat: ProcFile,
     /// The text of `schedstat`: run time, wait time and the number of time slices.
     counters: [u8; PREFIX_BYTES],
+    /// When `counters` was first read with its value.
+    changed_at: Instant,
     /// Whether it has run since the tree was last idle.
     is_active: bool,
     /// How many different short sleeps in a row the checks have found it in.
@@ -82,9 +86,10 @@ impl ProcessTree {
             let mut ended_threads = Vec::new();
             for (&id, thread) in &mut self.threads {
                 match thread.schedstat.read_prefix(&self.proc_directory) {
+                    Ok(counters) if counters == thread.counters => {}
                     Ok(counters) => {
-                        thread.is_active |=
-                            std::mem::replace(&mut thread.counters, counters) != counters
+                        (thread.counters, thread.changed_at) = (counters, Instant::now());
+                        thread.is_active = true;
                     }
                     Err(_) => ended_threads.push(id),
                 }
@@ -166,6 +171,7 @@ impl ProcessTree {
             stat: ProcFile::open(&self.proc_directory, format!("{directory}/stat"))?,
             schedstat: ProcFile::open(&self.proc_directory, format!("{directory}/schedstat"))?,
             counters: [0; PREFIX_BYTES],
+            changed_at: Instant::now(),
             is_active: true,
             short_sleep_count: 0,
             short_sleep_counters: [0; PREFIX_BYTES],
@@ -187,8 +193,12 @@ impl Thread {
         let file = ProcFile { path: format!("{directory}/syscall"), descriptor: None };
         let text = match file.read_prefix(proc_directory) {
             Ok(text) if !text.starts_with(b"running") => text,
-            // The worker may not trace this process, so a second reading of the state must do.
-            Err(Errno::ACCESS | Errno::PERM) => return self.is_asleep(proc_directory) == Ok(true),
+            // The worker may not trace this process, so the thread must outlast any short sleep.
+            Err(Errno::ACCESS | Errno::PERM) => {
+                warn_about_untraced_process();
+                return self.changed_at.elapsed() >= UNTRACED_SLEEP_DURATION
+                    && self.is_asleep(proc_directory) == Ok(true);
+            }
             _ => return false,
         };
         let is_short_sleep = |address| {
@@ -225,6 +235,17 @@ impl ProcFile {
         }?;
         Ok(text)
     }
+}
+
+fn warn_about_untraced_process() {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            "cannot trace a sandboxed process, so its threads count as idle only after \
+             {UNTRACED_SLEEP_DURATION:?} of sleep; give a worker that is root CAP_SYS_PTRACE, and keep \
+             the service dumpable"
+        );
+    });
 }
 
 fn open_file(directory: &OwnedFd, path: &str) -> Result<OwnedFd> {

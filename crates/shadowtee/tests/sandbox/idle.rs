@@ -125,6 +125,30 @@ while os.read(0, 1):
 }
 
 #[tokio::test]
+async fn short_sleeps_keep_the_sandbox_busy_without_permission_to_trace() {
+    let source = r#"
+import ctypes, os
+usleep = ctypes.CDLL(None).usleep
+os.write(1, b"x")
+while os.read(0, 1):
+    for _ in range(5): usleep(1000)
+    os.write(2, b"x")
+"#;
+    // The thread of the checks inherits the capabilities of this one.
+    let mut sets = rustix::thread::capabilities(None).unwrap();
+    let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
+    let mut process = start_python(&sandbox, source).await;
+    sets.effective.remove(rustix::thread::CapabilitySet::SYS_PTRACE);
+    rustix::thread::set_capabilities(None, sets).unwrap();
+    let (mut stdin, stderr) = (process.take_stdin().unwrap(), process.take_stderr().unwrap());
+    for job_count in 1..=20 {
+        stdin.write_all(b"x").await.unwrap();
+        assert!(sandbox.wait_until_idle(TIMEOUT).await);
+        assert_eq!(rustix::io::ioctl_fionread(&stderr), Ok(job_count));
+    }
+}
+
+#[tokio::test]
 async fn no_tcp_timer_holds_data_while_every_thread_sleeps() {
     // Nagle's algorithm sends a small segment only once the last is acknowledged.
     let source = r#"
