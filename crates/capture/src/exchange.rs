@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Headers;
 
+/// Marks a sandboxed service's two-way stream that was answered while its client was silent, and so may
+/// lack later messages. No recording has it.
+pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
+
 /// A request and its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exchange {

@@ -14,7 +14,9 @@ mod slot_table;
 mod time;
 
 pub use baggage::{BAGGAGE_HEADER, CallContext};
-pub use exchange::{Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme};
+pub use exchange::{
+    Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme, UNENDED_STREAM_HEADER,
+};
 pub use headers::Headers;
 pub use id::{
     CaptureId, Epoch, Fingerprint, GenerationId, ProducerId, RunId, SessionHash, SessionId,

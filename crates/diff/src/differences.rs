@@ -6,6 +6,7 @@ use shadowtee_verdict::{Difference, DifferenceKind, Disposition, OVERFLOW_KEY, S
 use crate::cause::Signature;
 use crate::deviation::Deviation;
 use crate::input::TextMasker;
+use crate::pair::has_production_value;
 use crate::scope::{MAX_FIELD_BYTES, Scope};
 
 /// The limit for each channel and disposition, so that other differences cannot displace a
@@ -79,7 +80,7 @@ impl Scope<'_> {
         for deviation in sides.candidate {
             let from_production =
                 find_at(sides.production, deviation).or(find_at(sides.reference, deviation));
-            let production = match deviation.channel.is_captured() {
+            let production = match has_production_value(deviation.channel, &deviation.field) {
                 false => &None,
                 true => &from_production.unwrap_or(deviation).reference,
             };

@@ -226,6 +226,8 @@ pub enum CallAnswer {
     Recording(usize),
     /// Nothing corresponded, so the side got an error.
     Unanswered,
+    /// A stub or a context-free recording. Production has no such call for this request.
+    Shared,
 }
 
 /// Returns `METHOD template`, the route of a verdict.

@@ -13,6 +13,7 @@ use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, decode};
+use crate::channel::SHARED_CALL_SUFFIX;
 use crate::deviation::{ChangedTerm, Deviation, render_value};
 use crate::identifier::{KeyMap, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
 use crate::input::Production;
@@ -452,7 +453,7 @@ pub fn decode_jwt_claims(text: &[u8]) -> Option<Vec<u8>> {
 
 /// Whether production's capture is compared in `field`.
 pub(crate) fn has_production_value(channel: Channel, field: &str) -> bool {
-    channel.is_captured() && !field.contains(CLAIMS_SUFFIX)
+    channel.is_captured() && !field.contains(CLAIMS_SUFFIX) && !field.contains(SHARED_CALL_SUFFIX)
 }
 
 pub(crate) fn is_cookie_value(field: &str) -> bool {

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 
-use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request};
+use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request, UNENDED_STREAM_HEADER};
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_headers};
@@ -20,6 +20,8 @@ use crate::text::{Term, align_terms};
 use crate::value::Value;
 use crate::walk::{Operand, Walker};
 
+/// Follows the template of a call that a stub or a context-free recording answered.
+pub(crate) const SHARED_CALL_SUFFIX: &str = "#shared";
 const IDEMPOTENCY_HEADERS: &[&str] =
     &["idempotency-key", "x-idempotency-key", "paypal-request-id", "i-twilio-idempotency-token"];
 
@@ -38,12 +40,24 @@ impl<'a> Calls<'a> {
         let recordings = if self.effects.is_none() { self.recordings } else { &[] };
         let recorded = recordings.iter().enumerate();
         let observed = self.effects.into_iter().flatten().filter_map(Effect::as_call);
-        recorded.map(|(index, call)| (&call.exchange.request, Some(index))).chain(observed.map(
-            |ObservedCall { request, answer }| match *answer {
-                CallAnswer::Recording(index) => (request, Some(index)),
-                CallAnswer::Unanswered => (request, None),
-            },
-        ))
+        recorded.map(|(index, call)| (&call.exchange.request, Some(index))).chain(
+            observed.filter_map(|ObservedCall { request, answer }| match *answer {
+                CallAnswer::Recording(index) => Some((request, Some(index))),
+                CallAnswer::Unanswered => Some((request, None)),
+                CallAnswer::Shared => None,
+            }),
+        )
+    }
+
+    /// Iterates over the calls that a stub or a context-free recording answered.
+    fn list_shared(self) -> impl Iterator<Item = &'a Request> {
+        let observed = self.effects.into_iter().flatten().filter_map(Effect::as_call);
+        observed.filter(|call| call.answer == CallAnswer::Shared).map(|call| &call.request)
+    }
+
+    fn fold_shared(self) -> Vec<Call<'a>> {
+        let format_label = |request| find_label(request, &[]) + SHARED_CALL_SUFFIX;
+        fold_retries(self.list_shared().map(|request| (format_label(request), request, None)))
     }
 
     fn list_refusals(self) -> BTreeSet<&'a str> {
@@ -128,6 +142,17 @@ impl<'a> Call<'a> {
     fn is_repeat_of(&self, other: &Self) -> bool {
         (&self.request.target, &self.request.body, &self.attempt_headers[0])
             == (&other.request.target, &other.request.body, &other.attempt_headers[0])
+    }
+
+    /// A recording does not show whether production's client ended its stream.
+    fn remove_unended_stream_header(&mut self) {
+        let Value::Object(members) = &mut self.tree else { return };
+        let headers = members.iter_mut().filter(|(name, _)| name == "headers");
+        for headers in headers.map(|member| &mut member.1).chain(&mut self.attempt_headers) {
+            if let Value::Object(fields) = headers {
+                fields.retain(|(name, _)| name != UNENDED_STREAM_HEADER);
+            }
+        }
     }
 
     /// Returns the path, the query and the body. The headers may hold the sandbox's credentials.
@@ -216,13 +241,21 @@ fn find_label(request: &Request, recordings: &[Capture]) -> String {
 impl Pair<'_> {
     /// Compares the calls and the refused destinations of two executions.
     pub(crate) fn compare_calls(&mut self, reference: Calls, actual: Calls) {
-        if self.are_calls_equal(reference, actual) {
+        let has_shared_calls =
+            [reference, actual].iter().all(|calls| calls.list_shared().next().is_some());
+        if !has_shared_calls && self.are_calls_equal(reference, actual) {
             return;
         }
-        let [expected_calls, actual_calls] = [reference, actual].map(Calls::fold);
+        let [expected_calls, mut actual_calls] = [reference, actual].map(Calls::fold);
+        if reference.effects.is_none() {
+            actual_calls.iter_mut().for_each(Call::remove_unended_stream_header);
+        }
+        let [expected_shared, actual_shared] = [reference, actual].map(Calls::fold_shared);
         let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
         self.walk(Channel::Calls, |walker| {
-            walk_calls(walker, &expected_calls, &actual_calls);
+            walk_calls(walker, &expected_calls, &actual_calls, true);
+            // A cache in the process decides which requests make these, so only pairs are compared.
+            walk_calls(walker, &expected_shared, &actual_shared, false);
             for &destination in actual_refusals.difference(&expected_refusals) {
                 let add = |walker: &mut Walker| {
                     walker.add(DifferenceKind::Refused, None, describe("refused"));
@@ -258,7 +291,12 @@ fn describe_count<'v>(call_count: usize) -> Option<Operand<'v>> {
     describe(format!("{call_count} {}", if call_count == 1 { "call" } else { "calls" }))
 }
 
-fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual: &'v [Call<'v>]) {
+fn walk_calls<'v>(
+    walker: &mut Walker<'_, 'v>,
+    expected: &'v [Call<'v>],
+    actual: &'v [Call<'v>],
+    compares_counts: bool,
+) {
     let mut labels: Vec<&str> = expected.iter().chain(actual).map(|call| &*call.label).collect();
     labels.sort_unstable();
     labels.dedup();
@@ -272,30 +310,32 @@ fn walk_calls<'v>(walker: &mut Walker<'_, 'v>, expected: &'v [Call<'v>], actual:
             |left, right| left.tree.estimate_distance(&right.tree),
         );
         walker.descend(&[label], |walker| {
-            let count_successes =
-                |calls: &[&Call]| calls.iter().filter(|call| !call.has_failed).count();
-            let add_counts = |walker: &mut Walker, kind| {
-                walker.add(kind, describe_count(left.len()), describe_count(right.len()));
-            };
-            if left.is_empty() {
-                add_counts(walker, DifferenceKind::Extra);
-            } else if left.len() > right.len() {
-                add_counts(walker, DifferenceKind::Missing);
-            } else if left.len() < right.len() {
-                let surplus_calls = pairing.extra.iter().map(|&index| right[index]);
-                let (repeats, others): (Vec<_>, Vec<_>) = surplus_calls.partition(|call| {
-                    pairing.pairs.iter().any(|&(_, index)| call.is_repeat_of(right[index]))
-                });
-                if !repeats.is_empty() {
-                    add_counts(walker, DifferenceKind::Repeated);
+            if compares_counts {
+                let count_successes =
+                    |calls: &[&Call]| calls.iter().filter(|call| !call.has_failed).count();
+                let add_counts = |walker: &mut Walker, kind| {
+                    walker.add(kind, describe_count(left.len()), describe_count(right.len()));
+                };
+                if left.is_empty() {
+                    add_counts(walker, DifferenceKind::Extra);
+                } else if left.len() > right.len() {
+                    add_counts(walker, DifferenceKind::Missing);
+                } else if left.len() < right.len() {
+                    let surplus_calls = pairing.extra.iter().map(|&index| right[index]);
+                    let (repeats, others): (Vec<_>, Vec<_>) = surplus_calls.partition(|call| {
+                        pairing.pairs.iter().any(|&(_, index)| call.is_repeat_of(right[index]))
+                    });
+                    if !repeats.is_empty() {
+                        add_counts(walker, DifferenceKind::Repeated);
+                    }
+                    if let Some(call) = others.first() {
+                        walker.add(DifferenceKind::Extra, None, call.describe_content());
+                    }
+                } else if count_successes(&right) < count_successes(&left) {
+                    let (reference, actual) =
+                        (describe("succeeded"), describe("failed and not retried"));
+                    walker.add(DifferenceKind::Missing, reference, actual);
                 }
-                if let Some(call) = others.first() {
-                    walker.add(DifferenceKind::Extra, None, call.describe_content());
-                }
-            } else if count_successes(&right) < count_successes(&left) {
-                let (reference, actual) =
-                    (describe("succeeded"), describe("failed and not retried"));
-                walker.add(DifferenceKind::Missing, reference, actual);
             }
             for &(left_index, right_index) in &pairing.pairs {
                 let trees = (&left[left_index].tree, &right[right_index].tree);

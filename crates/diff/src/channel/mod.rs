@@ -8,6 +8,6 @@ mod rows;
 mod writes;
 
 pub use self::calls::get_idempotency_key;
-pub(crate) use self::calls::{Calls, format_label, list_changed_terms};
+pub(crate) use self::calls::{Calls, SHARED_CALL_SUFFIX, format_label, list_changed_terms};
 pub use self::rows::{RowPatch, format_table_name};
 pub(crate) use self::writes::build_write_members;

@@ -10,7 +10,7 @@ use http::header::{HOST, UPGRADE};
 use hyper::body::Incoming;
 use shadowtee_capture::{
     BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Response,
-    Scheme,
+    Scheme, UNENDED_STREAM_HEADER,
 };
 use shadowtee_codec::route::match_template;
 use shadowtee_codec::{RpcFormat, RpcProtocol};
@@ -150,7 +150,7 @@ async fn handle_call(
             }
             // The status would end the call, so it follows the client's remaining messages.
             _ => {
-                _ = reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
+                read_two_way_stream(&mut reader, &mut request).await;
                 has_ended = true;
             }
         }
@@ -184,17 +184,24 @@ async fn handle_call(
 }
 
 /// Reads the rest of a two-way stream whose recorded messages are being sent, and then makes the whole
-/// `request` a call of its own, which the worker compares. A client that is silent is waiting for the
-/// status, and one that cancels has sent all that it will.
+/// `request` a call of its own, which the worker compares.
 async fn complete_stream(
     worker: Arc<WorkerLink>,
     mut reader: BodyReader,
-    request: Request,
+    mut request: Request,
     context: WireContext,
 ) {
-    _ = reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
+    read_two_way_stream(&mut reader, &mut request).await;
     let (body, body_permit) = reader.into_bytes().unwrap_or_default();
     worker.forward_call(Request { body, ..request }, context, body_permit, false).await;
+}
+
+/// A client that cancels has sent all that it will. One that is silent is either waiting for the status,
+/// or has further messages, which the status prevents. So `request` is then marked.
+async fn read_two_way_stream(reader: &mut BodyReader, request: &mut Request) {
+    if !reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await && !reader.is_aborted() {
+        request.headers.push(UNENDED_STREAM_HEADER, b"true");
+    }
 }
 
 fn convert_reply(

@@ -16,6 +16,7 @@ use shadowtee_config::Endpoint;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 
+use super::deferred_close::defer_close;
 use super::response::ResponseBody;
 use super::{Server, calls};
 use crate::RefusalReason;
@@ -140,9 +141,11 @@ impl Connection {
         scheme: Scheme,
     ) -> Result<(), RefusalReason> {
         // hyper would wait for an empty line, which a client of another protocol never sends.
-        if stream.fill_buf().await.is_ok_and(|prefix| !could_start_http(prefix)) {
+        let prefix = stream.fill_buf().await.unwrap_or_default();
+        if !could_start_http(prefix) {
             return Err(RefusalReason::UnsupportedProtocol);
         }
+        let is_http2 = prefix.starts_with(b"PRI ");
         let service = service_fn(|request: http::Request<Incoming>| {
             let connection = self.clone();
             connection.has_request.store(true, Ordering::Relaxed);
@@ -154,7 +157,12 @@ impl Connection {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().auto_date_header(false).max_headers(MAX_HEADER_COUNT);
         builder.http2().auto_date_header(false).max_header_list_size(256 << 10);
-        let result = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await;
+        let result = if is_http2 {
+            let serve = |stream| builder.serve_connection(TokioIo::new(stream), service);
+            defer_close(stream, serve).boxed().await
+        } else {
+            builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await
+        };
         let is_unsupported = |error: &hyper::Error| {
             let is_first_request = !self.has_request.load(Ordering::Relaxed);
             error.is_parse() || error.is_incomplete_message() && is_first_request

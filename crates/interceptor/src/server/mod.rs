@@ -2,6 +2,7 @@
 
 mod calls;
 mod connection;
+mod deferred_close;
 mod dns;
 mod kafka;
 mod packet_log;

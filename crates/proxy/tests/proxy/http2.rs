@@ -254,18 +254,18 @@ async fn a_connect_stream_goes_upstream_over_http2_only_if_the_upstream_has_it()
         let mut client = connect_client(proxy.address).await;
         let (response, mut stream) = client.send_request(request.body(()).unwrap(), false).unwrap();
         stream.send_data("ping".into(), true).unwrap();
-        response
+        (client, response)
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(serve_echo(listener));
     let proxy = RunningProxy::start(build_gateway(&url));
-    let mut response = send_request(&proxy).await.await.unwrap();
+    let mut response = send_request(&proxy).await.1.await.unwrap();
     assert_eq!(read_body(response.body_mut()).await, b"ping");
 
     let (proxy, upstream) = RunningProxy::start_gateway();
     for is_first in [true, false] {
-        let response = send_request(&proxy).await;
+        let (_client, response) = send_request(&proxy).await;
         block_in_place(|| {
             if is_first {
                 upstream.accept().expect("PRI * HTTP/2.0").send("HTTP/1.1 400 Bad Request\r\n\r\n");

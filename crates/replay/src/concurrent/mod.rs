@@ -235,6 +235,12 @@ impl Environment {
         futures::future::try_join_all(collections).await.map(drop)
     }
 
+    /// Call it before verdicts are committed, since no later attempt repeats their requests' traffic.
+    pub async fn count_service_traffic(&self) -> Result<(), ReplayError> {
+        let counts = self.instances.iter().map(Instance::count_service_traffic);
+        futures::future::try_join_all(counts).await.map(drop)
+    }
+
     /// Adds the effects that no request has to the summary. Call it when the last request is settled.
     pub fn flush_effects(&self) {
         self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());

@@ -67,16 +67,19 @@ impl TokenSigner {
 
     /// Signs `request`, the rewritten request of `capture`. A token or cookie that the service
     /// issued itself is unchanged. Returns what was assumed if production refused `capture`.
+    /// With `tries_valid`, that is always a valid signature.
     pub fn sign_request(
         &self,
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
+        tries_valid: bool,
     ) -> Option<AssumedSignature> {
         // A digest covers the JWTs in a body, and an HMAC may cover the digest.
-        let assumption = self.jwt.as_ref().and_then(|jwt| jwt.sign_request(request, capture, time));
+        let assumption =
+            self.jwt.as_ref().and_then(|jwt| jwt.sign_request(request, capture, time, tries_valid));
         update_digests(&mut request.headers, &request.body);
-        assumption.max(self.hmac.sign_request(request, capture, time))
+        assumption.max(self.hmac.sign_request(request, capture, time, tries_valid))
     }
 
     /// Signs a rewritten recorded answer, such as that of an identity provider.

@@ -27,10 +27,11 @@ impl Refusal {
         matches!(response.status, 401 | 403).then_some(Self::Forbidden)
     }
 
-    /// `was_accepted` is whether production has accepted the signature on the same route.
-    pub fn assume_signature(self, was_accepted: bool) -> AssumedSignature {
+    /// `is_trusted` is whether production has accepted the signature on the same route, or the caller
+    /// tries a valid one first.
+    pub fn assume_signature(self, is_trusted: bool) -> AssumedSignature {
         match self {
-            Self::Unauthenticated if !was_accepted => AssumedSignature::Invalid,
+            Self::Unauthenticated if !is_trusted => AssumedSignature::Invalid,
             _ => AssumedSignature::Valid,
         }
     }

@@ -22,6 +22,7 @@ use crate::credentials::AssumedSignature;
 use crate::http_client::WireRequest;
 use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
+use crate::request::PreparedRequest;
 use crate::routes::{RouteKey, add_wait_margin};
 use crate::values::{Values, Words};
 
@@ -281,10 +282,34 @@ impl Executor {
         mut identifiers: SessionIdentifiers,
         options: RoundOptions,
     ) -> Result<Option<Execution>, ReplayError> {
-        let (context, capture) = (&*self.context, &subject.production.capture);
+        let (context, capture) = (self.context.clone(), &subject.production.capture);
         let Some(prepared) = context.prepare_request(capture, &mut identifiers.messages) else {
             return Ok(None);
         };
+        let execution = self.execute_prepared(subject, &prepared, identifiers, options).await?;
+        let round = &execution.round;
+        if prepared.assumed_signature != Some(AssumedSignature::Valid)
+            || is_refused_despite_signature(&context, round)
+        {
+            return Ok(Some(execution));
+        }
+        let mut identifiers = round.identifiers.clone();
+        let Some(prepared) = context.prepare_invalid_request(capture, &mut identifiers.messages)
+        else {
+            return Ok(Some(execution));
+        };
+        self.has_new_processes = round.has_new_processes;
+        Box::pin(self.execute_prepared(subject, &prepared, identifiers, options)).await.map(Some)
+    }
+
+    async fn execute_prepared(
+        &mut self,
+        subject: &Subject,
+        prepared: &PreparedRequest,
+        identifiers: SessionIdentifiers,
+        options: RoundOptions,
+    ) -> Result<Execution, ReplayError> {
+        let (context, capture) = (&*self.context, &subject.production.capture);
         let wait = options.min_wait.max(context.routes.borrow().get_settle_time(subject.route));
         let options = RoundOptions { min_wait: wait, ..options };
         let shared_identifiers = Rc::new(RefCell::new(identifiers.messages.clone()));
@@ -377,8 +402,26 @@ impl Executor {
         let call_window = context.run.spec.replay.call_window;
         let required_wait =
             late_delay.map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(call_window));
-        Ok(Some(Execution { round, caveats, required_wait }))
+        Ok(Execution { round, caveats, required_wait })
     }
+}
+
+/// Whether the control refused a request with a valid signature as production did. If its message is
+/// another, an invalid signature fits better, unless the candidate did not refuse the request at all.
+fn is_refused_despite_signature(context: &RunContext, round: &Round) -> bool {
+    let Some(control) = &round.control else { return false };
+    let [production_status, control_status, candidate_status] =
+        [&round.production.capture.exchange.outcome, &control.outcome, &round.candidate.outcome]
+            .map(|outcome| outcome.response().map(|response| response.status));
+    let is_reproduced = || {
+        let (identifiers, production) =
+            (&mut round.identifiers.messages.clone(), round.production.clone());
+        context
+            .comparator
+            .screen_request(identifiers, production, &round.candidate, Some(control))
+            .is_reproduced()
+    };
+    control_status == production_status && (candidate_status != control_status || is_reproduced())
 }
 
 fn list_caveats(

@@ -20,6 +20,7 @@ use shadowtee_interceptor::{
 use shadowtee_verdict::{Side, UncomparedKind};
 
 use super::messages::{KafkaActivity, build_write};
+use crate::content_coding::decode_body;
 use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::list_targets;
@@ -30,6 +31,10 @@ use crate::values::Words;
 const MAX_EXTRA_EFFECT_COUNT: usize = 1024;
 /// The same for the bodies of its calls that have no recording.
 const MAX_EXTRA_CALL_BYTES: usize = 32 << 20;
+/// One request's calls that a stub or a context-free recording answers are kept up to this size.
+const MAX_SHARED_CALL_BYTES: usize = 4 << 20;
+/// What each of them counts beside its body.
+const SHARED_CALL_OVERHEAD_BYTES: usize = 4096;
 /// The store writes of one request, and the unowned ones that wait to be taken, are kept up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 20;
 /// How many unowned effects wait to be taken, and how many of their recordings are remembered.
@@ -58,6 +63,8 @@ pub(crate) struct OpenRequest {
     extra_call_bytes: usize,
     /// Whether the side waited for a part of a response body that is not recorded.
     pub has_awaited_body: bool,
+    shared_call_count: usize,
+    shared_call_bytes: usize,
     write_count: usize,
     write_bytes: usize,
     /// Whether its store writes exceeded [`MAX_WRITE_BYTES`].
@@ -86,12 +93,22 @@ impl OpenRequest {
 
     fn add_effect(&mut self, effect: Effect) {
         self.last_call_at = Some(Instant::now());
-        if self.effects.len() - self.write_count < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
+        if self.effects.len() - self.write_count - self.shared_call_count
+            < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
             && self.extra_call_bytes < MAX_EXTRA_CALL_BYTES
         {
             let extra_call = effect.as_call().filter(|call| call.answer == CallAnswer::Unanswered);
             self.extra_call_bytes += extra_call.map_or(0, |call| call.request.body.len());
             self.effects.push(effect);
+        }
+    }
+
+    fn add_shared_call(&mut self, request: Request) {
+        if self.shared_call_bytes < MAX_SHARED_CALL_BYTES {
+            self.last_call_at = Some(Instant::now());
+            self.shared_call_count += 1;
+            self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + request.body.len();
+            self.effects.push(Effect::Call(ObservedCall { request, answer: CallAnswer::Shared }));
         }
     }
 
@@ -176,6 +193,14 @@ impl RecorderState {
     fn get_owner(&mut self, context: Option<CallContext>) -> Option<&mut OpenRequest> {
         let id = context.map(|context| context.parent).or(self.exclusive_request)?;
         self.open_requests.get_mut(&id)
+    }
+
+    /// Without a `context`, such a call is usually a poller's or an exporter's, and is not recorded.
+    fn add_shared_call(&mut self, context: Option<CallContext>, request: Request) {
+        if let Some(owner) = context.and_then(|context| self.open_requests.get_mut(&context.parent))
+        {
+            owner.add_shared_call(request);
+        }
     }
 
     fn add_unowned_effect(&mut self, effect: Effect, recording: Option<Rc<Capture>>) {
@@ -319,7 +344,11 @@ impl EffectRecorder {
             InterceptorEvent::KafkaConnected => {
                 state.kafka_activity.connected_at = Some(Instant::now())
             }
-            InterceptorEvent::Stubbed { .. } | InterceptorEvent::Published { .. } => {}
+            InterceptorEvent::Stubbed { mut request, context } => {
+                decode_body(&mut request.headers, &mut request.body);
+                state.add_shared_call(context, request);
+            }
+            InterceptorEvent::Published { .. } => {}
         }
     }
 
@@ -347,7 +376,8 @@ impl EffectRecorder {
             if let Some(recording) =
                 self.context.context_free_recordings.borrow().find(&request, time)
             {
-                return self.send_shared_recording(&recording, &request, responder);
+                self.send_shared_recording(&recording, &request, responder);
+                return state.add_shared_call(context.filter(|_| !is_open), request);
             }
         }
         let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)

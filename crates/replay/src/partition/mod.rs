@@ -229,6 +229,10 @@ impl Partition {
                         }
                     }
                     collected_at = Some(Instant::now());
+                } else if !settlements.is_empty() {
+                    for environment in self.generations.get_ready_environments() {
+                        environment.count_service_traffic().await?;
+                    }
                 }
                 self.log.commit(&self.build_commit(previous_cursor, cursor, settlements)).await?;
                 (previous_cursor, committed_at) = (cursor, Instant::now());

@@ -460,6 +460,31 @@ async fn a_call_is_reported_although_its_client_does_not_wait() {
 }
 
 #[tokio::test]
+async fn http2_calls_that_arrive_with_their_connections_close_are_reported() {
+    // The header block is HPACK for `POST http://pay.test/`.
+    let source = r#"
+import socket
+def encode_frame(kind, flags, stream_id, payload):
+    return bytes([0, 0, len(payload), kind, flags, 0, 0, 0, stream_id]) + payload
+output = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + encode_frame(4, 0, 0, b"")
+for stream_id in (1, 3):
+    output += encode_frame(1, 4, stream_id, b"\x83\x86\x84\x01\x08pay.test")
+    output += encode_frame(0, 1, stream_id, b"ping")
+connection = socket.create_connection(("pay.test", 80))
+connection.send(output, socket.MSG_MORE)
+connection.close()
+"#;
+    let mut harness = Harness::start().await;
+    let command = [PYTHON, "-c", source].map(String::from).into();
+    run_process(&harness.sandbox, ProcessSpec { command, ..ProcessSpec::default() }).await;
+    for _ in 0..2 {
+        let event = tokio::time::timeout(TIMEOUT, harness.events.receive()).await.unwrap().unwrap();
+        let InterceptorEvent::Call(call) = event else { panic!("unexpected {event:?}") };
+        assert_eq!(call.request.body, "ping");
+    }
+}
+
+#[tokio::test]
 async fn an_srv_lookup_of_an_undeclared_host_is_a_refusal() {
     let lookups = ["_grpclb._tcp.pay.test", "_mongodb._tcp.orders.test"]
         .map(|name| format!("node -e \"require('dns').resolveSrv('{name}', () => {{}})\""));

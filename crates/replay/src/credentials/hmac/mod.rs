@@ -51,6 +51,7 @@ impl HmacSigner {
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
+        tries_valid: bool,
     ) -> Option<AssumedSignature> {
         let response = capture.exchange.outcome.response();
         let mut acceptances = self.acceptances.borrow_mut();
@@ -67,7 +68,8 @@ impl HmacSigner {
                     acceptances.extend(response.filter(|own| own.status < 400).map(|_| hash));
                     return true;
                 };
-                let signature = refusal.assume_signature(acceptances.contains(&hash));
+                let signature =
+                    refusal.assume_signature(tries_valid || acceptances.contains(&hash));
                 assumption = assumption.max(Some(signature));
                 signature == AssumedSignature::Valid
             };

@@ -54,7 +54,7 @@ fn sign_request(
     let exchange = Exchange { request, outcome };
     let capture = Capture { header, route: route.into(), latency: Duration::ZERO, exchange };
     let time = ReplayTime { captured_at: CAPTURED_AT, service_time: CAPTURED_AT + delay };
-    let assumption = signer.sign_request(&mut rewritten, &capture, time);
+    let assumption = signer.sign_request(&mut rewritten, &capture, time, false);
     (rewritten.headers, assumption)
 }
 

@@ -102,6 +102,7 @@ impl JwtSigner {
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
+        tries_valid: bool,
     ) -> Option<AssumedSignature> {
         let response = capture.exchange.outcome.response();
         let refusal = Refusal::from_capture(capture, &self.config.rejection_statuses);
@@ -118,7 +119,8 @@ impl JwtSigner {
                 let time = ReplayTime { captured_at, ..time };
                 return Some(self.shift_and_sign(token, time, AssumedSignature::Valid)?.text);
             }
-            let signature = refusal.assume_signature(self.was_accepted(token, route_bit));
+            let signature =
+                refusal.assume_signature(tries_valid || self.was_accepted(token, route_bit));
             let signed_token = match signature {
                 AssumedSignature::Valid => self.get_signed_token(token, time, 0)?,
                 AssumedSignature::Invalid => self.shift_and_sign(token, time, signature)?.text,

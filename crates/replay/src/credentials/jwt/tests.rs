@@ -47,7 +47,7 @@ fn replay_capture(signer: &JwtSigner, capture: &Capture, service_time: u64) -> S
     let captured_at = capture.header.timestamp - capture.latency;
     let time = ReplayTime { captured_at, service_time: to_timestamp(service_time) };
     let mut request = capture.exchange.request.clone();
-    signer.sign_request(&mut request, capture, time);
+    signer.sign_request(&mut request, capture, time, false);
     get_token(&request)
 }
 
