@@ -15,20 +15,21 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::body::{Format, decode};
 use crate::channel::SHARED_CALL_SUFFIX;
 use crate::deviation::{ChangedTerm, Deviation, render_value};
-use crate::identifier::{KeyMap, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
+use crate::identifier::{KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
 use crate::input::Production;
 use crate::scope::{Scope, insert_field};
 use crate::selector::is_field_kept;
 use crate::text::{Term, align_terms, is_separator, join_pieces};
 use crate::timestamp::{Time, parse_unix_time};
 use crate::value::Decimal;
-use crate::walk::{Delta, MovedKeys, Walker};
+use crate::walk::{Delta, Walker};
 
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
 /// A shorter cookie is a setting, not a credential.
 const MIN_CREDENTIAL_LENGTH: usize = 12;
-/// A shorter key equals other values by chance, so it is mapped only in a key column.
+/// A shorter key equals other values by chance. Outside key columns, only the request that drew it
+/// from a sequence maps it, and a round with other sequence values must confirm that.
 pub(crate) const MIN_DISTINCTIVE_LENGTH: usize = 6;
 /// Further literals are masked at each occurrence.
 const MAX_LITERAL_COUNT: usize = 4096;
@@ -64,7 +65,7 @@ pub(crate) struct Findings {
     pub(crate) generated_terms: HashSet<u64>,
     /// The keys of corresponding inserted rows, as the reference and the actual execution have them.
     pub(crate) new_keys: Vec<(String, String)>,
-    /// Whether a value was accepted as random that only another execution can show to be constant.
+    /// Whether a value was accepted that only another execution can show to be wrong.
     pub(crate) needs_second_draw: bool,
     /// Whether two different times were taken as equal.
     pub(crate) has_tolerated_time: bool,
@@ -85,6 +86,8 @@ pub(crate) struct Pair<'a> {
     pub(crate) new_keys: KeyMap,
     /// Those of them that are integers, and that differ between the sides.
     pub(crate) moved_keys: MovedKeys,
+    /// The reference's keys among those that are below [`MIN_DISTINCTIVE_LENGTH`].
+    pub(crate) short_keys: HashSet<String>,
     pub(crate) findings: Findings,
 }
 
@@ -98,6 +101,7 @@ impl<'a> Pair<'a> {
             time_tolerance: TimeTolerance::Nowhere,
             new_keys: KeyMap::default(),
             moved_keys: MovedKeys::default(),
+            short_keys: HashSet::default(),
             findings: Findings::default(),
         }
     }
@@ -110,7 +114,8 @@ impl<'a> Pair<'a> {
 
     /// Whether both values are known to stand for one identifier.
     pub(crate) fn is_mapped(&self, reference: &str, actual: &str) -> bool {
-        let is_key = reference.len().max(actual.len()) >= MIN_DISTINCTIVE_LENGTH
+        let is_key = (reference.len().max(actual.len()) >= MIN_DISTINCTIVE_LENGTH
+            || self.short_keys.contains(reference))
             && self.check_key(reference, actual) == Some(true);
         is_key
             || match self.relation {

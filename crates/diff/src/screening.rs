@@ -402,7 +402,8 @@ impl Comparator {
         }
         let has_derived_value =
             scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Tentative)
-                || findings.has_tolerated_time;
+                || findings.has_tolerated_time
+                || findings.needs_second_draw;
         findings.deviations.is_empty().then(|| {
             keys.extend(&findings.new_keys);
             let Notes { schema_changes, used_rules, .. } = scope.notes.take();

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
-use crate::identifier::is_identifier_key;
-use crate::pairing::{pair_elements, pair_in_order};
+use crate::identifier::{MovedKeys, is_identifier_key};
+use crate::pairing::{Pairing, pair_elements, pair_in_order};
 use crate::scope::Scope;
 use crate::value::{Member, Value, are_numbers_equal};
 
@@ -59,9 +59,6 @@ impl Delta<'_> {
 
 /// Returns the spellings that a key of the actual side may have in the reference.
 pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
-
-/// By the reference's key of a new row, the other key that this row has on the actual side.
-pub(crate) type MovedKeys = foldhash::HashMap<String, String>;
 
 /// Describes an actual `value` that has the reference's key, and so does not name the same row.
 pub(crate) fn describe_moved_key(value: Value<'_>) -> Operand<'_> {
@@ -144,16 +141,28 @@ impl<'a, 'v> Walker<'a, 'v> {
 
     /// Whether `actual` has a key of `reference` in place of that key's counterpart.
     fn has_moved_key(&self, reference: &Value, actual: &Value) -> bool {
-        fn split_terms(text: &str) -> impl Iterator<Item = &str> {
-            text.split(|character: char| !character.is_alphanumeric())
-        }
         let texts = reference.as_text().zip(actual.as_text());
-        let Some((keys, (reference, actual))) = self.moved_keys.zip(texts) else { return false };
-        let is_in_actual = |key: &str| split_terms(actual).any(|term| term == key);
-        split_terms(reference).filter_map(|term| keys.get_key_value(term)).any(
-            |(key, counterpart)| {
-                reference == actual || (is_in_actual(key) && !is_in_actual(counterpart))
-            },
+        (self.moved_keys.zip(texts))
+            .is_some_and(|(keys, (reference, actual))| keys.has_wrong_reference(reference, actual))
+    }
+
+    /// Returns the reference's `value` with the keys that its rows have on the actual side.
+    fn translate_value<'t>(&self, value: &'t Value<'t>) -> Operand<'t> {
+        self.moved_keys
+            .map_or(Operand::Borrowed(value), |keys| Operand::Owned(keys.translate_value(value)))
+    }
+
+    /// Pairs the trees of two unordered collections of messages.
+    pub(crate) fn pair_trees<'t>(
+        &self,
+        reference: impl Iterator<Item = &'t Value<'t>>,
+        actual: impl Iterator<Item = &'t Value<'t>>,
+    ) -> Pairing {
+        pair_elements(
+            &Vec::from_iter(reference.map(|tree| self.translate_value(tree))),
+            &Vec::from_iter(actual.map(Operand::Borrowed)),
+            |tree| tree.list_features(),
+            |left, right| left.estimate_distance(right),
         )
     }
 
@@ -179,8 +188,11 @@ impl<'a, 'v> Walker<'a, 'v> {
                     })
                 };
                 let is_short = reference.len() <= MAX_TRANSLATED_ELEMENT_COUNT;
-                let [reference, actual] =
+                let [mut reference, actual] =
                     [reference, actual].map(|elements| self.remove_uncompared_members(elements));
+                if let Some(keys) = self.moved_keys {
+                    reference = reference.iter().map(|it| keys.translate_value(it)).collect();
+                }
                 pair_elements(&reference, &actual, Value::list_features, |left, right| {
                     match is_short && is_translation(left, right) {
                         true => 0,
@@ -197,22 +209,17 @@ impl<'a, 'v> Walker<'a, 'v> {
             if let Some(&index) = pairing.extra.first() {
                 self.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(&actual[index])));
             }
-            // The pairing of an unordered array prefers equal elements, whatever rows they name.
-            let moved_keys = self.moved_keys.take_if(|_| is_unordered);
             for (left, right) in pairing.pairs {
                 self.compare(&reference[left], &actual[right]);
             }
-            self.moved_keys = self.moved_keys.or(moved_keys);
         } else {
             let changed: Vec<_> = (0..reference.len())
                 .filter(|&index| self.needs_comparison(&reference[index], &actual[index]))
                 .collect();
             // Keys in another order may be the counterparts of the reference's.
             let are_counterparts = |&index: &usize| {
-                let texts = reference[index].as_text().zip(actual[index].as_text());
-                (self.moved_keys.zip(texts)).is_some_and(|(keys, (left, right))| {
-                    keys.get(left).is_some_and(|key| key == right)
-                })
+                (self.moved_keys)
+                    .is_some_and(|keys| keys.translate_value(&reference[index]) == actual[index])
             };
             let moved_index = find_first_moved(reference, actual, &changed);
             let moved_index = moved_index.filter(|index| !are_counterparts(index));
@@ -281,7 +288,12 @@ impl<'a, 'v> Walker<'a, 'v> {
 
     fn compare_objects(&mut self, reference: &'v [Member<'v>], actual: &'v [Member<'v>]) {
         let pairs = reference.iter().zip(actual);
-        let common_length = pairs.clone().take_while(|(left, right)| left.0 == right.0).count();
+        let moved_keys = self.moved_keys;
+        let get_key = |member: &'v Member<'v>| {
+            moved_keys.map_or(Cow::Borrowed(&*member.0), |it| it.translate_text(&member.0).into())
+        };
+        let common_length =
+            pairs.clone().take_while(|(left, right)| get_key(left) == right.0).count();
         for (left, right) in pairs.take(common_length) {
             self.compare_member(left, right);
         }
@@ -296,9 +308,9 @@ impl<'a, 'v> Walker<'a, 'v> {
         }
 
         // Members with the same key are paired in order.
-        let mut unpaired = HashMap::<&str, Vec<usize>>::new();
+        let mut unpaired = HashMap::<Cow<str>, Vec<usize>>::new();
         for (index, member) in reference.iter().enumerate().skip(common_length).rev() {
-            unpaired.entry(&member.0).or_default().push(index);
+            unpaired.entry(get_key(member)).or_default().push(index);
         }
         let mut extra: Vec<_> = actual[common_length..].iter().collect();
         for is_translated in [false, true] {
@@ -332,9 +344,15 @@ impl<'a, 'v> Walker<'a, 'v> {
             if is_identifier_key(&member.0)
                 && let Some(counterpart) = identified.next()
             {
-                let [left, right] = [member, counterpart]
-                    .map(|member| Some(Operand::Owned(Value::String(Cow::Borrowed(&*member.0)))));
-                let visit = |walker: &mut Self| walker.add(DifferenceKind::Changed, left, right);
+                let [left, right] =
+                    [member, counterpart].map(|member| Value::String(Cow::Borrowed(&*member.0)));
+                let right = match self.has_moved_key(&left, &right) {
+                    true => describe_moved_key(right),
+                    false => Operand::Owned(right),
+                };
+                let visit = |walker: &mut Self| {
+                    walker.add(DifferenceKind::Changed, Some(Operand::Owned(left)), Some(right));
+                };
                 self.descend_to_member(KEY_FIELD, visit);
                 self.compare_member(member, counterpart);
             } else {

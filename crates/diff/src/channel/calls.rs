@@ -14,7 +14,6 @@ use crate::body::{Format, decode, decode_message_body, elide_json_bodies, parse_
 use crate::identifier::{FieldName, looks_random};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
 use crate::pair::Pair;
-use crate::pairing::pair_elements;
 use crate::scope::{Scope, Settings};
 use crate::text::{Term, align_terms};
 use crate::value::Value;
@@ -303,12 +302,8 @@ fn walk_calls<'v>(
     for label in labels {
         let [left, right] = [expected, actual]
             .map(|calls| calls.iter().filter(|call| call.label == label).collect::<Vec<_>>());
-        let pairing = pair_elements(
-            &left,
-            &right,
-            |call| call.tree.list_features(),
-            |left, right| left.tree.estimate_distance(&right.tree),
-        );
+        let pairing = walker
+            .pair_trees(left.iter().map(|call| &call.tree), right.iter().map(|call| &call.tree));
         walker.descend(&[label], |walker| {
             if compares_counts {
                 let count_successes =

@@ -13,7 +13,6 @@ use super::content::{decode_content, decode_opaque};
 use super::message::is_tracing_header;
 use crate::input::Effect;
 use crate::pair::Pair;
-use crate::pairing::pair_elements;
 use crate::value::{Member, Value};
 use crate::walk::{Operand, Walker};
 use crate::write::{StoreWrite, WriteValue};
@@ -112,12 +111,7 @@ fn walk_writes<'v>(
     reference: &[&'v Value<'v>],
     actual: &[&'v Value<'v>],
 ) -> Vec<(usize, usize)> {
-    let pairing = pair_elements(
-        reference,
-        actual,
-        |tree| tree.list_features(),
-        |left, right| left.estimate_distance(right),
-    );
+    let pairing = walker.pair_trees(reference.iter().copied(), actual.iter().copied());
     if let Some(&index) = pairing.missing.first() {
         walker.add(DifferenceKind::Missing, Some(Operand::Borrowed(reference[index])), None);
     }

@@ -379,3 +379,65 @@ fn rows_that_differ_only_in_a_time_or_in_their_children_match_in_any_order() {
         }
     }
 }
+
+/// Inserts two addresses with the next keys from `first_key`, in the other order on the candidate.
+/// `build_behavior` gets the keys of the pickup and the drop-off, which `is_swapped` exchanges there.
+fn describe_references(
+    first_key: u64,
+    is_swapped: bool,
+    build_behavior: fn([u64; 2]) -> Behavior,
+) -> String {
+    let rules = "[[rule]]\naction = 'unordered'\nfield = 'body.stops'";
+    let mut session = Session { is_verified: true, ..Session::with_rules(rules) };
+    session.describe_service("POST /a", |execution| {
+        let key = match execution.role {
+            Role::Production => 7,
+            _ => first_key + execution.serial % 1000 * 2,
+        };
+        let keys = execution.select([key, key + 1], [key + 1, key]);
+        let references = if is_swapped { [key, key + 1] } else { keys };
+        (build_behavior(references))
+            .with_row("addresses", "", &format!("id={},street=a", keys[0]))
+            .with_row("addresses", "", &format!("id={},street=b", keys[1]))
+    })
+}
+
+#[test]
+fn a_wrong_reference_is_found_with_keys_of_any_length_and_in_any_position() {
+    let builders: [fn([u64; 2]) -> Behavior; 7] = [
+        |[pickup, _]| write(&[("deliveries", "", &format!("pickup_id={pickup}"))]),
+        |[pickup, _]| write(&[("deliveries", "", &format!(r#"plan_json={{"from":{pickup}}}"#))]),
+        |[pickup, _]| respond_with_field("pickup", pickup),
+        |[pickup, _]| respond_with_field("stops", format!("[3,{pickup}]")),
+        |[pickup, dropoff]| {
+            let stops = format!(r#"[{{"id":{pickup},"n":1}},{{"id":{dropoff},"n":2}}]"#);
+            respond_with_field("stops", stops)
+        },
+        |[pickup, dropoff]| respond_ok(&format!(r#"{{"{pickup}":"a","{dropoff}":"b"}}"#)),
+        |keys| {
+            let mut calls = [(keys[0], "a"), (keys[1], "b")];
+            calls.sort_unstable();
+            calls.iter().fold(respond_ok("{}"), |side, (key, street)| {
+                side.with_call("POST /stops", &format!("id={key}&street={street}&city={street}"))
+            })
+        },
+    ];
+    let mut failures = Vec::new();
+    for (index, build_behavior) in builders.into_iter().enumerate() {
+        for first_key in [16_000, 1_000_000_000] {
+            for (is_swapped, expected) in [(false, "match"), (true, "mismatch")] {
+                let description = describe_references(first_key, is_swapped, build_behavior);
+                if !description.starts_with(expected) {
+                    failures.push(format!("{index}, {first_key}, {is_swapped}: {description}"));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn a_constant_that_equals_a_short_key_by_chance_matches() {
+    let build_behavior = |_| respond_with_field("totals", "[16002,16004]");
+    assert_eq!(describe_references(16_000, false, build_behavior), "match");
+}

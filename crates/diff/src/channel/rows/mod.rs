@@ -220,18 +220,25 @@ impl Pair<'_> {
                 self.new_keys.insert(left, right);
                 self.findings.new_keys.push((left.into(), right.into()));
             }
+            let is_short = left.len() < MIN_DISTINCTIVE_LENGTH;
+            if left != right && is_between_sides && is_sequence_value && is_short {
+                self.short_keys.insert(left.into());
+                self.findings.needs_second_draw = true;
+            }
             if left == right {
                 self.moved_keys.remove(left);
-            } else if is_digits(left) && self.is_moved_key(left) {
-                self.moved_keys.insert(left.into(), right.into());
+            } else if is_digits(left) && self.is_moved_key(left, false) {
+                self.moved_keys.insert(left, right);
             }
         }
     }
 
     /// Whether `value` is the key of a row of the control that has another key in the candidate.
-    fn is_moved_key(&self, value: &str) -> bool {
+    fn is_moved_key(&self, value: &str, is_reference: bool) -> bool {
         matches!(self.relation, Relation::Sides)
-            && value.len() >= MIN_DISTINCTIVE_LENGTH
+            && (is_reference
+                || value.len() >= MIN_DISTINCTIVE_LENGTH
+                || self.short_keys.contains(value))
             && self.check_key(value, value) == Some(false)
     }
 
@@ -271,8 +278,10 @@ impl Pair<'_> {
         for values in [new_values].into_iter().chain(has_old_identity.then_some(old_values)) {
             let is_mapped = |(left, right)| self.check_key(left, right) == Some(true);
             if values.0 == values.1 {
-                if let Some(key) = values.0.filter(|key| self.is_moved_key(key)) {
+                if let Some(key) = values.0.filter(|key| self.is_moved_key(key, is_reference)) {
                     self.add_moved_key(reference.table, column, key);
+                } else if !self.moved_keys.is_empty() {
+                    self.compare_values(reference.table, column, values);
                 }
             } else if !(is_reference && values.0.zip(values.1).is_some_and(is_mapped)) {
                 self.compare_values(reference.table, column, values);

@@ -99,9 +99,14 @@ impl Pair<'_> {
         let is_insert = reference.operation == RowOperation::Insert;
         let texts = left.zip(right);
         let is_mapped = texts.and_then(|(left, right)| self.check_key(left, right));
+        let is_translation = |(left, right): (&str, &str)| {
+            !self.moved_keys.is_empty()
+                && left != right
+                && self.moved_keys.translate_text(left) == right
+        };
         VALUE_WEIGHT
             * match () {
-                () if is_mapped == Some(true) => 0,
+                () if is_mapped == Some(true) || texts.is_some_and(is_translation) => 0,
                 () if left == right => usize::from(column.is_foreign_key && is_mapped.is_some()),
                 () if is_insert && is_generated_column(reference.table, column) => 0,
                 () if is_timestamp(column) => {

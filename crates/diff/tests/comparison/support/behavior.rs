@@ -126,7 +126,7 @@ impl Behavior {
     }
 
     /// Adds a change. Each row is `column=value,...`, or empty if it does not exist. `id` is a
-    /// generated key, whose sequence starts at 1,000,000,000, `*_id` a foreign key and `*_at` a
+    /// generated key, whose sequence starts at 1,000,000,000 or 16,000, `*_id` a foreign key and `*_at` a
     /// timestamp. A column `*_code` is text whatever its value, and `*_json` is `jsonb`.
     pub fn with_row(mut self, table: &str, old_row: &str, new_row: &str) -> Self {
         let split = |row: &str| -> Vec<(String, String)> {
@@ -148,7 +148,7 @@ impl Behavior {
             is_key: name == "id",
             is_generated: name == "id",
             is_sequence_value: name == "id"
-                && value.parse().is_ok_and(|id: u64| id >= 1_000_000_000),
+                && value.parse().is_ok_and(|id: u64| id >= 1_000_000_000 || (16_000..32_768).contains(&id)),
             is_foreign_key: name.ends_with("_id"),
         };
         let columns = columns.iter().map(to_column).collect();
