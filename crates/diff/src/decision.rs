@@ -85,6 +85,7 @@ impl RoundResult {
     /// does not count, since the reverse of an order by tokens can be production's.
     pub(crate) fn is_candidate_reproduced(&self) -> bool {
         !self.is_reproduced()
+            && self.restored_count == 0
             && self.production.as_ref().is_some_and(Vec::is_empty)
             && self.reference.iter().all(|found| found.kind != DifferenceKind::Reordered)
     }

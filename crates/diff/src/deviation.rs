@@ -18,6 +18,8 @@ pub(crate) struct ChangedTerm {
     /// The word before it, which often names it.
     pub(crate) previous_word: String,
     pub(crate) is_whole: bool,
+    /// The bytes before and after it in the reference.
+    pub(crate) margins: [usize; 2],
     /// Whether either value is an identifier that is known with another counterpart.
     pub(crate) has_other_counterpart: bool,
 }

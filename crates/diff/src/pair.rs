@@ -14,9 +14,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, decode};
 use crate::channel::SHARED_CALL_SUFFIX;
-use crate::deviation::{ChangedTerm, Deviation, render_value};
-use crate::identifier::{KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random};
+use crate::deviation::{ChangedTerm, Deviation};
+use crate::identifier::{
+    KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random,
+};
 use crate::input::Production;
+use crate::profile::Noise;
 use crate::scope::{Scope, insert_field};
 use crate::selector::is_field_kept;
 use crate::text::{Term, align_terms, is_separator, join_pieces};
@@ -59,6 +62,8 @@ pub(crate) enum TimeTolerance<'a> {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Findings {
     pub(crate) deviations: Vec<Deviation>,
+    /// The differences that were accepted as random although the inputs were equal.
+    pub(crate) noise: Vec<Noise>,
     /// The fields whose different values are accepted as generated.
     pub(crate) generated_fields: Vec<(Channel, String)>,
     /// Hashes of the terms that were accepted as measured noise, and of their whole values.
@@ -82,6 +87,8 @@ pub(crate) struct Pair<'a> {
     /// The keys that earlier requests generated.
     pub(crate) known_keys: Option<&'a KeyMap>,
     pub(crate) time_tolerance: TimeTolerance<'a>,
+    /// Whether the request ran alone.
+    pub(crate) is_alone: bool,
     /// An index of `findings.new_keys`.
     pub(crate) new_keys: KeyMap,
     /// Those of them that are integers, and that differ between the sides.
@@ -99,6 +106,7 @@ impl<'a> Pair<'a> {
             session,
             known_keys: None,
             time_tolerance: TimeTolerance::Nowhere,
+            is_alone: false,
             new_keys: KeyMap::default(),
             moved_keys: MovedKeys::default(),
             short_keys: HashSet::default(),
@@ -167,8 +175,22 @@ impl<'a> Pair<'a> {
             matches!(self.relation, Relation::Production(..)).then_some(channel);
         walker.finds_moved_objects = matches!(self.relation, Relation::Repetitions);
         walker.moved_keys = Some(&self.moved_keys).filter(|keys| !keys.is_empty());
+        walker.finds_inversions = self.is_alone && matches!(self.relation, Relation::Sides);
         visit(&mut walker);
+        let inversions = std::mem::take(&mut walker.inversions);
         let deltas = walker.finish();
+        for (delta, inversions) in inversions {
+            if self
+                .scope
+                .settings
+                .rules
+                .find(RuleAction::Ignore, self.scope.route, &delta.field)
+                .is_none()
+            {
+                let deviation = delta.to_deviation(channel, Vec::new());
+                self.findings.noise.push(Noise { deviation, inversions });
+            }
+        }
         // A page has a delta for each literal in a tokenized field, and most of them repeat.
         let mut explained_texts = HashSet::default();
         for delta in &deltas {
@@ -241,16 +263,10 @@ impl<'a> Pair<'a> {
             actual: term.actual.into(),
             previous_word: term.previous_word.into(),
             is_whole: term.range.len() == length,
+            margins: [term.range.start, length - term.range.end],
             has_other_counterpart: self.has_other_counterpart(term),
         });
-        let deviation = Deviation {
-            channel,
-            field: delta.field.clone(),
-            kind: delta.kind,
-            reference: delta.reference.as_deref().map(render_value),
-            actual: delta.actual.as_deref().map(render_value),
-            terms: terms.collect(),
-        };
+        let deviation = delta.to_deviation(channel, terms.collect());
         self.findings.deviations.push(deviation);
         true
     }

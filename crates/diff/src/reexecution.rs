@@ -283,6 +283,7 @@ impl Reexecution {
         let route = self.route.clone();
         let timestamp = self.rounds[0].production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &route, timestamp);
+        scope.learn_durations(&self.rounds, &self.results);
         let profile_version = comparator.profile_version();
         if std::mem::replace(&mut self.profile_version, profile_version) != profile_version {
             // A reused value shows only once all rounds have been seen.
@@ -302,9 +303,16 @@ impl Reexecution {
             let deviations = self.results.iter().flat_map(|result| &result.reference);
             self.record_control_differences(comparator, deviations);
         }
+        let repetition = scope.check_invariants(&self.rounds, &mut self.results);
         self.decision = self.decide(&scope);
         if self.test_blame_on_control(&scope) {
             self.decision = self.decide(&scope);
+        }
+        if let Some(repetition) = repetition
+            && self.rounds.len() < self.limits.max_round_count
+            && (matches!(self.decision, Decision::Match(_)) || self.is_accepted(comparator))
+        {
+            self.decision = Decision::Repeat(repetition);
         }
         if let Decision::Mismatch(_, fields) = &self.decision {
             let mut profile = comparator.settings.profile.borrow_mut();

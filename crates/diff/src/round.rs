@@ -9,7 +9,7 @@ use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
 use crate::input::{CallAnswer, Observation, Production, format_route, get_status, is_safe_method};
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
-use crate::profile::{Inputs, ReuseCheck};
+use crate::profile::{Inputs, Noise, ReuseCheck};
 use crate::scope::{Notes, Scope};
 
 /// A lesser distance comes from changed values alone.
@@ -58,6 +58,10 @@ pub(crate) struct RoundResult {
     pub(crate) reference: Vec<Deviation>,
     /// Between the control and the candidate, except where the candidate has production's value.
     pub(crate) candidate: Vec<Deviation>,
+    /// How many of those, at their end, are noise that only all rounds together show to be wrong.
+    pub(crate) restored_count: usize,
+    /// As in [`Findings`].
+    pub(crate) noise: Vec<Noise>,
     /// Between production and the candidate. `None` if they are those of `reference`.
     pub(crate) production: Option<Vec<Deviation>>,
     /// Whether the control took production's path, so that it is a reference for the candidate.
@@ -129,6 +133,7 @@ impl Round {
         if !self.is_clock_exact {
             pair.time_tolerance = TimeTolerance::Everywhere;
         }
+        pair.is_alone = true;
         pair.known_keys = matches!(relation, Relation::Sides).then_some(&self.identifiers.keys);
         pair
     }
@@ -216,15 +221,19 @@ impl Round {
             let own_deviations: Vec<_> = (findings.deviations)
                 .extract_if(.., |found| has_own_term(found, &control_deviations))
                 .collect();
+            let all_deviations = findings.deviations.clone();
             scope.remove_production_noise(&mut findings);
             findings.deviations.extend(own_deviations);
             let is_at =
                 |list: &[Deviation], at: &Deviation| list.iter().any(|other| other.is_at(at));
-            candidate.deviations.retain(|deviation| {
-                !deviation.channel.is_captured()
-                    || is_at(&findings.deviations, deviation)
-                    || !is_at(&reference.deviations, deviation)
+            let excused = candidate.deviations.extract_if(.., |deviation| {
+                deviation.channel.is_captured()
+                    && !is_at(&findings.deviations, deviation)
+                    && is_at(&reference.deviations, deviation)
             });
+            // The candidate's value is production's only up to noise.
+            let noise = excused.filter(|deviation| is_at(&all_deviations, deviation));
+            candidate.noise.extend(noise.map(Noise::from));
             production = Some(findings.deviations);
         }
         let is_read = is_safe_method(&capture.exchange.request.method);
@@ -235,6 +244,8 @@ impl Round {
             needs_second_draw: candidate.needs_second_draw,
             reference: reference.deviations,
             candidate: candidate.deviations,
+            restored_count: 0,
+            noise: candidate.noise,
             production,
             is_control_usable: get_status(&reference_observation.outcome)
                 == get_status(&capture.exchange.outcome)

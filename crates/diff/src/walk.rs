@@ -9,6 +9,7 @@ use std::rc::Rc;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
+use crate::deviation::{ChangedTerm, Deviation, render_value};
 use crate::identifier::{MovedKeys, is_identifier_key};
 use crate::pairing::{Pairing, pair_elements, pair_in_order};
 use crate::scope::Scope;
@@ -20,6 +21,8 @@ pub(crate) const KEY_FIELD: &str = "{key}";
 const MAX_TRANSLATION_COUNT: usize = 1024;
 /// A longer unordered array is paired without translating its elements.
 const MAX_TRANSLATED_ELEMENT_COUNT: usize = 64;
+/// The elements of an unordered array whose order is followed across rounds. More need more rounds.
+const ORDER_SAMPLE_LENGTH: usize = 5;
 
 /// A node of a tree, or a description that stands in for one. Unlike `Cow`, it is covariant.
 #[derive(Clone, Debug)]
@@ -55,6 +58,17 @@ impl Delta<'_> {
         let texts = (self.reference.as_ref()?.as_text()?, self.actual.as_ref()?.as_text()?);
         (self.kind == DifferenceKind::Changed).then_some(texts)
     }
+
+    pub(crate) fn to_deviation(&self, channel: Channel, terms: Vec<ChangedTerm>) -> Deviation {
+        Deviation {
+            channel,
+            field: self.field.clone(),
+            kind: self.kind,
+            reference: self.reference.as_deref().map(render_value),
+            actual: self.actual.as_deref().map(render_value),
+            terms,
+        }
+    }
 }
 
 /// Returns the spellings that a key of the actual side may have in the reference.
@@ -72,6 +86,10 @@ pub(crate) struct Walker<'a, 'v> {
     pub(crate) masked_channel: Option<Channel>,
     /// Whether objects that have changed places and also have a changed member count as reordered.
     pub(crate) finds_moved_objects: bool,
+    /// Whether to fill `inversions`.
+    pub(crate) finds_inversions: bool,
+    /// Each array whose order is measured noise, with the result of [`hash_inversions`].
+    pub(crate) inversions: Vec<(Delta<'v>, Vec<u64>)>,
     /// If set, equal values are visited too.
     pub(crate) moved_keys: Option<&'a MovedKeys>,
     /// A page repeats a few masked tag names, and masking one takes a microsecond.
@@ -88,6 +106,8 @@ impl<'a, 'v> Walker<'a, 'v> {
             translate_key,
             masked_channel: None,
             finds_moved_objects: false,
+            finds_inversions: false,
+            inversions: Vec::new(),
             moved_keys: None,
             translations,
             field,
@@ -177,6 +197,10 @@ impl<'a, 'v> Walker<'a, 'v> {
             .filter(|_| self.scope.profile().has_masked_order(self.scope.route, &self.field));
         masked_order.inspect(|&channel| self.scope.add_unconfirmed_field(channel, &self.field));
         let is_unordered = masked_order.is_some() || self.scope.is_unordered(&self.field);
+        let Scope { settings, route, .. } = self.scope;
+        let finds_inversions = is_unordered
+            && self.finds_inversions
+            && settings.rules.find(RuleAction::Unordered, route, &self.field).is_none();
         self.field.push_str("[]");
         if is_unordered || reference.len() != actual.len() {
             let pairing = if is_unordered {
@@ -208,6 +232,14 @@ impl<'a, 'v> Walker<'a, 'v> {
             }
             if let Some(&index) = pairing.extra.first() {
                 self.add(DifferenceKind::Extra, None, Some(Operand::Borrowed(&actual[index])));
+            }
+            let inversions = finds_inversions.then(|| hash_inversions(reference, &pairing.pairs));
+            if let Some(inversions) = inversions.filter(|hashes| !hashes.is_empty()) {
+                let moved_index = pairing.pairs.iter().find(|pair| pair.0 != pair.1).map(|it| it.0);
+                let [reference, actual] = [reference, actual]
+                    .map(|elements| Some(Operand::Borrowed(elements.get(moved_index?)?)));
+                let (field, kind) = (self.field.clone(), DifferenceKind::Reordered);
+                self.inversions.push((Delta { field, kind, reference, actual }, inversions));
             }
             for (left, right) in pairing.pairs {
                 self.compare(&reference[left], &actual[right]);
@@ -368,6 +400,19 @@ impl<'a, 'v> Walker<'a, 'v> {
             });
         }
     }
+}
+
+/// Hashes each two elements of `reference` whose counterparts have the other order. `pairs` has the
+/// indexes of counterparts. Equal arrays in any order have the same sample of elements.
+fn hash_inversions(reference: &[Value], pairs: &[(usize, usize)]) -> Vec<u64> {
+    let mut sample = Vec::from_iter(pairs.iter().map(|&it| (reference[it.0].compute_hash(), it)));
+    sample.sort_unstable();
+    sample.dedup_by_key(|(hash, _)| *hash);
+    sample.truncate(ORDER_SAMPLE_LENGTH);
+    let combinations = sample.iter().flat_map(|first| sample.iter().map(move |it| (first, it)));
+    let inversions =
+        combinations.filter(|((_, first), (_, second))| first.0 < second.0 && first.1 > second.1);
+    inversions.map(|(first, second)| first.0.rotate_left(1) ^ second.0).collect()
 }
 
 /// Returns the pairs of corresponding objects of two arrays of one length, if those are nearer to each

@@ -129,7 +129,7 @@ impl ValueFormat {
         let length_slack = self.max_length - self.min_length;
         let is_near = |max_distance: f64| {
             compute_distance(control, candidate)
-                .is_some_and(|distance| !is_random || distance <= 2.0 * max_distance)
+                .is_some_and(|distance| !is_random || distance <= max_distance)
         };
         control.len().abs_diff(candidate.len()) <= length_slack
             && classify_characters(candidate)

@@ -3,7 +3,9 @@
 //! A field in which they differ is noise, and the candidate's value must only have its format. In
 //! every other field the candidate must equal the control.
 
+mod duration;
 mod format;
+mod invariants;
 mod noise;
 mod reuse;
 
@@ -12,6 +14,8 @@ use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::format::ValueFormat;
+pub(crate) use self::invariants::Noise;
+use self::invariants::have_shared_part;
 pub(crate) use self::reuse::ReuseCheck;
 use self::reuse::SeenValues;
 use crate::deviation::Deviation;
@@ -49,6 +53,18 @@ struct FieldProfile {
     max_term_counts: [usize; 2],
     /// Whether the control has repeated a value, so that the candidate may too.
     has_repeated_value: bool,
+    /// How many values the control and the candidate have repeated.
+    repeat_counts: [u32; 2],
+    /// Whether two random values of the control have had a part in common.
+    has_constant_part: bool,
+    /// Whether a part of its values has changed only with new processes.
+    has_process_part: bool,
+    /// How many requests have tested whether the candidate's values vary too.
+    choice_test_count: u8,
+    /// Whether they do not. The empty field has that for any field of its route.
+    has_fixed_choice: bool,
+    /// Whether it reports the time that the request took.
+    is_duration: bool,
     /// How many new random values the candidate has had.
     draw_count: u32,
     /// Whether the control has it in only some executions of a request.
@@ -222,6 +238,8 @@ impl Profile {
                             .reference
                             .matches(is_separator)
                             .eq(term.actual.matches(is_separator));
+                    field.has_constant_part |= variation == Variation::Random
+                        && have_shared_part(&term.reference, &term.actual);
                     let left =
                         if variation == Variation::Digest { &term.actual } else { &term.reference };
                     is_new |= field.add_samples(left, &term.actual, term.is_whole);

@@ -3,6 +3,7 @@
 use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::duration::parse_quantities;
 use super::reuse::{Occurrence, ReuseCheck};
 use super::{FieldProfile, Inputs, Profile, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation};
@@ -20,7 +21,10 @@ const MIN_UNIQUE_LENGTH: usize = 4;
 /// Among the elements of an array, that holds for a value that is shorter than this.
 const MIN_UNIQUE_ELEMENT_LENGTH: usize = 8;
 /// Until a field has had this many random values, one execution does not show that a value is random.
-const MIN_DRAW_COUNT: u32 = 1024;
+pub(super) const MIN_DRAW_COUNT: u32 = 1024;
+/// A candidate has too few values if it repeats this many, and so many more for each that the control does.
+const MIN_SURPLUS_REPEAT_COUNT: u32 = 16;
+const REPEAT_FACTOR: u32 = 6;
 
 /// Hashes a `term` of the control's `value`. One pair may split a value that the other takes whole,
 /// so the second hash is of the value together with `is_whole`.
@@ -84,19 +88,22 @@ impl Scope<'_> {
             if deviation.terms.is_empty() || is_exact || has_further_term {
                 return true;
             }
-            for term in &deviation.terms {
-                if !self.is_conforming(field, deviation, term, reference) {
-                    return true;
-                }
-                let is_element = deviation.field.contains("[]");
-                let min_length =
-                    if is_element { MIN_UNIQUE_ELEMENT_LENGTH } else { MIN_UNIQUE_LENGTH };
-                if term.reference.len() < min_length
-                    || field.formats.iter().any(|format| format.is_choice())
-                {
-                    continue;
-                }
-                // Two values that are equal on one side are equal on the other.
+            if field.is_duration
+                && parse_quantities(deviation).is_some()
+                && self.has_control_varied(deviation, &deviation.terms[0], reference)
+            {
+                self.add_noise(deviation.channel, &deviation.field);
+                return false;
+            }
+            let min_length = match deviation.field.contains("[]") {
+                true => MIN_UNIQUE_ELEMENT_LENGTH,
+                false => MIN_UNIQUE_LENGTH,
+            };
+            let is_choice = field.formats.iter().any(|format| format.is_choice());
+            let unique_terms = (deviation.terms.iter())
+                .filter(|term| term.reference.len() >= min_length && !is_choice);
+            // Two values that are equal on one side are equal on the other.
+            for term in unique_terms.clone() {
                 let hashes = [&term.reference, &term.actual].map(|value| xxh3_64(value.as_bytes()));
                 for (side, [own, other]) in [hashes, [hashes[1], hashes[0]]].into_iter().enumerate()
                 {
@@ -104,12 +111,31 @@ impl Scope<'_> {
                         return true;
                     }
                 }
+            }
+            if !deviation.terms.iter().all(|it| self.is_conforming(field, deviation, it, reference))
+            {
+                return true;
+            }
+            for term in unique_terms {
                 if !is_random || reuse_check == ReuseCheck::Skipped {
                     continue;
                 }
                 let [control, candidate] =
                     seen_values.add_values(hash, [&term.reference, &term.actual], reuse_check);
                 field.has_repeated_value |= control >= Occurrence::Second;
+                // The digits of a measurement are not drawn from a set.
+                if reuse_check == ReuseCheck::Full && !term.reference.contains('.') {
+                    for (count, found) in field.repeat_counts.iter_mut().zip([control, candidate]) {
+                        *count = count.saturating_add((found == Occurrence::Second).into());
+                    }
+                }
+                let [control_count, candidate_count] = field.repeat_counts;
+                if candidate_count.saturating_sub(MIN_SURPLUS_REPEAT_COUNT) / REPEAT_FACTOR
+                    > control_count
+                {
+                    deviation.kind = DifferenceKind::Reused;
+                    return true;
+                }
                 if field.has_repeated_value {
                     continue;
                 }
@@ -123,21 +149,23 @@ impl Scope<'_> {
                 }
             }
             has_derived_value = true;
+            if inputs == Inputs::Equal {
+                findings.noise.push(deviation.clone().into());
+            }
             self.add_noise(deviation.channel, &deviation.field);
             false
         });
         has_derived_value
     }
 
-    fn is_conforming(
+    /// A control that has production's very value did not draw it, except from a small set.
+    fn has_control_varied(
         &self,
-        field: &FieldProfile,
         deviation: &Deviation,
         term: &ChangedTerm,
         reference: Option<&Findings>,
     ) -> bool {
-        // A control that has production's very value did not draw it, except from a small set.
-        let has_varied = reference.is_none_or(|reference| {
+        reference.is_none_or(|reference| {
             let hashes = hash_control_value(&deviation.reference, &term.reference, !term.is_whole);
             // Production has no such value if it has another status, or lacks what contains the value.
             let is_uncompared = |other: &Deviation| {
@@ -154,7 +182,17 @@ impl Scope<'_> {
                         deviation.channel,
                         &deviation.field,
                     ))
-        });
+        })
+    }
+
+    fn is_conforming(
+        &self,
+        field: &FieldProfile,
+        deviation: &Deviation,
+        term: &ChangedTerm,
+        reference: Option<&Findings>,
+    ) -> bool {
+        let has_varied = self.has_control_varied(deviation, term, reference);
         let is_random = field.variation == Some(Variation::Random);
         // A time within the tolerance needs no measured distance, and only a random one may be beyond it.
         let is_near = self.compare_times(&term.actual, &term.reference);

@@ -3,6 +3,7 @@
 mod calls;
 mod causes;
 mod clean_rounds;
+mod constants;
 mod divergence;
 mod documents;
 mod effects;

@@ -15,6 +15,7 @@ pub struct Behavior {
     refusals: Vec<String>,
     pub rows: Vec<RowChange>,
     pub writes: Vec<StoreWrite>,
+    pub latency: Duration,
 }
 
 /// A recorded call with this status has the header `Stripe-Should-Retry: true`.
@@ -38,6 +39,7 @@ fn build_behavior(status: u16, content_type: &str, body: &str) -> Behavior {
         refusals: Vec::new(),
         rows: Vec::new(),
         writes: Vec::new(),
+        latency: Duration::ZERO,
     };
     behavior.with_header("content-type", content_type)
 }
@@ -148,7 +150,9 @@ impl Behavior {
             is_key: name == "id",
             is_generated: name == "id",
             is_sequence_value: name == "id"
-                && value.parse().is_ok_and(|id: u64| id >= 1_000_000_000 || (16_000..32_768).contains(&id)),
+                && value
+                    .parse()
+                    .is_ok_and(|id: u64| id >= 1_000_000_000 || (16_000..32_768).contains(&id)),
             is_foreign_key: name.ends_with("_id"),
         };
         let columns = columns.iter().map(to_column).collect();
@@ -190,6 +194,6 @@ impl Behavior {
         let transaction = (!self.rows.is_empty()).then(|| Effect::Transaction(self.rows.clone()));
         let writes = self.writes.iter().map(|write| Effect::Write(write.clone().into()));
         let effects = calls.chain(refusals).chain(transaction).chain(writes).collect();
-        Observation { outcome: self.outcome.clone(), latency: Duration::ZERO, effects }
+        Observation { outcome: self.outcome.clone(), latency: self.latency, effects }
     }
 }

@@ -234,7 +234,7 @@ impl Session {
     }
 
     /// Whether the sides' transactions and store writes in the concurrent replay are equal.
-    fn are_transactions_paired(&self, candidate: &Observation, control: &Observation) -> bool {
+    fn are_transactions_paired(&mut self, candidate: &Observation, control: &Observation) -> bool {
         let is_unowned =
             |effect: &&Effect| matches!(effect, Effect::Transaction(_) | Effect::Write(_));
         let [candidate, control] =
@@ -243,6 +243,7 @@ impl Session {
         candidate.len() == control.len()
             && candidate.into_iter().zip(control).all(|effects| {
                 let pairing = self.comparator.pair_effects(keys, effects.into(), None, timestamp);
+                self.needs_verification |= pairing.as_ref().is_some_and(|it| it.has_derived_value);
                 // A lane checks a transaction that has other columns.
                 pairing.is_some_and(|pairing| !pairing.has_added_value)
             })
@@ -266,9 +267,10 @@ impl Session {
             let reason = Some(InconclusiveReason::ProductionFailed);
             return self.comparator.conclude_screening(screening, reason);
         }
+        self.needs_verification = false;
         self.is_screened_match = self.comparator.is_screened_match(&mut screening)
             && control.is_none_or(|control| self.are_transactions_paired(&candidate, &control));
-        self.needs_verification = screening.has_derived_value();
+        self.needs_verification |= screening.has_derived_value();
         if self.is_screened_match && !self.is_verified {
             return self.comparator.conclude_screening(screening, None);
         }

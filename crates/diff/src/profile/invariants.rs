@@ -1,0 +1,311 @@
+//! Finds what is constant within the noise of one request.
+//!
+//! A format accepts a value by its field, and cannot say which parts of this value are random. The
+//! rounds of the request can: a difference between the sides that recurs in all of them is no chance.
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_masking::is_uuid;
+use shadowtee_masking::jwt::find_jwts;
+use shadowtee_verdict::DifferenceKind;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::FieldProfile;
+use super::duration::parse_quantity;
+use super::noise::MIN_DRAW_COUNT;
+use crate::decision::Repetition;
+use crate::deviation::{ChangedTerm, Deviation};
+use crate::round::{Round, RoundResult};
+use crate::scope::Scope;
+use crate::timestamp::Time;
+
+/// A random bit differs in one way in this many rounds once in 32,000 times.
+const CONSTANT_ROUND_COUNT: usize = 8;
+/// Of two choices, the candidate has the same one in this many differing rounds once in 32,000 times.
+const FIXED_CHOICE_ROUND_COUNT: usize = 16;
+/// After this many equal rounds in a row, a request cannot show whether the candidate's choice varies.
+const MAX_EQUAL_ROUND_COUNT: usize = 10;
+/// After this many such requests, the control's other choices are too rare for the test.
+const MAX_CHOICE_TEST_COUNT: u8 = 3;
+/// A longer number may be a code, whose digits are independent.
+const MAX_QUANTITY: f64 = 1e12;
+/// Two random values rarely have this many equal characters in a row.
+const MIN_SHARED_RUN_LENGTH: usize = 6;
+
+/// A difference between the sides that was accepted as noise.
+#[derive(Clone, Debug)]
+pub(crate) struct Noise {
+    pub(crate) deviation: Deviation,
+    /// For an array, hashes of pairs of elements that the sides have in opposite orders.
+    pub(crate) inversions: Vec<u64>,
+}
+
+impl From<Deviation> for Noise {
+    fn from(deviation: Deviation) -> Self {
+        Self { deviation, inversions: Vec::new() }
+    }
+}
+
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// Whether the characters of `text` are no values of their own.
+fn is_atomic(text: &str) -> bool {
+    is_uuid(text)
+        || Time::parse(text).is_some()
+        || parse_quantity(text).is_some_and(|number| number < MAX_QUANTITY)
+}
+
+/// Whether two values that the control drew have a part in common.
+pub(super) fn have_shared_part(left: &str, right: &str) -> bool {
+    let has_run = |pairs: &mut dyn Iterator<Item = (u8, u8)>| {
+        let mut lengths = pairs.scan(0, |length, (left, right)| {
+            *length = if left == right { *length + 1 } else { 0 };
+            Some(*length)
+        });
+        lengths.any(|length| length >= MIN_SHARED_RUN_LENGTH)
+    };
+    let words = HashSet::from_iter(split_words(left));
+    !is_atomic(left)
+        && (split_words(right).any(|word| words.contains(word))
+            || has_run(&mut left.bytes().zip(right.bytes()))
+            || has_run(&mut left.bytes().rev().zip(right.bytes().rev())))
+}
+
+/// One way in which the sides differ in a value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Feature<'a> {
+    Whole(&'a str, &'a str),
+    /// A word, and whether the control is the side that has it more often.
+    Word(&'a str, bool),
+    /// An index, how it is counted, and the two sides' bytes.
+    Byte(usize, Origin, (u8, u8)),
+    Inversion(u64),
+}
+
+/// Random parts of varying length shift an index from one end, and random separators one in a term.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Origin {
+    is_from_end: bool,
+    is_in_term: bool,
+}
+
+/// Lists the features of the changed `terms` of one value. A term may start with a time, whose digits
+/// differ systematically unless `is_clock_exact`.
+fn list_features(terms: &[ChangedTerm], is_clock_exact: bool) -> Vec<Feature<'_>> {
+    let (mut features, mut surplus_counts) = (Vec::new(), HashMap::<&str, isize>::default());
+    for term in terms {
+        let (left, right) = (&*term.reference, &*term.actual);
+        features.push(Feature::Whole(left, right));
+        for (text, step) in [(left, 1), (right, -1)] {
+            for word in text.split_whitespace() {
+                let parts = split_words(word).filter(|part| *part != word && !is_atomic(word));
+                parts.chain([word]).for_each(|it| *surplus_counts.entry(it).or_default() += step);
+            }
+        }
+        if !is_clock_exact || is_atomic(left) {
+            continue;
+        }
+        let from_start = left.bytes().zip(right.bytes()).enumerate().map(|it| (false, it));
+        let from_end = left.bytes().rev().zip(right.bytes().rev()).enumerate().map(|it| (true, it));
+        for (is_from_end, (index, bytes)) in from_start.chain(from_end) {
+            let offsets = [(true, 0), (false, term.margins[usize::from(is_from_end)])];
+            for (is_in_term, offset) in offsets.into_iter().filter(|_| bytes.0 != bytes.1) {
+                features.push(Feature::Byte(
+                    offset + index,
+                    Origin { is_from_end, is_in_term },
+                    bytes,
+                ));
+            }
+        }
+    }
+    let surplus_words = surplus_counts.into_iter().filter(|(_, count)| *count != 0);
+    features.extend(surplus_words.map(|(word, count)| Feature::Word(word, count > 0)));
+    features
+}
+
+impl RoundResult {
+    /// Iterates over all differences between the sides in the field of `at`, and their inversions.
+    fn list_differences<'a>(
+        &'a self,
+        at: &Deviation,
+    ) -> impl Iterator<Item = (&'a Deviation, &'a [u64])> {
+        let noise = self.noise.iter().map(|noise| (&noise.deviation, &*noise.inversions));
+        let deviations = self.candidate.iter().map(|deviation| (deviation, &[][..]));
+        noise.chain(deviations).filter(|(deviation, _)| deviation.is_at(at))
+    }
+
+    /// Returns each feature with the index of its value among those in the field of `at`.
+    fn collect_features(
+        &self,
+        at: &Deviation,
+        is_clock_exact: bool,
+    ) -> HashSet<(usize, Feature<'_>)> {
+        let mut features = HashSet::default();
+        for (index, (deviation, inversions)) in self.list_differences(at).enumerate() {
+            // The claims of a token are fields of their own.
+            let has_claims =
+                deviation.reference.iter().any(|text| find_jwts(text).next().is_some());
+            let terms = if has_claims { &[] } else { &deviation.terms[..] };
+            features.extend(list_features(terms, is_clock_exact).into_iter().map(|it| (index, it)));
+            features.extend(inversions.iter().map(|&hash| (0, Feature::Inversion(hash))));
+        }
+        features
+    }
+}
+
+/// What the rounds so far show about one field.
+enum Finding {
+    Chance,
+    Undecided { needs_new_processes: bool },
+    Regression(DifferenceKind),
+}
+
+impl FieldProfile {
+    /// Looks for a part of the value that is constant on each side, and differs between them.
+    fn check_constants(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
+        let is_all_random = self.draw_count >= MIN_DRAW_COUNT
+            && !self.has_constant_part
+            && !self.has_repeated_value;
+        if (samples.len() == 1 && is_all_random) || (self.has_process_part && !self.is_regression) {
+            return Finding::Chance;
+        }
+        let mut features: Option<HashSet<_>> = None;
+        let mut exact_count = 0;
+        for (index, (round, result)) in samples.iter().enumerate() {
+            let mut found = result.collect_features(at, round.is_clock_exact);
+            if let Some(known) = features {
+                let is_byte =
+                    |(_, feature): &(usize, Feature)| matches!(feature, Feature::Byte(..));
+                found.retain(|it| known.contains(it) || (is_byte(it) && exact_count == 0));
+                found.extend(known.into_iter().filter(|it| is_byte(it) && !round.is_clock_exact));
+            }
+            exact_count += usize::from(round.is_clock_exact);
+            if found.is_empty() {
+                self.has_process_part |= index >= CONSTANT_ROUND_COUNT;
+                return Finding::Chance;
+            }
+            features = Some(found);
+        }
+        let is_confirmed = |(_, feature): &(usize, Feature)| match feature {
+            Feature::Byte(..) => exact_count >= CONSTANT_ROUND_COUNT,
+            _ => samples.len() >= CONSTANT_ROUND_COUNT,
+        };
+        match features.iter().flatten().any(is_confirmed) {
+            true => Finding::Regression(at.kind),
+            false if samples.len() >= 2 * CONSTANT_ROUND_COUNT => Finding::Chance,
+            false => Finding::Undecided { needs_new_processes: self.has_process_part },
+        }
+    }
+
+    /// Tests whether the candidate has one value while the control has several. A field that passes
+    /// is not tested again.
+    fn check_choice(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
+        if self.choice_test_count >= MAX_CHOICE_TEST_COUNT || at.terms.is_empty() {
+            return Finding::Chance;
+        }
+        let hash_values = |result: &RoundResult| {
+            let values = result.list_differences(at).filter_map(|(it, _)| it.actual.as_ref());
+            values.fold(None, |seed: Option<u64>, value| {
+                Some(xxh3_64_with_seed(value.as_bytes(), seed.unwrap_or_default()))
+            })
+        };
+        let hashes = Vec::from_iter(samples.iter().map(|(_, result)| hash_values(result)));
+        if HashSet::from_iter(hashes.iter().flatten()).len() > 1 {
+            if !self.has_fixed_choice {
+                self.choice_test_count = MAX_CHOICE_TEST_COUNT;
+            }
+            return Finding::Chance;
+        }
+        // A process may choose only once.
+        let independent_count = (samples.iter().zip(&hashes))
+            .filter(|((round, _), hash)| {
+                hash.is_some() && (round.has_new_processes || self.has_fixed_choice)
+            })
+            .count();
+        if independent_count >= FIXED_CHOICE_ROUND_COUNT {
+            self.has_fixed_choice = true;
+            return Finding::Regression(DifferenceKind::Reused);
+        }
+        let equal_count = hashes.iter().rev().take_while(|hash| hash.is_none()).count();
+        if equal_count >= MAX_EQUAL_ROUND_COUNT && !self.has_fixed_choice {
+            self.choice_test_count += 1;
+            return Finding::Chance;
+        }
+        let needs_new_processes =
+            !self.has_fixed_choice && hashes.iter().flatten().count() >= CONSTANT_ROUND_COUNT;
+        Finding::Undecided { needs_new_processes }
+    }
+}
+
+impl Scope<'_> {
+    /// Makes the noise in `results` a deviation of the candidate wherever all of `rounds` show that it
+    /// is no chance. Returns what the next round must provide, if only further ones can show that.
+    pub(crate) fn check_invariants(
+        &self,
+        rounds: &[Round],
+        results: &mut [RoundResult],
+    ) -> Option<Repetition> {
+        for result in &mut *results {
+            let length = result.candidate.len() - std::mem::take(&mut result.restored_count);
+            result.candidate.truncate(length);
+        }
+        let mut profile = self.settings.profile.borrow_mut();
+        // A round in which the control varies toward the candidate's value clears the others.
+        let is_cleared = |found: &&Deviation| {
+            !found.terms.is_empty()
+                && profile.does_control_vary(self.route, &found.field)
+                && results.iter().any(|result| result.list_differences(found).next().is_none())
+        };
+        let mut fields = Vec::<Deviation>::new();
+        for result in &*results {
+            let noise = result.noise.iter().map(|noise| &noise.deviation);
+            for deviation in noise.chain(result.candidate.iter().filter(is_cleared)) {
+                if !fields.iter().any(|known| known.is_at(deviation)) {
+                    fields.push(deviation.clone());
+                }
+            }
+        }
+        // Values are comparable only if both sides took the same path.
+        let has_same_path = |result: &RoundResult| {
+            !(result.candidate.iter())
+                .any(|it| it.is_structural() && profile.is_unstable(self.route, &it.field))
+        };
+        let indexes = Vec::from_iter((0..results.len()).filter(|&it| has_same_path(&results[it])));
+        // Equal values in a few rounds do not show that the candidate has a choice.
+        let has_fixed_choice =
+            profile.get_field(self.route, "").is_some_and(|it| it.has_fixed_choice);
+        let mut repetition =
+            (has_fixed_choice && results.len() < MAX_EQUAL_ROUND_COUNT).then(Repetition::default);
+        for at in fields {
+            let samples =
+                Vec::from_iter(indexes.iter().map(|&index| (&rounds[index], &results[index])));
+            let mut finding = Finding::Chance;
+            profile.update_field(self.route, &at.field, |field| {
+                finding = match field.check_constants(&at, &samples) {
+                    Finding::Chance => field.check_choice(&at, &samples),
+                    finding => finding,
+                };
+            });
+            match finding {
+                Finding::Chance => {}
+                Finding::Undecided { needs_new_processes } => {
+                    repetition.get_or_insert_default().needs_new_processes |= needs_new_processes;
+                }
+                Finding::Regression(kind) => {
+                    if kind == DifferenceKind::Reused {
+                        profile.update_field(self.route, "", |it| it.has_fixed_choice = true);
+                    }
+                    for &index in &indexes {
+                        let result = &mut results[index];
+                        let found = result.list_differences(&at).next().map_or(&at, |it| it.0);
+                        let deviation = Deviation { kind, ..found.clone() };
+                        result.candidate.push(deviation);
+                        result.restored_count += 1;
+                    }
+                }
+            }
+        }
+        repetition
+    }
+}

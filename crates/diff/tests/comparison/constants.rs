@@ -1,0 +1,191 @@
+//! What is constant in all executions of the control is no noise, wherever it is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+use crate::support::*;
+
+/// Returns the distinct verdicts of `request_count` requests with each strategy. `service` also gets
+/// the request's index.
+fn list_verdicts(request_count: u64, service: impl Fn(Execution, u64) -> Behavior) -> Vec<String> {
+    let mut verdicts = BTreeSet::new();
+    for seed in 0..6 {
+        let strategy = [Strategy::Lane, Strategy::SessionReplay][seed as usize % 2];
+        // A worker executes a route's first matches again.
+        let mut session = Session { seed, strategy, is_verified: true, ..Session::new() };
+        for index in 0..request_count {
+            session.state = Default::default();
+            let description = session.describe_service("POST /a", |found| service(found, index));
+            verdicts.insert(description.split(';').next().unwrap().to_owned());
+        }
+    }
+    Vec::from_iter(verdicts)
+}
+
+fn draw_words(random: Random) -> String {
+    let words = ["red", "green", "blue", "amber"];
+    let draw_word = |index| words[random.fork(index as u64).draw_below(words.len())];
+    Vec::from_iter((0..2 + random.draw_below(4)).map(draw_word)).join(" ")
+}
+
+#[test]
+fn a_wrong_constant_between_or_inside_random_terms_is_a_mismatch() {
+    let builders: [fn(u64, Random) -> String; 8] = [
+        |amount, random| {
+            let [first, second] = [0, 1].map(|index| random.fork(index).draw_text(BASE64, 64));
+            format!("{first} amount {amount} {second}")
+        },
+        |amount, random| format!("{}_{amount}", random.draw_text(HEX, 16)),
+        |amount, random| format!("{}-{amount}", random.draw_text(BASE64_URL, 32)),
+        |amount, random| format!("{amount}{}", random.draw_text(HEX, 24)),
+        |amount, random| format!("{} {amount} {}", draw_words(random), random.draw_text(HEX, 12)),
+        |amount, random| {
+            let id = random.draw_uuid();
+            BASE64_STANDARD.encode(format!(r#"{{"id":"{id}","amount":{amount}}}"#))
+        },
+        |amount, random| {
+            let id = [0, 1].map(|index| random.fork(index).0.to_le_bytes());
+            BASE64_STANDARD.encode([&id[0][..], &id[1], &[amount as u8]].concat())
+        },
+        |amount, random| format!("{}|role={amount}|", random.draw_text(BASE64, 40)),
+    ];
+    let positions: [fn(&str) -> Behavior; 3] = [
+        |text| respond_with_text("text", text),
+        |text| respond_ok("{}").with_header("set-cookie", &format!("sid={text}")),
+        |text| respond_ok("{}").with_row("notes", "", &format!("id=1,text={text}")),
+    ];
+    let mut failures = Vec::new();
+    for (index, build_text) in builders.into_iter().enumerate() {
+        for (position, build_behavior) in positions.into_iter().enumerate() {
+            for (error, expected) in [(0, "match"), (3, "mismatch")] {
+                let verdicts = list_verdicts(8, |execution, request_index| {
+                    let amount = 1000 + request_index + execution.select(0, error);
+                    build_behavior(&build_text(amount, execution.random))
+                });
+                if verdicts != [expected] {
+                    failures.push(format!("{index}, {position}, {error}: {verdicts:?}"));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn a_column_that_is_random_for_other_requests_is_compared_exactly() {
+    for strategy in [Strategy::Lane, Strategy::SessionReplay] {
+        let mut session = Session { strategy, is_verified: true, ..Session::new() };
+        for index in 0..60 {
+            let (is_random, is_wrong) = (index % 3 == 0, index > 30 && index % 3 == 1);
+            let description = session.describe_service("POST /a", |execution| {
+                let courier = match is_random {
+                    true => execution.random.draw_below(40),
+                    false => execution.select(20, 20 + usize::from(is_wrong)),
+                };
+                write(&[("jobs", "", &format!("id=1,courier={courier}"))])
+            });
+            let expected = if is_wrong { "mismatch; jobs.courier changed" } else { "match" };
+            assert_eq!(description, expected, "{strategy:?}, request {index}");
+        }
+    }
+}
+
+#[test]
+fn a_part_that_each_process_draws_once_matches_and_needs_few_restarts() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    for index in 0..40 {
+        let round_count = session.counters.round_count;
+        let description = session.describe_service("POST /a", |execution| {
+            let parts = [execution.process, execution.random].map(|it| it.draw_text(HEX, 12));
+            respond_with_text("id", &parts.concat())
+        });
+        assert_eq!(description, "match");
+        assert!(index == 0 || session.counters.round_count - round_count <= 2, "request {index}");
+    }
+}
+
+#[test]
+fn a_candidate_that_always_makes_one_of_the_controls_choices_is_a_mismatch() {
+    for choice_count in [2, 5] {
+        for (candidate_count, expected) in [(choice_count, "match"), (1, "mismatch")] {
+            let verdicts = list_verdicts(10, |execution, index| {
+                let choice =
+                    execution.random.draw_below(execution.select(choice_count, candidate_count));
+                // Nothing shows a choice while all executions happen to make the same.
+                let choice =
+                    if index == 0 && execution.role == Role::Production { 1 } else { choice };
+                respond_with_text(
+                    "warehouse",
+                    ["north", "east", "south", "west", "central"][choice],
+                )
+            });
+            assert_eq!(verdicts, [expected], "{candidate_count} of {choice_count}");
+        }
+    }
+}
+
+#[test]
+fn a_code_from_too_few_values_is_found() {
+    for (value_count, is_found) in [(1_000_000, false), (1000, true)] {
+        let mut session = Session::new();
+        let mut descriptions = (0..3000).map(|_| {
+            session.state = Default::default();
+            session.describe_service("POST /a", |execution| {
+                let step = 1_000_000 / execution.select(1_000_000, value_count);
+                let code = execution.random.draw_below(1_000_000) / step * step;
+                respond_with_text("pin", &format!("{code:06}"))
+            })
+        });
+        assert!(descriptions.by_ref().take(2900).count() > 0);
+        let expected = if is_found { "mismatch; body.pin reused" } else { "match" };
+        assert_eq!(BTreeSet::from_iter(descriptions), [expected.to_owned()].into());
+    }
+}
+
+#[test]
+fn a_list_with_random_ties_must_keep_the_order_of_its_other_elements() {
+    for (sign, expected) in [(1, "match"), (-1, "mismatch")] {
+        let verdicts = list_verdicts(8, |execution, _| {
+            let mut items = Vec::from_iter(0..12_i64);
+            let get_key = |&item: &i64| {
+                (item / 3 * execution.select(1, sign), execution.random.fork(item as u64).0)
+            };
+            items.sort_by_key(get_key);
+            respond_with_field("items", format!("{items:?}"))
+        });
+        assert_eq!(verdicts, [expected]);
+    }
+}
+
+#[test]
+fn a_number_may_differ_by_as_much_as_the_latency_and_not_otherwise() {
+    // The candidate's reported and real milliseconds. The control's are 50.
+    for (reported_ms, real_ms, expected) in [
+        (10, 10, "match"),
+        (200, 200, "match"),
+        (10, 50, "mismatch"),
+        (200, 50, "mismatch"),
+        (600, 10, "mismatch"),
+    ] {
+        let verdicts = list_verdicts(8, |execution, _| {
+            let [jitter_us, overhead_us] =
+                [0, 1].map(|index| execution.random.fork(index).draw_below(2000) as u64);
+            let [reported_us, real_us] =
+                [reported_ms, real_ms].map(|value| execution.select(50, value) * 1000 + jitter_us);
+            let mut behavior = respond_with_field("n", format!("{:.1}", reported_us as f64 / 1e3));
+            behavior.latency = Duration::from_micros(real_us + 1000 + overhead_us);
+            behavior
+        });
+        assert_eq!(verdicts, [expected], "{reported_ms} ms in {real_ms} ms");
+    }
+}
+
+#[test]
+fn a_random_number_is_no_further_from_the_controls_than_two_of_the_controls_were() {
+    let verdicts = list_verdicts(8, |execution, _| {
+        respond_with_field("delay", execution.select(300, 500) + execution.random.draw_below(100))
+    });
+    assert_eq!(verdicts, ["mismatch"]);
+}
