@@ -364,6 +364,7 @@ fn find_regressions<'a>(
     let is_persistent = |deviation: &&Deviation| {
         indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
             && !conditions.profile.is_uncheckable(conditions.route, deviation)
+            && !deviation.is_masked_time()
     };
     let regressions =
         indexes.last().into_iter().flat_map(get_deviations).filter(is_persistent).collect();

@@ -20,6 +20,8 @@ pub(crate) struct ChangedTerm {
     pub(crate) is_whole: bool,
     /// The bytes before and after it in the reference.
     pub(crate) margins: [usize; 2],
+    /// Whether it is a time that can be compared only with a token, in a run without a control.
+    pub(crate) is_masked_time: bool,
     /// Whether either value is an identifier that is known with another counterpart.
     pub(crate) has_other_counterpart: bool,
 }
@@ -48,6 +50,11 @@ impl Deviation {
     /// Whether the executions took different paths, rather than produced different values.
     pub(crate) fn is_structural(&self) -> bool {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
+    }
+
+    /// Whether a correct candidate has it too, if it computes with a tokenized time.
+    pub(crate) fn is_masked_time(&self) -> bool {
+        !self.terms.is_empty() && self.terms.iter().all(|term| term.is_masked_time)
     }
 
     pub(crate) fn estimate_size(&self) -> usize {

@@ -13,8 +13,9 @@ use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, decode};
-use crate::channel::SHARED_CALL_SUFFIX;
+use crate::channel::{SHARED_CALL_SUFFIX, is_request_count, is_side_only_field};
 use crate::deviation::{ChangedTerm, Deviation};
+use crate::escape::{are_html_pieces_equal, are_urls_equal};
 use crate::identifier::{
     KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random,
 };
@@ -29,6 +30,7 @@ use crate::walk::{Delta, Walker};
 
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
+const ETAG_FIELD: &str = "headers.etag";
 /// A shorter cookie is a setting, not a credential.
 const MIN_CREDENTIAL_LENGTH: usize = 12;
 /// A shorter key equals other values by chance. Outside key columns, only the request that drew it
@@ -89,6 +91,11 @@ pub(crate) struct Pair<'a> {
     pub(crate) time_tolerance: TimeTolerance<'a>,
     /// Whether the request ran alone.
     pub(crate) is_alone: bool,
+    /// Whether no control takes part in the run.
+    pub(crate) lacks_control: bool,
+    /// Whether the bodies of the two responses have the same bytes.
+    pub(crate) has_equal_body: bool,
+    pub(crate) has_html_body: bool,
     /// An index of `findings.new_keys`.
     pub(crate) new_keys: KeyMap,
     /// Those of them that are integers, and that differ between the sides.
@@ -107,6 +114,9 @@ impl<'a> Pair<'a> {
             known_keys: None,
             time_tolerance: TimeTolerance::Nowhere,
             is_alone: false,
+            lacks_control: false,
+            has_equal_body: false,
+            has_html_body: false,
             new_keys: KeyMap::default(),
             moved_keys: MovedKeys::default(),
             short_keys: HashSet::default(),
@@ -206,10 +216,16 @@ impl<'a> Pair<'a> {
 
     /// Returns whether `delta` is a deviation.
     pub(crate) fn add_delta(&mut self, channel: Channel, delta: &Delta) -> bool {
+        if !self.is_comparable(delta) {
+            return false;
+        }
         let mut terms = Vec::new();
         if let Some((reference, actual)) = delta.as_texts() {
+            if self.are_escapes_equal(&delta.field, [reference, actual]) {
+                return false;
+            }
             let is_long = reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH;
-            if is_long && is_cookie_value(&delta.field) {
+            if is_long && (is_cookie_value(&delta.field) || delta.field == ETAG_FIELD) {
                 self.findings.credentials.push((reference.into(), actual.into()));
             }
             let (changed_terms, has_generated_term) =
@@ -264,11 +280,37 @@ impl<'a> Pair<'a> {
             previous_word: term.previous_word.into(),
             is_whole: term.range.len() == length,
             margins: [term.range.start, length - term.range.end],
+            is_masked_time: self.lacks_control && self.is_masked_time(channel, &delta.field, term),
             has_other_counterpart: self.has_other_counterpart(term),
         });
         let deviation = delta.to_deviation(channel, terms.collect());
         self.findings.deviations.push(deviation);
         true
+    }
+
+    fn is_comparable(&self, Delta { field, kind, .. }: &Delta) -> bool {
+        let is_with_production = matches!(self.relation, Relation::Production(..));
+        match is_request_count(field) {
+            true => self.is_alone && !is_with_production,
+            // The header's own field has its presence.
+            false if is_side_only_field(field) => {
+                !is_with_production && *kind == DifferenceKind::Changed
+            }
+            false => true,
+        }
+    }
+
+    /// Whether two `texts` in `field` differ only in how they escape characters.
+    fn are_escapes_equal(&self, field: &str, texts: [&str; 2]) -> bool {
+        texts.iter().any(|text| text.contains(['%', '&']))
+            && match field.strip_prefix("body[].") {
+                Some(tag_name) => self.has_html_body && are_html_pieces_equal(tag_name, texts),
+                None => {
+                    (field.ends_with(" path")
+                        || matches!(field, "headers.location" | "headers.content-location"))
+                        && are_urls_equal(texts)
+                }
+            }
     }
 
     /// Compares the claims of the JSON Web Tokens in two sides' `texts`. One random claim makes all of
@@ -306,8 +348,12 @@ impl<'a> Pair<'a> {
     }
 
     fn is_declared_generated(&self, field: &str) -> bool {
-        // An entity tag digests the body's formatting too.
-        field == "headers.etag" || self.scope.use_rule(RuleAction::Generated, field).is_some()
+        // An entity tag digests the body's formatting too, and in production its unmasked values.
+        let is_tag_comparable = self.is_alone
+            && self.has_equal_body
+            && !matches!(self.relation, Relation::Production(..));
+        (field == ETAG_FIELD && !is_tag_comparable)
+            || self.scope.use_rule(RuleAction::Generated, field).is_some()
     }
 
     fn is_tolerated(&self, field: &str, reference: &str, actual: &str) -> bool {
@@ -400,6 +446,13 @@ impl<'a> Pair<'a> {
         }
     }
 
+    /// Whether `term` is a time of which production's record has only a token.
+    fn is_masked_time(&self, channel: Channel, field: &str, term: &Term) -> bool {
+        matches!(self.relation, Relation::Production(production, _)
+            if self.scope.compare_times(term.reference, term.actual).is_some()
+                && !is_field_kept(self.scope.masker(), production, channel, field))
+    }
+
     fn is_tolerated_time(
         &self,
         channel: Channel,
@@ -411,9 +464,15 @@ impl<'a> Pair<'a> {
             return false;
         };
         match (self.relation, self.time_tolerance) {
-            // A tokenized time, or one from the real clock, says nothing about production's.
+            // A time from the real clock says nothing about production's.
+            (Relation::Production(..), _) if is_near || !self.scope.settings.has_virtual_clock => {
+                true
+            }
+            // Where there is a control, the candidate's time is compared with that one's.
             (Relation::Production(..), _) => {
-                is_near || !self.scope.settings.has_virtual_clock || !is_kept()
+                !is_kept()
+                    && (!self.lacks_control
+                        || self.scope.is_token_of_near_time(term.reference, term.actual))
             }
             (_, TimeTolerance::Nowhere) => false,
             (_, TimeTolerance::Fields(fields)) => {
@@ -474,7 +533,11 @@ pub fn decode_jwt_claims(text: &[u8]) -> Option<Vec<u8>> {
 
 /// Whether production's capture is compared in `field`.
 pub(crate) fn has_production_value(channel: Channel, field: &str) -> bool {
-    channel.is_captured() && !field.contains(CLAIMS_SUFFIX) && !field.contains(SHARED_CALL_SUFFIX)
+    channel.is_captured()
+        && !field.contains(CLAIMS_SUFFIX)
+        && !field.contains(SHARED_CALL_SUFFIX)
+        && field != ETAG_FIELD
+        && !is_side_only_field(field)
 }
 
 pub(crate) fn is_cookie_value(field: &str) -> bool {

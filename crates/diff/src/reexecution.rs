@@ -427,6 +427,7 @@ impl Reexecution {
         let is_time = |deviation: &Deviation| {
             let mut terms = deviation.terms.iter();
             terms.any(|term| scope.compare_times(&term.reference, &term.actual).is_some())
+                && !deviation.is_masked_time()
         };
         let is_masked = |deviation: &Deviation| match deviation.kind {
             DifferenceKind::Reordered => true,

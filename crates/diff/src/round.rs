@@ -145,6 +145,7 @@ impl Round {
     ) -> Findings {
         let production = &self.production;
         let mut pair = self.create_pair(scope, Relation::Production(production, side));
+        pair.lacks_control = self.control.is_none();
         pair.compare_responses(&production.capture.exchange.outcome, &actual.outcome);
         pair.compare_calls(production.get_calls(), production.get_calls_of(&actual.effects));
         pair.findings

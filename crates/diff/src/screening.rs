@@ -139,6 +139,7 @@ impl Comparator {
         let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
         let compare_with_production = |session: &SessionState, side, observation: &Observation| {
             let mut pair = Pair::new(&scope, Relation::Production(&production, side), session);
+            pair.lacks_control = control.is_none();
             if capture.exchange.outcome.response().is_some() {
                 pair.compare_responses(&capture.exchange.outcome, &observation.outcome);
                 pair.compare_calls(
@@ -214,6 +215,7 @@ impl Comparator {
             Scope::new(&self.settings, &screening.route, production.capture.header.timestamp);
         scope.notes.replace(std::mem::take(&mut screening.notes));
         let mut pair = Pair::new(&scope, Relation::Production(production, side), session);
+        pair.lacks_control = control.is_none();
         pair.compare_calls(
             production.get_calls(),
             production.get_calls_of(control.unwrap_or(candidate)),

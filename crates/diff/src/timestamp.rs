@@ -29,7 +29,7 @@ pub(crate) struct Time {
     pub(crate) length: usize,
     notation: Notation,
     /// Since the Unix epoch, or since midnight for a time of day.
-    seconds: i64,
+    pub(crate) seconds: i64,
 }
 
 impl Time {
@@ -67,6 +67,18 @@ impl Time {
             distance = distance.min(distance.abs_diff(SECONDS_PER_DAY as u64));
         }
         (self.notation == other.notation).then_some(distance)
+    }
+
+    pub(crate) fn has_iso_time_of_day(self) -> bool {
+        matches!(self.notation, Notation::DateTime { .. } | Notation::TimeOfDay)
+    }
+
+    /// Reduces `seconds` to the range of this notation.
+    pub(crate) fn wrap_seconds(self, seconds: i64) -> i64 {
+        match self.notation {
+            Notation::TimeOfDay => seconds.rem_euclid(SECONDS_PER_DAY),
+            _ => seconds,
+        }
     }
 
     /// Returns the time from `self` to `other`, rounded to minutes.

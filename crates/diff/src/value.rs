@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// A key and its value.
 pub(crate) type Member<'a> = (Cow<'a, str>, Value<'a>);
 
+/// The first key of an object in which the order of the members that are no attributes has a meaning.
+pub(crate) const ORDERED_KEY: &str = "(ordered)";
+
 /// A decoded value. `==` compares spelling and order too, so it implies equivalence.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Value<'a> {
@@ -114,7 +117,8 @@ impl fmt::Display for Value<'_> {
             }
             Self::Object(members) => {
                 formatter.write_str("{")?;
-                for (index, (key, value)) in members.iter().enumerate() {
+                let members = members.iter().filter(|member| member.0 != ORDERED_KEY);
+                for (index, (key, value)) in members.enumerate() {
                     write!(formatter, "{}{}:{value}", get_separator(index), quote(key))?;
                 }
                 formatter.write_str("}")

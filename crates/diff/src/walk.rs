@@ -9,11 +9,12 @@ use std::rc::Rc;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
+use crate::body::{format_selector, split_element};
 use crate::deviation::{ChangedTerm, Deviation, render_value};
 use crate::identifier::{MovedKeys, is_identifier_key};
 use crate::pairing::{Pairing, pair_elements, pair_in_order};
 use crate::scope::Scope;
-use crate::value::{Member, Value, are_numbers_equal};
+use crate::value::{Member, ORDERED_KEY, Value, are_numbers_equal};
 
 /// The field name of a key that is data.
 pub(crate) const KEY_FIELD: &str = "{key}";
@@ -23,6 +24,8 @@ const MAX_TRANSLATION_COUNT: usize = 1024;
 const MAX_TRANSLATED_ELEMENT_COUNT: usize = 64;
 /// The elements of an unordered array whose order is followed across rounds. More need more rounds.
 const ORDER_SAMPLE_LENGTH: usize = 5;
+/// The order of an HTML element's children is known by this many elements around them.
+const MAX_SELECTOR_COUNT: usize = 4;
 
 /// A node of a tree, or a description that stands in for one. Unlike `Cow`, it is covariant.
 #[derive(Clone, Debug)]
@@ -94,6 +97,8 @@ pub(crate) struct Walker<'a, 'v> {
     pub(crate) moved_keys: Option<&'a MovedKeys>,
     /// A page repeats a few masked tag names, and masking one takes a microsecond.
     translations: HashMap<&'v str, Rc<[String]>>,
+    /// The enclosing HTML elements of the actual side.
+    start_tags: Vec<&'v Member<'v>>,
     field: String,
     deltas: Vec<Delta<'v>>,
 }
@@ -110,6 +115,7 @@ impl<'a, 'v> Walker<'a, 'v> {
             inversions: Vec::new(),
             moved_keys: None,
             translations,
+            start_tags: Vec::new(),
             field,
             deltas,
         }
@@ -140,9 +146,19 @@ impl<'a, 'v> Walker<'a, 'v> {
     pub(crate) fn compare(&mut self, reference: &'v Value<'v>, actual: &'v Value<'v>) {
         let kind = match (reference, actual) {
             (Value::Object(left), Value::Object(right)) => {
-                return self.compare_objects(left, right);
+                return match split_element(left).zip(split_element(right)) {
+                    Some(((_, left_children), (tag, right_children)))
+                        if self.field.ends_with("[]") =>
+                    {
+                        self.compare_objects(&left[..1], &right[..1]);
+                        self.compare_children(tag, left_children, right_children);
+                    }
+                    _ => self.compare_objects(left, right),
+                };
             }
-            (Value::Array(left), Value::Array(right)) => return self.compare_arrays(left, right),
+            (Value::Array(left), Value::Array(right)) => {
+                return self.compare_arrays(left, right, "");
+            }
             _ if self.has_moved_key(reference, actual) => {
                 let actual = Some(describe_moved_key(actual.clone()));
                 return self.add(
@@ -190,17 +206,54 @@ impl<'a, 'v> Walker<'a, 'v> {
         self.moved_keys.is_some() || reference != actual
     }
 
-    fn compare_arrays(&mut self, reference: &'v [Value<'v>], actual: &'v [Value<'v>]) {
-        let field_length = self.field.len();
+    /// Compares the children of an HTML element as further elements of the page's own array.
+    fn compare_children(
+        &mut self,
+        tag: &'v Member<'v>,
+        reference: &'v [Value<'v>],
+        actual: &'v [Value<'v>],
+    ) {
+        self.start_tags.push(tag);
+        let tags = &self.start_tags[self.start_tags.len().saturating_sub(MAX_SELECTOR_COUNT)..];
+        let selectors = Vec::from_iter(tags.iter().map(|tag| format_selector(tag)));
+        self.field.truncate(self.field.len() - "[]".len());
+        self.compare_arrays(reference, actual, &format!("[].({})", selectors.join(">")));
+        self.field.push_str("[]");
+        self.start_tags.pop();
+    }
+
+    /// Whether the order of the elements of `field` is not compared.
+    fn is_unordered(&self, field: &str) -> bool {
         let masked_order = self
             .masked_channel
-            .filter(|_| self.scope.profile().has_masked_order(self.scope.route, &self.field));
-        masked_order.inspect(|&channel| self.scope.add_unconfirmed_field(channel, &self.field));
-        let is_unordered = masked_order.is_some() || self.scope.is_unordered(&self.field);
+            .filter(|_| self.scope.profile().has_masked_order(self.scope.route, field));
+        masked_order.inspect(|&channel| self.scope.add_unconfirmed_field(channel, field));
+        masked_order.is_some() || self.scope.is_unordered(field)
+    }
+
+    /// `order_suffix` follows the current field in the field that has the array's order.
+    fn compare_arrays(
+        &mut self,
+        reference: &'v [Value<'v>],
+        actual: &'v [Value<'v>],
+        order_suffix: &str,
+    ) {
+        let (field_length, order_field) = (self.field.len(), [&self.field, order_suffix].concat());
+        let is_unordered = self.is_unordered(&order_field);
         let Scope { settings, route, .. } = self.scope;
         let finds_inversions = is_unordered
             && self.finds_inversions
-            && settings.rules.find(RuleAction::Unordered, route, &self.field).is_none();
+            && settings.rules.find(RuleAction::Unordered, route, &order_field).is_none();
+        let describe_move = |index: usize| {
+            let [reference, actual] =
+                [reference, actual].map(|elements| elements.get(index).map(Operand::Borrowed));
+            Delta {
+                field: format!("{order_field}[]"),
+                kind: DifferenceKind::Reordered,
+                reference,
+                actual,
+            }
+        };
         self.field.push_str("[]");
         if is_unordered || reference.len() != actual.len() {
             let pairing = if is_unordered {
@@ -235,11 +288,8 @@ impl<'a, 'v> Walker<'a, 'v> {
             }
             let inversions = finds_inversions.then(|| hash_inversions(reference, &pairing.pairs));
             if let Some(inversions) = inversions.filter(|hashes| !hashes.is_empty()) {
-                let moved_index = pairing.pairs.iter().find(|pair| pair.0 != pair.1).map(|it| it.0);
-                let [reference, actual] = [reference, actual]
-                    .map(|elements| Some(Operand::Borrowed(elements.get(moved_index?)?)));
-                let (field, kind) = (self.field.clone(), DifferenceKind::Reordered);
-                self.inversions.push((Delta { field, kind, reference, actual }, inversions));
+                let moved_pair = pairing.pairs.iter().find(|pair| pair.0 != pair.1);
+                self.inversions.push((describe_move(moved_pair.map_or(0, |it| it.0)), inversions));
             }
             for (left, right) in pairing.pairs {
                 self.compare(&reference[left], &actual[right]);
@@ -259,9 +309,7 @@ impl<'a, 'v> Walker<'a, 'v> {
                 .then(|| pair_moved_objects(reference, actual))
                 .flatten();
             if let Some(index) = moved_index.or(pairs.as_ref().map(|_| changed[0])) {
-                let [left, right] =
-                    [reference, actual].map(|elements| Some(Operand::Borrowed(&elements[index])));
-                self.add(DifferenceKind::Reordered, left, right);
+                self.deltas.push(describe_move(index));
                 for (left, right) in pairs.unwrap_or_default() {
                     self.compare(&reference[left], &actual[right]);
                 }
@@ -344,21 +392,48 @@ impl<'a, 'v> Walker<'a, 'v> {
         for (index, member) in reference.iter().enumerate().skip(common_length).rev() {
             unpaired.entry(get_key(member)).or_default().push(index);
         }
-        let mut extra: Vec<_> = actual[common_length..].iter().collect();
+        let mut extra: Vec<_> = actual.iter().enumerate().skip(common_length).collect();
+        let mut pairs = Vec::new();
         for is_translated in [false, true] {
-            extra.retain(|member| {
+            extra.retain(|&(actual_index, member)| {
                 let mut take_index = |key: &str| unpaired.get_mut(key)?.pop();
                 let index = if is_translated {
                     self.get_translations(&member.0).iter().find_map(|key| take_index(key))
                 } else {
                     take_index(&member.0)
                 };
+                pairs.extend(index.map(|index| (actual_index, index)));
                 index.inspect(|&index| self.compare_member(&reference[index], member)).is_none()
             });
         }
         let mut missing: Vec<_> = unpaired.into_values().flatten().collect();
         missing.sort_unstable();
+        if reference.first().is_some_and(|it| it.0 == ORDERED_KEY)
+            && missing.is_empty()
+            && extra.is_empty()
+        {
+            self.compare_member_order(reference, actual, pairs);
+        }
+        let extra = Vec::from_iter(extra.into_iter().map(|(_, member)| member));
         self.compare_remaining_members(reference, &missing, &extra);
+    }
+
+    /// `pairs` has the actual and the reference index of corresponding members of an XML element.
+    fn compare_member_order(
+        &mut self,
+        reference: &'v [Member<'v>],
+        actual: &'v [Member<'v>],
+        mut pairs: Vec<(usize, usize)>,
+    ) {
+        pairs.retain(|&(index, _)| !actual[index].0.starts_with('@'));
+        pairs.sort_unstable();
+        if let Some(pair) = pairs.windows(2).find(|pair| pair[0].1 > pair[1].1)
+            && !self.is_unordered(&self.field)
+        {
+            let [left, right] = [&reference[pair[1].1], &actual[pair[0].0]]
+                .map(|member| Some(Operand::Owned(Value::Object(vec![member.clone()]))));
+            self.descend(&["[]"], |walker| walker.add(DifferenceKind::Reordered, left, right));
+        }
     }
 
     /// Pairs the members whose keys are identifiers, which may be generated, and reports the rest.

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use shadowtee_capture::RunId;
-use shadowtee_verdict::{DifferenceKind, Location};
 
 use crate::Report;
-use crate::format::describe_difference;
+use crate::format::{describe_group, format_status_change};
 
 /// The differences, refusals and uncompared effects of a run, against those of its baseline.
 #[derive(Clone, Debug, Serialize)]
@@ -72,14 +71,11 @@ fn list_items(report: &Report) -> Items {
         *items.entry((route.into(), description)).or_default().entry(is_failure).or_default() +=
             count;
     };
-    let mut add_difference = |location: &Location, kind: DifferenceKind, is_failure, count| {
-        add(&location.route, describe_difference(location, kind), is_failure, count);
-    };
-    for group in report.differences.iter().flat_map(|cause| cause.groups()) {
-        add_difference(&group.location, group.kind, true, group.count);
-    }
-    for group in report.accepted_differences.iter().map(|accepted| &accepted.group) {
-        add_difference(&group.location, group.kind, false, group.count);
+    let regressions = report.differences.iter().flat_map(|cause| cause.groups());
+    let accepted = report.accepted_differences.iter().map(|accepted| (&accepted.group, false));
+    for (group, is_failure) in regressions.map(|group| (group, true)).chain(accepted) {
+        let description = describe_group(group) + &format_status_change(&group.status_change);
+        add(&group.location.route, description, is_failure, group.count);
     }
     for refusal in &report.refusals {
         let description = format!("{} refused to the {}", refusal.destination, refusal.side);

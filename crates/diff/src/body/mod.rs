@@ -3,10 +3,10 @@
 mod editable;
 mod elide;
 mod event_stream;
+mod html;
 mod json;
+mod protobuf;
 mod xml;
-
-use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
 pub use shadowtee_codec::Format;
@@ -14,6 +14,7 @@ use shadowtee_codec::{CodecError, MAX_DEPTH};
 
 pub(crate) use self::editable::EditableBody;
 pub(crate) use self::elide::elide_json_bodies;
+pub(crate) use self::html::{format_selector, split_element};
 pub(crate) use self::json::parse_json;
 use crate::value::{Member, Value};
 
@@ -52,10 +53,16 @@ pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeErr
         Format::Form => Value::Object(parse_form(to_text()?.trim_end_matches(['\r', '\n']))),
         Format::Multipart => parse_multipart(body),
         Format::Xml => xml::parse_xml(to_text()?)?,
-        Format::Html => parse_html(to_text()?),
+        Format::Html => html::parse_html(to_text()?),
         Format::EventStream => event_stream::parse_event_stream(to_text()?),
         _ => match format.get_codec() {
-            Some(codec) => json::parse_owned_json(&codec.decode(body)?)?,
+            Some(codec) => {
+                let mut value = json::parse_owned_json(&codec.decode(body)?)?;
+                if format == Format::Protobuf {
+                    protobuf::add_wire_types(&mut value, body);
+                }
+                value
+            }
             None => to_text().map_or(Value::Binary(body), parse_lines),
         },
     })
@@ -79,6 +86,16 @@ pub(crate) fn decode_message_body<'a>(headers: &Headers, body: &'a [u8]) -> Valu
         format => format,
     };
     decode(format, body).or_else(|_| decode(Format::Text, body)).unwrap_or(Value::Binary(body))
+}
+
+/// Returns a member that stands for the byte order mark of `body`, unless its format allows one.
+pub(crate) fn describe_byte_order_mark(headers: &Headers, body: &[u8]) -> Option<Member<'static>> {
+    let has_mark = body.starts_with("\u{feff}".as_bytes())
+        && !matches!(
+            get_message_format(headers, body),
+            Format::Xml | Format::Html | Format::EventStream
+        );
+    has_mark.then(|| ("body.(byte order mark)".into(), Value::Bool(true)))
 }
 
 /// Whether the first delimiter of a multipart `body` has the boundary that `Content-Type` declares.
@@ -105,31 +122,9 @@ pub(crate) fn parse_form(text: &str) -> Vec<Member<'_>> {
 }
 
 fn parse_lines(text: &str) -> Value<'_> {
-    let lines = text.trim_end().lines();
-    Value::Array(lines.map(|line| Value::String(line.trim_end().into())).collect())
-}
-
-/// Splits `text` into tags and the text between them, each under the name of the last tag.
-fn parse_html(text: &str) -> Value<'_> {
-    let pieces = text.split_inclusive('>').flat_map(|piece| {
-        let (content, tag) = piece.split_at(piece.find('<').unwrap_or(0));
-        [content.trim(), tag.trim()]
-    });
-    let collapse_whitespace = |piece| -> Cow<str> {
-        if str::contains(piece, ['\n', '\t']) || piece.contains("  ") {
-            piece.split_ascii_whitespace().collect::<Vec<_>>().join(" ").into()
-        } else {
-            piece.into()
-        }
-    };
-    let mut tag_name = "";
-    let elements = pieces.filter(|piece| !piece.is_empty()).map(|piece| {
-        if let Some(tag) = piece.strip_prefix('<').map(|tag| tag.trim_start_matches(['/', '!'])) {
-            tag_name = &tag[..tag.bytes().take_while(u8::is_ascii_alphanumeric).count()];
-        }
-        Value::Object(vec![(tag_name.into(), Value::String(collapse_whitespace(piece)))])
-    });
-    Value::Array(elements.collect())
+    // A trailing tab ends a column.
+    let lines = text.trim_end_matches([' ', '\r', '\n']).lines();
+    Value::Array(lines.map(|line| Value::String(line.trim_end_matches(' ').into())).collect())
 }
 
 /// Splits `body` at each repeat of its first delimiter line, which has the random boundary.

@@ -2,15 +2,15 @@
 //!
 //! An element with only text is a string. Any other element is an object: `@NAME` for each
 //! attribute, `#text` for each run of text, and each child under its name. Prefixes are resolved
-//! and the namespace is the member `@xmlns`. Comments, declarations and whitespace around elements
-//! are dropped. As in JSON, the order of differently named members is not compared.
+//! and the namespace is the member `@xmlns`, or `@NAME.(xmlns)` for an attribute. Comments,
+//! declarations and whitespace around elements are dropped.
 
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::name::ResolveResult;
+use quick_xml::name::{NamespaceResolver, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
 use super::{DecodeError, MAX_DEPTH};
-use crate::value::{Member, Value};
+use crate::value::{Member, ORDERED_KEY, Value};
 
 #[derive(Default)]
 struct Element {
@@ -22,7 +22,12 @@ struct Element {
 }
 
 impl Element {
-    fn open(start: &BytesStart, namespace: String, parent: &Self) -> Result<Self, DecodeError> {
+    fn open(
+        start: &BytesStart,
+        resolver: &NamespaceResolver,
+        parent: &Self,
+    ) -> Result<Self, DecodeError> {
+        let namespace = format_namespace(resolver.resolve_element(start.name()).0);
         let mut members = Vec::new();
         if namespace != parent.namespace {
             members.push(("@xmlns".into(), Value::String(namespace.clone().into())));
@@ -33,6 +38,11 @@ impl Element {
                 let value =
                     attribute.normalized_value(XmlVersion::Implicit1_0).map_err(to_error)?;
                 let key = format!("@{}", attribute.key.local_name().as_ref());
+                let namespace = format_namespace(resolver.resolve_attribute(attribute.key).0);
+                if !namespace.is_empty() {
+                    members
+                        .push((format!("{key}.(xmlns)").into(), Value::String(namespace.into())));
+                }
                 members.push((key.into(), Value::String(value.into_owned().into())));
             }
         }
@@ -53,7 +63,16 @@ impl Element {
             return (self.name.into(), Value::String(self.text.into()));
         }
         self.flush_text();
+        self.members.insert(0, (ORDERED_KEY.into(), Value::Null));
         (self.name.into(), Value::Object(self.members))
+    }
+}
+
+fn format_namespace(result: ResolveResult) -> String {
+    match result {
+        ResolveResult::Bound(namespace) => namespace.as_ref().into(),
+        ResolveResult::Unknown(prefix) => prefix,
+        ResolveResult::Unbound => String::new(),
     }
 }
 
@@ -67,36 +86,31 @@ pub(super) fn parse_xml(text: &str) -> Result<Value<'static>, DecodeError> {
     let mut ancestors = Vec::new();
     let mut current = Element::default();
     loop {
-        match reader.read_resolved_event().map_err(to_error)? {
-            (_, Event::Start(_)) if ancestors.len() == MAX_DEPTH => {
+        match reader.read_event().map_err(to_error)? {
+            Event::Start(_) if ancestors.len() == MAX_DEPTH => {
                 return Err(DecodeError::TooDeep);
             }
-            (namespace, Event::Start(start)) => {
-                let namespace = match namespace {
-                    ResolveResult::Bound(namespace) => namespace.as_ref().into(),
-                    ResolveResult::Unknown(prefix) => prefix,
-                    ResolveResult::Unbound => String::new(),
-                };
-                let child = Element::open(&start, namespace, &current)?;
+            Event::Start(start) => {
+                let child = Element::open(&start, reader.resolver(), &current)?;
                 current.flush_text();
                 current.has_children = true;
                 ancestors.push(std::mem::replace(&mut current, child));
             }
-            (_, Event::End(_)) => {
+            Event::End(_) => {
                 let parent = ancestors.pop().ok_or_else(|| to_error("unexpected end tag"))?;
                 let member = std::mem::replace(&mut current, parent).close();
                 current.members.push(member);
             }
-            (_, Event::Text(content)) => current.text += &content.xml10_content(),
-            (_, Event::CData(content)) => current.text += &content.xml10_content(),
-            (_, Event::GeneralRef(reference)) => {
+            Event::Text(content) => current.text += &content.xml10_content(),
+            Event::CData(content) => current.text += &content.xml10_content(),
+            Event::GeneralRef(reference) => {
                 let escaped = format!("&{};", &*reference);
                 current.text += &quick_xml::escape::unescape(&escaped).map_err(to_error)?;
             }
-            (_, Event::Eof) if ancestors.is_empty() && current.has_children => {
+            Event::Eof if ancestors.is_empty() && current.has_children => {
                 return Ok(current.close().1);
             }
-            (_, Event::Eof) => return Err(to_error("the root element is missing or not closed")),
+            Event::Eof => return Err(to_error("the root element is missing or not closed")),
             _ => {}
         }
     }

@@ -9,8 +9,10 @@ use std::collections::{BTreeSet, HashMap};
 use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request, UNENDED_STREAM_HEADER};
 use shadowtee_verdict::{Channel, DifferenceKind};
 
-use super::message::{are_headers_equal, build_headers};
-use crate::body::{Format, decode, decode_message_body, elide_json_bodies, parse_form};
+use super::message::{are_headers_equal, build_headers, is_side_only_field};
+use crate::body::{
+    Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies, parse_form,
+};
 use crate::identifier::{FieldName, looks_random};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
 use crate::pair::Pair;
@@ -120,12 +122,14 @@ fn build_tree(request: &Request) -> Value<'_> {
 }
 
 fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> {
-    Value::Object(vec![
+    let mut members = vec![
         ("body".into(), body),
         ("path".into(), Value::String(request.path().into())),
         ("query".into(), Value::Object(parse_form(request.query().unwrap_or_default()))),
         ("headers".into(), build_headers(&request.headers)),
-    ])
+    ];
+    members.extend(describe_byte_order_mark(&request.headers, &request.body));
+    Value::Object(members)
 }
 
 fn build_attempt_headers(request: &Request) -> Value<'_> {
@@ -370,7 +374,7 @@ pub(crate) fn list_changed_terms(
     let trees = build_elided_trees().unwrap_or_else(|| (build_tree(recorded), build_tree(shadow)));
     let mut walker = Walker::new(&scope, &|_| Vec::new());
     walker.compare(&trees.0, &trees.1);
-    for delta in &walker.finish() {
+    for delta in walker.finish().iter().filter(|delta| !is_side_only_field(&delta.field)) {
         let Some((reference, actual)) = delta.as_texts() else { continue };
         let is_token = |term: &Term| looks_random(term.actual);
         for term in align_terms(reference, actual, is_token, &mut |_| false).unwrap_or_default() {

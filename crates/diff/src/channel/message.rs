@@ -4,8 +4,23 @@ use std::borrow::Cow;
 
 use shadowtee_capture::Headers;
 
+use super::credential::hash_credential;
 use crate::pair::Pair;
 use crate::value::{Member, Value};
+
+/// Follows the name of a header in the field that has a hash of its credential.
+const CREDENTIAL_SUFFIX: &str = ".(credential)";
+/// It counts other requests too, so it is comparable only where both sides have had the same.
+const REMAINING_PREFIX: &str = "x-ratelimit-remaining";
+
+/// Whether no side can have production's value in `field`.
+pub(crate) fn is_side_only_field(field: &str) -> bool {
+    field.ends_with(CREDENTIAL_SUFFIX) || is_request_count(field)
+}
+
+pub(crate) fn is_request_count(field: &str) -> bool {
+    field.strip_prefix("headers.").is_some_and(|name| name.starts_with(REMAINING_PREFIX))
+}
 
 /// Whether a header propagates a trace.
 pub(super) fn is_tracing_header(name: &str) -> bool {
@@ -59,7 +74,13 @@ fn is_incidental(name: &str) -> bool {
     ) || is_tracing_header(name)
         || ((name.starts_with("x-") || name.starts_with('p'))
             && PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-            && !name.starts_with("x-ratelimit-limit"))
+            && !name.starts_with("x-ratelimit-limit")
+            && !name.starts_with(REMAINING_PREFIX))
+}
+
+/// A sandboxed service has no real credential, and a report must not show one.
+fn is_credential(name: &str) -> bool {
+    matches!(name, "authorization" | "x-api-key")
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
@@ -89,14 +110,16 @@ pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
     let fields = list_compared_fields(headers).filter(|(name, _)| *name != "set-cookie");
     let to_member = |(name, value)| {
         let value = match (name, Value::from_bytes(<[u8]>::trim_ascii(value))) {
-            // A sandboxed service has no real credential.
-            ("authorization" | "x-api-key", _) => Value::String("(present)".into()),
+            _ if is_credential(name) => Value::String("(present)".into()),
             ("content-type", Value::String(text)) => Value::String(normalize_content_type(text)),
             (_, value) => value,
         };
         (Cow::Borrowed(name), value)
     };
     let mut members: Vec<_> = fields.map(to_member).collect();
+    members.extend(headers.iter().filter(|(name, _)| is_credential(name)).map(|(name, value)| {
+        ([name, CREDENTIAL_SUFFIX].concat().into(), Value::String(hash_credential(value).into()))
+    }));
     members.sort_by(|left, right| left.0.cmp(&right.0));
     members.dedup_by(|next, first| match (&mut first.1, &next.1) {
         (Value::String(joined), Value::String(text)) if first.0 == next.0 => {

@@ -6,7 +6,10 @@ use shadowtee_grpc::get_status_name;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_cookies, build_headers};
-use crate::body::{Format, decode, decode_message_body, elide_json_bodies};
+use crate::body::{
+    Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies,
+    get_message_format,
+};
 use crate::deviation::{Deviation, render_value};
 use crate::pair::Pair;
 use crate::value::Value;
@@ -42,8 +45,9 @@ impl Pair<'_> {
             true => decode_bodies(&responses, elided_bodies.as_deref()).into_iter(),
             false => Default::default(),
         };
-        let trees =
-            responses.map(|response| build_tree(bodies.next(), has_other_head.then_some(response)));
+        let trees = responses.map(|response| build_tree(bodies.next(), response, has_other_head));
+        self.has_equal_body = left.body == right.body;
+        self.has_html_body = get_message_format(&right.headers, &right.body) == Format::Html;
         self.walk(Channel::Response, |walker| walker.compare(&trees[0], &trees[1]));
     }
 
@@ -88,9 +92,10 @@ fn decode_bodies<'a>(
     })
 }
 
-fn build_tree<'a>(body: Option<Value<'a>>, head: Option<&'a Response>) -> Value<'a> {
+fn build_tree<'a>(body: Option<Value<'a>>, response: &'a Response, has_head: bool) -> Value<'a> {
     let mut members = Vec::from_iter(body.map(|body| ("body".into(), body)));
-    if let Some(response) = head {
+    members.extend(describe_byte_order_mark(&response.headers, &response.body));
+    if has_head {
         members.push(("headers".into(), build_headers(&response.headers)));
         members.push(("cookies".into(), build_cookies(&response.headers)));
         let mut trailers = build_headers(&response.trailers);

@@ -163,3 +163,35 @@ fn an_offer_of_h2c_is_not_a_difference() {
         "match"
     );
 }
+
+#[test]
+fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let build_token = |claims: &str| {
+        let parts =
+            [r#"{"alg":"HS256"}"#, claims, claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it));
+        format!("Bearer {}", parts.join("."))
+    };
+    let token = build_token(r#"{"sub":"tenant-a","iat":1}"#);
+    let signature = "AWS4-HMAC-SHA256 Credential=tenant-a/20270107/s3, Signature=0a";
+    for (name, control, candidate, is_match) in [
+        ("x-api-key", "tenant-a", "tenant-a", true),
+        ("x-api-key", "tenant-a", "tenant-b", false),
+        ("authorization", "Bearer tenant-a", "bearer tenant-a", true),
+        ("authorization", "Bearer tenant-a", "Bearer tenant-b", false),
+        ("authorization", "Bearer tenant-a", "Basic tenant-a", false),
+        ("authorization", &token, &build_token(r#"{"iat":2,"sub":"tenant-a"}"#), true),
+        ("authorization", &token, &build_token(r#"{"sub":"tenant-b","iat":1}"#), false),
+        ("authorization", signature, &signature.replace("=0a", "=1b"), true),
+        ("authorization", signature, &signature.replace("-a", "-b"), false),
+    ] {
+        let sides = ["Bearer secret", control, candidate]
+            .map(|value| respond_ok("{}").with_call("POST /a", "").with_call_header(name, value));
+        let verdict = Session::new().compare("POST /a", sides).verdict;
+        let fields = Vec::from_iter(verdict.differences.iter().map(|it| it.field.clone()));
+        let expected = (!is_match).then(|| format!("POST pay.test/a headers.{name}.(credential)"));
+        assert_eq!(fields, Vec::from_iter(expected), "{candidate}");
+        assert_eq!(verdict.kind.as_str(), if is_match { "match" } else { "mismatch" });
+        assert!(!format!("{verdict:?}").contains("tenant"));
+    }
+}

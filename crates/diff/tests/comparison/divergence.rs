@@ -29,7 +29,10 @@ fn a_kept_time_must_be_productions_because_the_sides_see_its_clock() {
         assert_eq!(description, expected, "{production} {shadow}");
     }
     let times = [r#""2027-01-07T15:00:07Z""#, "", r#""2027-01-07T18:00:08Z""#];
-    for (policy_rule, expected) in [(KEEP_RULE, "mismatch; body.due_at changed"), ("", "match")] {
+    for (policy_rule, expected) in [
+        (KEEP_RULE, "mismatch; body.due_at changed"),
+        ("", "masking; body.due_at changed (unattributed)"),
+    ] {
         let mut session = create_session(policy_rule).without_control();
         assert_eq!(session.describe("GET /a", build_sides("due_at", times)), expected);
     }

@@ -64,6 +64,13 @@ fn values_are_exact() {
         (Format::Form, "a=1&a=2", "a=2&a=1", "body.a"),
         (Format::Form, "a=%FF", "a=%FE", "body.a"),
         (Format::Xml, "<a><b x='1'/></a>", "<a><b x='2'/></a>", "body.a.b.@x"),
+        (Format::Xml, "<a><b/><c/></a>", "<a><c/><b/></a>", "body.a[]"),
+        (Format::Xml, "<a><b/><c/><b/></a>", "<a><c/><b/></a>", "body.a.b"),
+        (Format::Xml, "<a xmlns:p='u' p:x='1'/>", "<a x='1'/>", "body.a.@x.(xmlns)"),
+        (Format::Text, "a\t\t\nb", "a\nb", "body[]"),
+        (Format::Text, "a\t", "a", "body[]"),
+        // 10 as a varint and as `fixed32`.
+        (Format::Protobuf, "\x08\x0a", "\x0d\x0a\0\0\0", "body.f1.(wire type)"),
         (Format::Xml, "<a xmlns='u'/>", "<a xmlns='v'/>", "body.a.@xmlns"),
         (
             Format::Multipart,

@@ -204,3 +204,31 @@ proptest! {
         prop_assert_eq!([requests.control.body, requests.candidate.body], [control, candidate]);
     }
 }
+
+#[test]
+fn without_a_control_a_tokenized_time_must_have_the_token_of_a_near_one() {
+    let unverified = "masking; body.at changed (unattributed)";
+    for (production, candidate, expected) in [
+        ("1984-03-21", "1984-03-20", unverified),
+        ("2027-01-07T12:30:58.123Z", "2027-01-07T12:31:02.456Z", "match"),
+        ("2027-01-07T12:30:58.123Z", "2027-01-07T13:30:58.123Z", unverified),
+        ("2027-01-07 00:00:20+01:00", "2027-01-06 23:59:50+01:00", "match"),
+        ("Due at 23:59.", "Due at 00:00.", "match"),
+        ("Due at 12:30.", "Due at 12:45.", unverified),
+        ("1799325000", "1799325003", "match"),
+        ("1799325000", "1799328600", unverified),
+        ("1799323200504", "1799323202371", "match"),
+    ] {
+        let sides = [production, "", candidate].map(|time| respond_with_text("at", time));
+        let mut session = Session::with_policy(POLICY).without_control();
+        assert_eq!(session.describe("GET /me", sides), expected, "{candidate}");
+    }
+}
+
+#[test]
+fn a_masked_page_has_the_tree_of_the_sides() {
+    let page = "<!DOCTYPE html><HTML><body class=a><h1>Hi &amp; bye</h1><br><ul><li>a<li><a href='/b'>b</a></li></ul>\
+        <svg><g/></svg><my-card>c</my-card><script>if (a < b) x = '</p>'</script></b></body></HTML>";
+    let sides = [page; 3].map(respond_ok);
+    assert_eq!(Session::with_policy(POLICY).describe("GET /me", sides), "match");
+}

@@ -176,3 +176,35 @@ fn an_ignored_member_does_not_pair_unordered_elements_and_a_boolean_can_be_gener
     let sides = [reference.clone(), reference, build_side(["salad", "pizza"], true)];
     assert_eq!(session.describe("GET /a", sides), "match");
 }
+
+#[test]
+fn a_random_time_of_day_matches() {
+    for template in ["$", "Arrives at $."] {
+        let descriptions = describe_requests(|execution| {
+            let minute = 12 * 60 + 20 + execution.random.draw_below(90);
+            respond_with_text(
+                "slot",
+                &template.replace('$', &format!("{:02}:{:02}", minute / 60, minute % 60)),
+            )
+        });
+        assert_eq!(descriptions, ["match"], "{template}");
+    }
+}
+
+#[test]
+fn rows_that_are_sorted_by_time_ordered_keys_match_while_the_clock_stands_still() {
+    for row_count in [2, 3, 6] {
+        let descriptions = describe_requests(|execution| {
+            let mut items = Vec::from_iter((0..row_count).map(|index| {
+                // Each insert takes a millisecond, except in a round.
+                let time =
+                    format!("{:012x}", execution.unix_ms + index * u64::from(!execution.is_alone));
+                let random = &execution.random.fork(index).draw_uuid()[15..];
+                format!(r#"{{"id":"{}-{}-7{random}","sku":"item{index}"}}"#, &time[..8], &time[8..])
+            }));
+            items.sort();
+            respond_with_field("items", format!("[{}]", items.join(",")))
+        });
+        assert_eq!(descriptions, ["match"], "{row_count}");
+    }
+}

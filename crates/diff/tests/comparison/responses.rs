@@ -315,3 +315,83 @@ fn repeated_fields_equal_their_joined_value() {
     let joined = respond_ok("{}").with_header("vary", "Accept,Origin");
     assert_eq!(Session::new().describe("GET /a", [joined, repeated(), repeated()]), "match");
 }
+
+#[test]
+fn a_shuffled_list_leaves_the_rest_of_its_page_in_order() {
+    for (amounts, expected) in
+        [([5, 90], "match"), ([90, 5], "mismatch; body[].(main>dl)[] reordered")]
+    {
+        let mut session = Session::new();
+        for _ in 0..10 {
+            let description = session.describe_service("GET /a", |execution| {
+                let mut items = Vec::from_iter((0..20).map(|index| format!("<li>dish {index}</li>")));
+                items.sort_by_key(|item| execution.random.fork(xxhash_rust::xxh3::xxh3_64(item.as_bytes())).0);
+                let ([tip, total], items) = (execution.select([5, 90], amounts), items.concat());
+                respond_ok(&format!(
+                    "<main><ul>{items}</ul><dl><dt>Tip</dt><dd>{tip}</dd><dt>Total</dt><dd>{total}</dd></dl></main>"
+                ))
+            });
+            assert_eq!(description, expected);
+        }
+    }
+}
+
+#[test]
+fn the_spelling_of_an_escape_is_no_difference_but_its_absence_can_be() {
+    for (reference, candidate, expected) in [
+        ("<p>Joe&#39;s caf&eacute;</p>", "<p>Joe&#x27;s café</p>", "match"),
+        ("<a href='/a%2fb?x=1+2&amp;y'>", "<a href='/a%2Fb?x=1%202&#38;y'>", "match"),
+        ("<a href='/a%2Fb'>", "<a href='/a/b'>", "mismatch; body[].a changed"),
+        ("<i title='a&#39; b'>", "<i title='a' b'>", "mismatch; body[].i changed"),
+        ("<b>&lt;b&gt;", "<b><b>", "mismatch; body[].b changed"),
+        ("<b>&amp;lt;", "<b>&lt;", "mismatch; body[].b changed"),
+        (
+            "<script>a && b</script>",
+            "<script>a &amp;&amp; b</script>",
+            "mismatch; body[].script changed",
+        ),
+        (r#"[{"p":"&#39;"}]"#, r#"[{"p":"'"}]"#, "mismatch; body[].p changed"),
+    ] {
+        assert_bodies([reference, reference, candidate], expected);
+    }
+    for (candidate, is_match) in [("/a/%7Ex%2F", true), ("/a/~x/", false)] {
+        let sides = ["/a/~x%2f", "/a/~x%2f", candidate].map(|path| {
+            respond_ok("{}").with_header("location", path).with_call(&format!("GET {path}"), "")
+        });
+        assert_eq!(Session::new().describe("GET /a", sides) == "match", is_match, "{candidate}");
+    }
+}
+
+#[test]
+fn a_byte_order_mark_is_compared() {
+    let sides =
+        ["\u{feff}a,b", "\u{feff}a,b", "a,b"].map(|body| respond_with_type("text/csv", body));
+    assert_eq!(
+        Session::new().describe("GET /a", sides),
+        "mismatch; body.(byte order mark) missing"
+    );
+}
+
+#[test]
+fn an_entity_tag_and_a_request_count_are_compared_with_the_controls() {
+    let describe = |name, values: [&str; 3], candidate_body| {
+        let mut session = Session { is_verified: true, ..Session::new() };
+        session.describe_service("GET /a", |execution| {
+            let response = respond_ok(execution.select("[1]", candidate_body));
+            response.with_header(name, values[execution.role as usize])
+        })
+    };
+    for name in ["etag", "x-ratelimit-remaining"] {
+        assert_eq!(describe(name, ["7", "8", "8"], "[1]"), "match");
+        assert_eq!(
+            describe(name, ["7", "8", "0"], "[1]"),
+            format!("mismatch; headers.{name} changed")
+        );
+    }
+    assert_eq!(describe("etag", ["7", "8", "0"], "[ 1 ]"), "match");
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let description = session.describe_service("GET /a", |execution| {
+        respond_ok("{}").with_header("etag", &execution.random.draw_text(HEX, 32))
+    });
+    assert_eq!(description, "match");
+}

@@ -441,3 +441,13 @@ fn a_constant_that_equals_a_short_key_by_chance_matches() {
     let build_behavior = |_| respond_with_field("totals", "[16002,16004]");
     assert_eq!(describe_references(16_000, false, build_behavior), "match");
 }
+
+#[test]
+fn an_update_equals_a_delete_and_an_insert_in_a_table_without_a_key() {
+    for (new_row, expected) in [("sku=a,n=4", "match"), ("sku=a,n=3", "mismatch; stock.n changed")]
+    {
+        let update = write(&[("stock", "sku=a,n=5", "sku=a,n=4")]);
+        let replacement = write(&[("stock", "sku=a,n=5", ""), ("stock", "", new_row)]);
+        assert_eq!(Session::new().describe("POST /a", [write(&[]), update, replacement]), expected);
+    }
+}

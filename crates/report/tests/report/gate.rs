@@ -361,3 +361,21 @@ fn a_baseline_lists_accepted_differences_and_takes_no_wrong_status_for_a_fix() {
     });
     assert_eq!(statuses, [ChangeStatus::Accepted, ChangeStatus::Unconfirmed, ChangeStatus::Gone]);
 }
+
+#[test]
+fn a_baseline_tells_one_change_of_a_status_from_another() {
+    let [baseline, mut report] = ["201", "500"].map(|status| {
+        let mut results = build_results(10);
+        add_status_change(&mut results, "200", status);
+        build_report(&results, "")
+    });
+    report.compare_with(&baseline);
+    let changes = report.baseline.unwrap().changes.into_iter();
+    assert_eq!(
+        Vec::from_iter(changes.map(|change| format!("{:?} {}", change.status, change.description))),
+        [
+            "New response: status changed from 200 to 500",
+            "Gone response: status changed from 200 to 201"
+        ]
+    );
+}

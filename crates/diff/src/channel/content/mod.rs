@@ -3,8 +3,6 @@
 mod opaque;
 mod pickle;
 
-use shadowtee_codec::protobuf_wire::{self, read_field};
-
 pub(super) use self::opaque::decode_opaque;
 use self::opaque::{split_strings, to_text};
 use self::pickle::decode_pickle;
@@ -13,20 +11,6 @@ use crate::value::Value;
 
 /// Names a format other than JSON. A reader of one format cannot read the same tree in another.
 const FORMAT_KEY: &str = "(format)";
-
-/// Adds the wire type to the key of each fixed-size field of `message`, which was decoded from `bytes`.
-fn add_wire_types(message: &mut Value, mut bytes: &[u8]) {
-    let Value::Object(members) = message else { return };
-    let fields = std::iter::from_fn(|| read_field(&mut bytes));
-    for ((key, value), (_, field)) in members.iter_mut().zip(fields) {
-        match field {
-            protobuf_wire::Value::Varint(_) => {}
-            protobuf_wire::Value::Fixed32(_) => *key += "_fixed32",
-            protobuf_wire::Value::Fixed64(_) => *key += "_fixed64",
-            protobuf_wire::Value::Delimited(content) => add_wire_types(value, content),
-        }
-    }
-}
 
 fn add_format_name<'a>(mut value: Value<'a>, name: String) -> Value<'a> {
     let member = (FORMAT_KEY.into(), Value::String(name.into()));
@@ -39,10 +23,7 @@ fn add_format_name<'a>(mut value: Value<'a>, name: String) -> Value<'a> {
 
 fn decode_structure(format: Format, bytes: &[u8]) -> Option<Value<'_>> {
     let is_structured = |value: &Value| matches!(value, Value::Object(_) | Value::Array(_));
-    let mut value = decode(format, bytes).ok().filter(is_structured)?;
-    if format == Format::Protobuf {
-        add_wire_types(&mut value, bytes);
-    }
+    let value = decode(format, bytes).ok().filter(is_structured)?;
     Some(if format == Format::Json { value } else { add_format_name(value, format!("{format:?}")) })
 }
 

@@ -85,6 +85,30 @@ fn list_added_values<'a>(
     })
 }
 
+/// In a table without a key, an update equals a delete and an insert. Replaces the updates with those
+/// in each such table where the two executions have different numbers of them.
+fn split_keyless_updates(sides: [&mut Vec<Row>; 2]) {
+    let mut surplus_counts = foldhash::HashMap::<_, isize>::default();
+    for (rows, step) in sides.iter().zip([1, -1]) {
+        let updates = rows.iter().filter(|row| row.operation == RowOperation::Update);
+        for row in updates.filter(|row| !row.table.columns.iter().any(|column| column.is_key)) {
+            *surplus_counts.entry((&row.table.schema, &row.table.name)).or_default() += step;
+        }
+    }
+    surplus_counts.retain(|_, count| *count != 0);
+    for rows in sides.into_iter().filter(|_| !surplus_counts.is_empty()) {
+        let is_split = |row: &mut Row| {
+            row.operation == RowOperation::Update
+                && surplus_counts.contains_key(&(&row.table.schema, &row.table.name))
+        };
+        for row in Vec::from_iter(rows.extract_if(.., is_split)) {
+            rows.push(Row { operation: RowOperation::Delete, new_values: &[], ..row });
+            rows.push(Row { operation: RowOperation::Insert, old_values: &[], ..row });
+        }
+        rows.sort_by_key(Row::get_group);
+    }
+}
+
 impl Pair<'_> {
     /// Compares the rows of two executions, and maps the keys that they generated.
     pub(crate) fn compare_rows<'r>(
@@ -109,8 +133,12 @@ impl Pair<'_> {
             (fold_changes(reference, self.has_old_images()), fold_changes(actual, true));
         for rows in [&mut reference, &mut actual] {
             rows.retain(|row| !row.is_unchanged());
-            hash_children(rows);
         }
+        if self.has_old_images() {
+            split_keyless_updates([&mut reference, &mut actual]);
+        }
+        hash_children(&mut reference);
+        hash_children(&mut actual);
         let mut groups: Vec<_> = reference.iter().chain(&actual).map(Row::get_group).collect();
         groups.sort_unstable();
         groups.dedup();

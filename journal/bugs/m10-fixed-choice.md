@@ -1,0 +1,14 @@
+# A candidate that always made one random choice matched (M10, VALUE-2)
+
+- **Found by:** a review of the documents (a model).
+- **How it showed:** The control chose among warehouses, and the candidate always took the first. A PIN from 1,000
+  values in place of a million matched too (VALUE-2).
+- **Cause:** Only membership was checked, and one round without a repeat cleared a reused value.
+- **Fix:** Until the candidate has had two values for one request, the request gets further rounds. One value in 16
+  differing rounds with new processes is `reused`. Repeats are counted for both sides, and a candidate with far more has
+  all of its values called `reused`.
+- **Cost:** A few rounds, once for each field with a choice. A field in which the control only rarely varies costs up to
+  three times ten.
+- **Remains:** Requests before the finding stay matches, and a field that has passed is not tested again.
+- **Test:** `a_candidate_that_always_makes_one_of_the_controls_choices_is_a_mismatch` and
+  `a_code_from_too_few_values_is_found` in `crates/diff/tests/comparison/constants.rs`

@@ -1,0 +1,18 @@
+# A wrong constant within a random value matched (REVIEW-12, M9, VALUE-1)
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** A wrong amount between two Base64 values, after a random prefix, in Base64 JSON or in a cookie
+  matched. So did a wrong value in a column that is random for other requests (M9), and a reversed list with random
+  ties.
+- **Cause:** A format is learned for a field. It cannot say which parts of one request's value are random.
+- **Fix:** `profile/invariants.rs` intersects, over the rounds of a request, the ways in which the sides differ: whole
+  values, words, bytes at an index, and pairs of elements in opposite orders. While any is left, the request gets
+  another round. After eight it is a deviation, which must then outlast restarts like any other.
+- **Rejected:** A better alignment of two texts, which cannot tell a constant word from a random one. A learned limit on
+  the length of the differing span, since one round that passes by chance makes a match.
+- **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
+  is an order. A value that each process draws once costs eight rounds and a restart, once for each field.
+- **Remains:** The concurrent replay still checks only the format, so these depend on verification (M5). Once a field
+  has a part that each process draws, it is not checked.
+- **Test:** `crates/diff/tests/comparison/constants.rs`, and
+  `tests/cases/reviews/constant_between_random_terms_is_match.py`
