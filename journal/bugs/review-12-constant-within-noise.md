@@ -13,6 +13,7 @@
 - **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
   is an order. A value that each process draws once costs eight rounds and a restart, once for each field.
 - **Remains:** The concurrent replay still checks only the format, so these depend on verification (M5). Once a field
-  has a part that each process draws, it is not checked.
+  has a part that each process draws, only those of its first and last
+  128 bytes that have never varied are checked.
 - **Test:** `crates/diff/tests/comparison/constants.rs`, and
   `tests/cases/reviews/constant_between_random_terms_is_match.py`

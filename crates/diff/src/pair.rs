@@ -70,6 +70,8 @@ pub(crate) struct Findings {
     pub(crate) generated_fields: Vec<(Channel, String)>,
     /// Hashes of the terms that were accepted as measured noise, and of their whole values.
     pub(crate) generated_terms: HashSet<u64>,
+    /// How often each term was accepted as measured noise, by a hash of it and its array's field.
+    pub(crate) element_counts: foldhash::HashMap<u64, usize>,
     /// The keys of corresponding inserted rows, as the reference and the actual execution have them.
     pub(crate) new_keys: Vec<(String, String)>,
     /// Whether a value was accepted that only another execution can show to be wrong.

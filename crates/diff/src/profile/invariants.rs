@@ -57,7 +57,7 @@ fn is_atomic(text: &str) -> bool {
 }
 
 /// Whether two values that the control drew have a part in common.
-pub(super) fn have_shared_part(left: &str, right: &str) -> bool {
+fn have_shared_part(left: &str, right: &str) -> bool {
     let has_run = |pairs: &mut dyn Iterator<Item = (u8, u8)>| {
         let mut lengths = pairs.scan(0, |length, (left, right)| {
             *length = if left == right { *length + 1 } else { 0 };
@@ -79,7 +79,7 @@ enum Feature<'a> {
     /// A word, and whether the control is the side that has it more often.
     Word(&'a str, bool),
     /// An index, how it is counted, and the two sides' bytes.
-    Byte(usize, Origin, (u8, u8)),
+    Byte((usize, Origin, (u8, u8))),
     Inversion(u64),
 }
 
@@ -90,33 +90,32 @@ struct Origin {
     is_in_term: bool,
 }
 
+/// Iterates over the bytes in which the two values of `term` differ, with each of their indexes.
+fn list_changed_bytes(term: &ChangedTerm) -> impl Iterator<Item = (usize, Origin, (u8, u8))> {
+    let (left, right) = (term.reference.bytes(), term.actual.bytes());
+    let from_start = left.clone().zip(right.clone()).enumerate().map(|it| (false, it));
+    let from_end = left.rev().zip(right.rev()).enumerate().map(|it| (true, it));
+    let changes = from_start.chain(from_end).filter(|(_, (_, bytes))| bytes.0 != bytes.1);
+    changes.flat_map(|(is_from_end, (index, bytes))| {
+        [(true, 0), (false, term.margins[usize::from(is_from_end)])]
+            .map(|(is_in_term, offset)| (offset + index, Origin { is_from_end, is_in_term }, bytes))
+    })
+}
+
 /// Lists the features of the changed `terms` of one value. A term may start with a time, whose digits
 /// differ systematically unless `is_clock_exact`.
 fn list_features(terms: &[ChangedTerm], is_clock_exact: bool) -> Vec<Feature<'_>> {
     let (mut features, mut surplus_counts) = (Vec::new(), HashMap::<&str, isize>::default());
     for term in terms {
-        let (left, right) = (&*term.reference, &*term.actual);
-        features.push(Feature::Whole(left, right));
-        for (text, step) in [(left, 1), (right, -1)] {
+        features.push(Feature::Whole(&term.reference, &term.actual));
+        for (text, step) in [(&term.reference, 1), (&term.actual, -1)] {
             for word in text.split_whitespace() {
                 let parts = split_words(word).filter(|part| *part != word && !is_atomic(word));
                 parts.chain([word]).for_each(|it| *surplus_counts.entry(it).or_default() += step);
             }
         }
-        if !is_clock_exact || is_atomic(left) {
-            continue;
-        }
-        let from_start = left.bytes().zip(right.bytes()).enumerate().map(|it| (false, it));
-        let from_end = left.bytes().rev().zip(right.bytes().rev()).enumerate().map(|it| (true, it));
-        for (is_from_end, (index, bytes)) in from_start.chain(from_end) {
-            let offsets = [(true, 0), (false, term.margins[usize::from(is_from_end)])];
-            for (is_in_term, offset) in offsets.into_iter().filter(|_| bytes.0 != bytes.1) {
-                features.push(Feature::Byte(
-                    offset + index,
-                    Origin { is_from_end, is_in_term },
-                    bytes,
-                ));
-            }
+        if is_clock_exact && !is_atomic(&term.reference) {
+            features.extend(list_changed_bytes(term).map(Feature::Byte));
         }
     }
     let surplus_words = surplus_counts.into_iter().filter(|(_, count)| *count != 0);
@@ -134,24 +133,6 @@ impl RoundResult {
         let deviations = self.candidate.iter().map(|deviation| (deviation, &[][..]));
         noise.chain(deviations).filter(|(deviation, _)| deviation.is_at(at))
     }
-
-    /// Returns each feature with the index of its value among those in the field of `at`.
-    fn collect_features(
-        &self,
-        at: &Deviation,
-        is_clock_exact: bool,
-    ) -> HashSet<(usize, Feature<'_>)> {
-        let mut features = HashSet::default();
-        for (index, (deviation, inversions)) in self.list_differences(at).enumerate() {
-            // The claims of a token are fields of their own.
-            let has_claims =
-                deviation.reference.iter().any(|text| find_jwts(text).next().is_some());
-            let terms = if has_claims { &[] } else { &deviation.terms[..] };
-            features.extend(list_features(terms, is_clock_exact).into_iter().map(|it| (index, it)));
-            features.extend(inversions.iter().map(|&hash| (0, Feature::Inversion(hash))));
-        }
-        features
-    }
 }
 
 /// What the rounds so far show about one field.
@@ -162,18 +143,61 @@ enum Finding {
 }
 
 impl FieldProfile {
+    /// Learns from a `term` in which two executions of the control differ although their inputs are equal.
+    pub(super) fn record_random_term(&mut self, term: &ChangedTerm) {
+        self.has_constant_part |= have_shared_part(&term.reference, &term.actual);
+        for (index, origin, _) in list_changed_bytes(term).filter(|it| !it.1.is_in_term) {
+            self.varying_bytes[usize::from(origin.is_from_end)] |=
+                1_u128.unbounded_shl(index as u32);
+        }
+    }
+
+    /// Whether the control has always had the same byte at `index` in the executions of one request.
+    fn is_constant_byte(&self, index: usize, origin: Origin) -> bool {
+        let constant_bytes = !self.varying_bytes[usize::from(origin.is_from_end)];
+        !origin.is_in_term && constant_bytes.unbounded_shr(index as u32) & 1 == 1
+    }
+
+    /// Returns each feature of one round, with the index of its value among those in the field of `at`.
+    fn collect_features<'a>(
+        &self,
+        at: &Deviation,
+        (round, result): (&Round, &'a RoundResult),
+    ) -> HashSet<(usize, Feature<'a>)> {
+        // Only restarts show whether a process has drawn a difference, and they are expensive.
+        let avoids_restarts = self.has_process_part && !self.is_regression;
+        let mut features = HashSet::default();
+        for (index, (deviation, inversions)) in result.list_differences(at).enumerate() {
+            // The claims of a token are fields of their own.
+            if deviation.reference.iter().any(|text| find_jwts(text).next().is_some()) {
+                continue;
+            }
+            if !avoids_restarts {
+                let of_terms = list_features(&deviation.terms, round.is_clock_exact);
+                features.extend(of_terms.into_iter().map(|feature| (index, feature)));
+                features.extend(inversions.iter().map(|&hash| (0, Feature::Inversion(hash))));
+            } else if round.is_clock_exact {
+                let bytes = deviation.terms.iter().flat_map(list_changed_bytes);
+                let bytes =
+                    bytes.filter(|&(index, origin, _)| self.is_constant_byte(index, origin));
+                features.extend(bytes.map(|byte| (index, Feature::Byte(byte))));
+            }
+        }
+        features
+    }
+
     /// Looks for a part of the value that is constant on each side, and differs between them.
     fn check_constants(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
         let is_all_random = self.draw_count >= MIN_DRAW_COUNT
             && !self.has_constant_part
             && !self.has_repeated_value;
-        if (samples.len() == 1 && is_all_random) || (self.has_process_part && !self.is_regression) {
+        if samples.len() == 1 && is_all_random {
             return Finding::Chance;
         }
         let mut features: Option<HashSet<_>> = None;
         let mut exact_count = 0;
         for (index, (round, result)) in samples.iter().enumerate() {
-            let mut found = result.collect_features(at, round.is_clock_exact);
+            let mut found = self.collect_features(at, (round, result));
             if let Some(known) = features {
                 let is_byte =
                     |(_, feature): &(usize, Feature)| matches!(feature, Feature::Byte(..));

@@ -15,7 +15,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::format::ValueFormat;
 pub(crate) use self::invariants::Noise;
-use self::invariants::have_shared_part;
 pub(crate) use self::reuse::ReuseCheck;
 use self::reuse::SeenValues;
 use crate::deviation::Deviation;
@@ -59,6 +58,8 @@ struct FieldProfile {
     has_constant_part: bool,
     /// Whether a part of its values has changed only with new processes.
     has_process_part: bool,
+    /// A bit for each byte of a value that has varied, counted from its start and from its end.
+    varying_bytes: [u128; 2],
     /// How many requests have tested whether the candidate's values vary too.
     choice_test_count: u8,
     /// Whether they do not. The empty field has that for any field of its route.
@@ -238,8 +239,9 @@ impl Profile {
                             .reference
                             .matches(is_separator)
                             .eq(term.actual.matches(is_separator));
-                    field.has_constant_part |= variation == Variation::Random
-                        && have_shared_part(&term.reference, &term.actual);
+                    if variation == Variation::Random {
+                        field.record_random_term(term);
+                    }
                     let left =
                         if variation == Variation::Digest { &term.actual } else { &term.reference };
                     is_new |= field.add_samples(left, &term.actual, term.is_whole);

@@ -33,10 +33,30 @@ fn hash_control_value(value: &Option<String>, term: &str, is_whole: bool) -> [u6
     [xxh3_64(term.as_bytes()), xxh3_64_with_seed(value.as_bytes(), 1 + u64::from(is_whole))]
 }
 
+/// Hashes the control's `term` with the field of `deviation`, if that is in an array.
+fn hash_element(deviation: &Deviation, term: &str) -> Option<u64> {
+    deviation.field.contains("[]").then(|| hash_field(term, &deviation.field))
+}
+
+/// Returns the control's elements that differ from the candidate's in `deviations` more often than from
+/// production's in `reference`. A random element can equal a constant one by chance.
+fn find_surplus_elements(deviations: &[Deviation], reference: &Findings) -> foldhash::HashSet<u64> {
+    let mut counts = reference.element_counts.clone();
+    let hashes = deviations.iter().flat_map(|deviation| {
+        deviation.terms.iter().filter_map(|term| hash_element(deviation, &term.reference))
+    });
+    let is_surplus = |hash: &u64| {
+        counts
+            .get_mut(hash)
+            .is_some_and(|count| std::mem::replace(count, count.saturating_sub(1)) == 0)
+    };
+    hashes.filter(is_surplus).collect()
+}
+
 impl Scope<'_> {
     /// Removes the deviations from production in which the control is known to vary.
     pub(crate) fn remove_production_noise(&self, findings: &mut Findings) {
-        let Findings { deviations, generated_terms, .. } = findings;
+        let Findings { deviations, generated_terms, element_counts, .. } = findings;
         let profile = self.profile();
         deviations.retain(|deviation| {
             let Some(field) = profile.get_field(self.route, &deviation.field) else { return true };
@@ -53,6 +73,9 @@ impl Scope<'_> {
             for term in &deviation.terms {
                 let hashes = hash_control_value(&deviation.actual, &term.actual, term.is_whole);
                 generated_terms.extend(hashes);
+                if let Some(hash) = hash_element(deviation, &term.actual) {
+                    *element_counts.entry(hash).or_default() += 1;
+                }
             }
             self.add_noise(deviation.channel, &deviation.field);
             if field.variation == Some(Variation::Digest) {
@@ -76,6 +99,8 @@ impl Scope<'_> {
         let Profile { fields, seen_values, version, .. } = &mut *profile;
         let mut has_derived_value = false;
         let mut counterparts = foldhash::HashMap::default();
+        let surplus_elements =
+            reference.map(|it| find_surplus_elements(&findings.deviations, it)).unwrap_or_default();
         findings.deviations.retain_mut(|deviation| {
             let hash = hash_field(self.route, &deviation.field);
             let Some(field) = fields.get_mut(&hash) else { return true };
@@ -85,7 +110,11 @@ impl Scope<'_> {
             // Rows have no value of production's that shows which terms of a text vary.
             let has_further_term = !deviation.channel.is_captured()
                 && deviation.terms.len() > field.max_term_counts[inputs as usize];
-            if deviation.terms.is_empty() || is_exact || has_further_term {
+            let has_surplus_element = !surplus_elements.is_empty()
+                && inputs == Inputs::Different
+                && (deviation.terms.iter().filter_map(|it| hash_element(deviation, &it.reference)))
+                    .any(|hash| surplus_elements.contains(&hash));
+            if deviation.terms.is_empty() || is_exact || has_further_term || has_surplus_element {
                 return true;
             }
             if field.is_duration

@@ -1,6 +1,8 @@
 //! Two properties of seeded, generated services: none is blamed for being itself, and none matches
 //! with one changed constant.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+
 use crate::support::*;
 
 const SERVICE_COUNT: u64 = 300;
@@ -16,6 +18,8 @@ fn draw_noise(kind: usize, execution: Execution, random: Random) -> String {
         3 => random.draw_text(BASE64_URL, 21),
         4 => execution.format_time(),
         5 => execution.serial.to_string(),
+        6 => random.draw_text(BASE64, 32),
+        7 => random.draw_text(DIGITS, 6),
         _ => execution.process.draw_uuid(),
     }
 }
@@ -31,13 +35,16 @@ fn execute_service(
     let (mut members, mut additions) = (Vec::new(), Vec::new());
     for index in 0..PART_COUNT {
         let (choice, random) = (shape.fork(index), execution.random.fork(index));
-        let noise = draw_noise(choice.fork(0).draw_below(7), execution, random);
+        let noise = draw_noise(choice.fork(0).draw_below(9), execution, random);
         let change = execution.select(0, usize::from(changed_index == Some(index)));
         let constant = 1000 + data.fork(index).draw_below(8000) + change;
-        let text = match choice.fork(1).draw_below(4) {
+        let text = match choice.fork(1).draw_below(7) {
             0 => format!("/accounts/{constant}/transfers/{noise}"),
             1 => format!("Quote {noise} and pay {constant} pence"),
             2 => format!("{noise};{constant}"),
+            3 => format!("{noise}_{constant}"),
+            4 => format!("{noise} {constant} {}", random.fork(9).draw_text(BASE64, 24)),
+            5 => BASE64_STANDARD.encode(format!("id={noise}&total={constant}")),
             _ => constant.to_string(),
         };
         match choice.fork(2).draw_below(8) {

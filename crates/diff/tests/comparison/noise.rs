@@ -77,8 +77,8 @@ impl Failures {
         Self { run_count, messages: Vec::new() }
     }
 
-    /// Expects that at least `min_share` of the descriptions start with `expected`. Unless that is a
-    /// mismatch, none may be one.
+    /// Expects that at least `min_share` of the descriptions start with `expected`, and that all others
+    /// are inconclusive. That is right if production has drawn a value that the control then does not.
     fn check(
         &mut self,
         name: &str,
@@ -90,14 +90,14 @@ impl Failures {
             counts.iter().filter(|(found, _)| found.starts_with(prefix)).map(|found| found.1).sum()
         };
         if (count(expected) as f64) < min_share * count("") as f64
-            || (!expected.starts_with("mismatch") && count("mismatch") > 0)
+            || count("match") + count("mismatch") > count(expected)
         {
             self.messages.push(format!("{name}: {counts:?}"));
         }
     }
 
     fn check_match(&mut self, name: &str, service: impl Fn(Execution, Random) -> Behavior) {
-        self.check(name, ("match", 0.99), service);
+        self.check(name, ("match", 1.0), service);
     }
 
     fn check_mismatch(
@@ -106,7 +106,7 @@ impl Failures {
         field: &str,
         service: impl Fn(Execution, Random) -> Behavior,
     ) {
-        self.check(name, (&format!("mismatch; {field} "), 0.99), service);
+        self.check(name, (&format!("mismatch; {field} "), 1.0), service);
     }
 
     #[track_caller]
@@ -158,17 +158,16 @@ fn a_random_choice_of_a_value_matches() {
     ];
     for (name, generate) in generators {
         for (field, build_behavior) in POSITIONS {
-            failures.check_match(&format!("{name} in {field}"), |execution, _| {
+            failures.check(&format!("{name} in {field}"), ("match", 0.999), |execution, _| {
                 build_behavior(&generate(execution))
             });
         }
     }
-    // A request is inconclusive if production has a value that the control has not yet drawn.
-    failures.check("rare word", ("match", 0.95), |execution, _| {
+    failures.check("rare word", ("match", 0.97), |execution, _| {
         let is_rare = execution.random.draw_below(10) == 0;
         respond_with_text("plan", if is_rare { "trial" } else { "standard" })
     });
-    failures.check_match("boolean", |execution, _| {
+    failures.check("boolean", ("match", 0.999), |execution, _| {
         respond_with_field("is_sampled", choose(execution.random, ["true", "false"]))
     });
     failures.assert_empty();
@@ -181,10 +180,10 @@ fn a_random_choice_of_a_path_matches() {
         let line = choose(execution.random, ["POST /first", "POST /second"]);
         respond_ok("{}").with_call(line, "amount=5")
     });
-    failures.check("optional member", ("match", 0.9), |execution, _| {
+    failures.check("optional member", ("match", 0.999), |execution, _| {
         respond_ok(choose(execution.random, [r#"{"n":1}"#, r#"{"n":1,"banner":"sale"}"#]))
     });
-    failures.check("sampled row", ("match", 0.9), |execution, _| {
+    failures.check("sampled row", ("match", 0.999), |execution, _| {
         match execution.random.draw_below(4) {
             0 => respond_ok("{}").with_row("samples", "", "id=1"),
             _ => respond_ok("{}"),
@@ -196,15 +195,15 @@ fn a_random_choice_of_a_path_matches() {
 #[test]
 fn a_regression_beside_a_random_choice_of_a_path_is_a_mismatch() {
     let mut failures = Failures::new(20);
-    failures.check("call body", ("mismatch; POST pay.test/", 0.98), |execution, _| {
+    failures.check("call body", ("mismatch; POST pay.test/", 0.99), |execution, _| {
         let line = choose(execution.random, ["POST /first", "POST /second"]);
         respond_ok("{}").with_call(line, execution.select("amount=5", "amount=6"))
     });
-    failures.check("optional member", ("mismatch; body.n ", 0.98), |execution, _| {
+    failures.check("optional member", ("mismatch; body.n ", 1.0), |execution, _| {
         let banner = choose(execution.random, ["", r#","banner":"sale""#]);
         respond_ok(&format!(r#"{{"n":{}{banner}}}"#, execution.select(1, 2)))
     });
-    failures.check("no call", ("mismatch; POST pay.test/", 0.98), |execution, _| {
+    failures.check("no call", ("mismatch; POST pay.test/", 0.99), |execution, _| {
         let line = choose(execution.random, ["POST /first", "POST /second"]);
         execution.select(respond_ok("{}").with_call(line, "amount=5"), respond_ok("{}"))
     });
@@ -229,7 +228,7 @@ fn the_order_of_a_set_matches_but_its_elements_are_compared() {
             respond_with_tags(execution.process, &TAGS[..length])
         });
     }
-    failures.check("another element", ("mismatch", 0.99), |execution, _| {
+    failures.check("another element", ("mismatch", 1.0), |execution, _| {
         respond_with_tags(execution.process, execution.select(&TAGS[..4], &TAGS[1..]))
     });
     failures.check_mismatch("another deterministic order", "body.tags[]", |execution, data| {
@@ -331,7 +330,7 @@ fn a_regression_next_to_noise_is_a_mismatch() {
             respond_ok("{}").with_row("notes", "", &format!("id=1,text=Quote {id} and pay {total}"))
         });
     }
-    failures.check("choice", ("mismatch; body.banner ", 0.95), |execution, _| {
+    failures.check("choice", ("mismatch; body.banner ", 1.0), |execution, _| {
         let banner = choose(execution.random, ["spring", "autumn"]);
         respond_with_text("banner", execution.select(banner, "winter"))
     });
