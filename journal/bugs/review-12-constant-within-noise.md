@@ -7,11 +7,12 @@
 - **Cause:** A format is learned for a field. It cannot say which parts of one request's value are random.
 - **Fix:** `profile/invariants.rs` intersects, over the rounds of a request, the ways in which the sides differ: whole
   values, words, bytes at an index, and pairs of elements in opposite orders. While any is left, the request gets
-  another round. After eight it is a deviation, which must then outlast restarts like any other.
+  another round. After 14 it is a deviation, which must then outlast restarts like any other.
 - **Rejected:** A better alignment of two texts, which cannot tell a constant word from a random one. A learned limit on
   the length of the differing span, since one round that passes by chance makes a match.
+  Eight rounds blamed a shuffled array in 1 of 36,000 generated requests.
 - **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
-  is an order. A value that each process draws once costs eight rounds and a restart, once for each field.
+  is an order. A value that each process draws once costs 14 rounds and a restart, once for each field.
 - **Remains:** The concurrent replay still checks only the format, so these depend on verification (M5). Once a field
   has a part that each process draws, only those of its first and last
   128 bytes that have never varied are checked.

@@ -235,6 +235,16 @@ impl Round {
             // The candidate's value is production's only up to noise.
             let noise = excused.filter(|deviation| is_at(&all_deviations, deviation));
             candidate.noise.extend(noise.map(Noise::from));
+            // Any value passes for production's in a noisy field, but this one is not the control's.
+            for deviation in &candidate.deviations {
+                if deviation.channel.is_captured()
+                    && !deviation.terms.is_empty()
+                    && !is_at(&findings.deviations, deviation)
+                {
+                    let own = all_deviations.iter().find(|other| other.is_at(deviation));
+                    findings.deviations.push(own.unwrap_or(deviation).clone());
+                }
+            }
             production = Some(findings.deviations);
         }
         let is_read = is_safe_method(&capture.exchange.request.method);

@@ -18,8 +18,8 @@ use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
 use crate::timestamp::Time;
 
-/// A random bit differs in one way in this many rounds once in 32,000 times.
-const CONSTANT_ROUND_COUNT: usize = 8;
+/// A random bit differs in one way in this many rounds once in 134 million times.
+const CONSTANT_ROUND_COUNT: usize = 14;
 /// Of two choices, the candidate has the same one in this many differing rounds once in 32,000 times.
 const FIXED_CHOICE_ROUND_COUNT: usize = 16;
 /// After this many equal rounds in a row, a request cannot show whether the candidate's choice varies.
@@ -256,8 +256,8 @@ impl FieldProfile {
             self.choice_test_count += 1;
             return Finding::Chance;
         }
-        let needs_new_processes =
-            !self.has_fixed_choice && hashes.iter().flatten().count() >= CONSTANT_ROUND_COUNT;
+        let needs_new_processes = !self.has_fixed_choice
+            && hashes.iter().flatten().count() >= FIXED_CHOICE_ROUND_COUNT / 2;
         Finding::Undecided { needs_new_processes }
     }
 }
