@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
+use shadowtee_cluster::RunState;
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
 use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
@@ -120,6 +121,21 @@ fn format_refusal_rule(destination: &str) -> String {
     )
 }
 
+/// Returns why the pending requests are not just the newest of a live run. Unlike a drop, the candidate
+/// may have caused that.
+fn describe_interruption(report: &Report) -> Option<String> {
+    let run = &report.run;
+    let prefixes = [':', ','].map(|separator| format!("run {}{separator}", run.id));
+    let problem =
+        report.problems.iter().find(|it| prefixes.iter().any(|prefix| it.starts_with(prefix)));
+    match (run.state, problem) {
+        (RunState::Cancelled, _) => Some("the run was cancelled; replay its range again".into()),
+        (_, Some(problem)) => Some(format!("the run has a problem: {problem}")),
+        (RunState::Running, _) if run.end.is_some() => Some("the run has not finished".into()),
+        _ => None,
+    }
+}
+
 fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     if report.verdicts.conclusive() == 0 {
         return Some("no request has a conclusive verdict".into());
@@ -139,6 +155,12 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
         return Some(format!(
             "retention had purged the run's captures through {time} before it started, so its totals lack \
              them; replay a later range"
+        ));
+    }
+    if let Some(reason) = describe_interruption(report).filter(|_| ledger.pending > 0) {
+        return Some(format!(
+            "{} saved requests have no verdict, and {reason}",
+            format_count(ledger.pending)
         ));
     }
     let unreported_count = ledger.unreported_estimate.unwrap_or(0);

@@ -9,6 +9,7 @@ mod documents;
 mod effects;
 mod generated_services;
 mod identifiers;
+mod known_issues;
 mod masking;
 mod noise;
 mod random_parts;

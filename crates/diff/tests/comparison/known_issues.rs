@@ -1,0 +1,44 @@
+//! Each test shows an open bug, and must lose its `should_panic` when that is fixed.
+
+use crate::support::*;
+
+#[test]
+#[should_panic(expected = "M13")]
+fn without_a_control_a_wrong_digest_is_no_match() {
+    let digests = [1, 2, 3].map(|seed| Random(seed).draw_text(HEX, 64));
+    let sides = digests.map(|digest| respond_with_text("signature", &digest));
+    assert_ne!(Session::new().without_control().describe("GET /a", sides), "match", "M13");
+}
+
+#[test]
+#[should_panic(expected = "M15")]
+fn a_wrong_signature_of_a_call_is_no_match() {
+    let sides = ["0a", "1b", "2c"].map(|signature| {
+        let value = format!("AWS4-HMAC-SHA256 Credential=a/20270107/s3, Signature={signature}");
+        respond_ok("{}").with_call("POST /a", "").with_call_header("authorization", &value)
+    });
+    assert_ne!(Session::new().describe("POST /a", sides), "match", "M15");
+}
+
+#[test]
+#[should_panic(expected = "M10")]
+fn a_choice_that_is_fixed_only_for_later_requests_is_found() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut descriptions = (0..60).map(|index| {
+        session.describe_service("POST /a", |execution| {
+            let choice_count = if index < 20 { 2 } else { execution.select(2, 1) };
+            respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
+        })
+    });
+    assert!(descriptions.any(|description| description.starts_with("mismatch")), "M10");
+}
+
+#[test]
+#[should_panic(expected = "VALUE-5")]
+fn another_escape_beside_a_random_value_matches() {
+    let description = Session::new().describe_service("GET /a", |execution| {
+        let (escape, id) = (execution.select("&#39;", "&#x27;"), execution.random.draw_uuid());
+        respond_ok(&format!("<p>Joe{escape}s order {id}</p>"))
+    });
+    assert_eq!(description, "match", "VALUE-5");
+}
