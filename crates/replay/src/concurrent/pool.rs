@@ -190,6 +190,7 @@ impl EffectPool {
             let active = contenders.iter().filter(|contender| contender.lateness.is_zero());
             let active_routes =
                 BTreeSet::from_iter(active.map(|found| (found.route, found.is_linked)));
+            let is_crash = effect.unowned.effect.is_crash();
             let contended = Rc::new(ContendedEffect {
                 side,
                 kind: get_uncompared_kind(&effect.unowned.effect),
@@ -200,11 +201,12 @@ impl EffectPool {
                     _ => Vec::new(),
                 }),
                 state: Cell::new(state),
-                is_explained: Cell::new(false),
+                // The control's failure says nothing about the candidate.
+                is_explained: Cell::new(is_crash && side == Side::Control),
                 opposite: RefCell::default(),
                 is_folded: (effect.unowned.effect.as_write())
                     .is_some_and(|write| write.operation == WRITE_OPERATION),
-                is_crash: effect.unowned.effect.is_crash(),
+                is_crash,
                 active_routes: active_routes.into_iter().collect(),
                 summary: self.summary.clone(),
                 timestamp,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropReason, Timestamp};
 use shadowtee_diff::{Production, StoreWrite};
-use shadowtee_verdict::UncomparedKind;
+use shadowtee_verdict::{Side, UncomparedKind};
 
 use super::Partition;
 use super::settlement::Settlement;
@@ -156,7 +156,7 @@ impl Partition {
         let (id, detector) = (request.record.header.id, &self.poison_detector);
         let Some(production) = production.filter(|_| !detector.borrow().is_poison(id)) else {
             session.has_gap.set(true);
-            if let Some(side) = detector.borrow().get_crashing_side(id) {
+            if let Some(side @ Side::Candidate) = detector.borrow().get_crashing_side(id) {
                 let (kind, label) =
                     (UncomparedKind::UnownedWrite, StoreWrite::from_crash().format_label());
                 self.context.summary.borrow_mut().add_uncompared_effect(side, kind, &label, 1);
