@@ -11,7 +11,10 @@ use crate::error::{DatabaseError, Result};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message<'a> {
     /// The start of a committed transaction.
-    Begin,
+    Begin {
+        /// The transaction ID.
+        id: u32,
+    },
     /// The end of a committed transaction.
     Commit {
         /// The transaction ID.
@@ -101,7 +104,7 @@ impl<'a> Parser<'a> {
         if self.skip("table ") {
             self.parse_change()
         } else if self.skip("BEGIN ") {
-            Some(Message::Begin)
+            Some(Message::Begin { id: self.0.parse().ok()? })
         } else if self.skip("COMMIT ") {
             let id = self.take_through(" (at ")?.parse().ok()?;
             let time = humantime::parse_rfc3339_weak(self.take_through("+00)")?).ok()?;

@@ -37,6 +37,9 @@ pub enum SnapshotError {
     /// The cluster's clock is unavailable.
     #[error("cannot read the cluster time: {0}")]
     Clock(String),
+    /// The follower's key and policy may have been replaced.
+    #[error("the controller has not confirmed that the follower's key and policy are active")]
+    UnconfirmedPolicy,
     /// A statement, a program or the store failed.
     #[error(transparent)]
     Database(#[from] DatabaseError),

@@ -180,10 +180,12 @@ impl Generator {
         }
         let _ = store.end_paused_changes().inspect_err(|error| tracing::warn!("{error}"));
         // The directory of an earlier release is its only marker.
-        let _ = store.create_slot_marker().inspect_err(|error| tracing::warn!("{error}"));
+        let _ = store
+            .create_slot_marker(&config.snapshot.slot_name)
+            .inspect_err(|error| tracing::warn!("{error}"));
         let directory = store.get_follower_directory();
         run_blocking(move || drop(OwnedDirectory::adopt(directory))).await;
-        let result = slot::drop_slot(config).await.and_then(|()| Ok(store.remove_slot_marker()?));
+        let result = slot::drop_recorded_slot(&self.builder).await;
         let _ = result.inspect_err(|error| tracing::warn!("{error}"));
     }
 

@@ -16,7 +16,7 @@ mod schedule;
 mod schema;
 mod source;
 
-pub use crate::build::{ClusterClock, SnapshotBuilder};
+pub use crate::build::{ClusterClock, FingerprintReader, SnapshotBuilder};
 pub use crate::error::SnapshotError;
 pub use shadowtee_database::quote_identifier;
 

@@ -212,7 +212,7 @@ impl ChangeStream {
                 transaction.label = content.parse().ok();
             }
             // The messages between transactions are those that are not transactional.
-            Message::Begin => self.events.append(&mut transaction.events),
+            Message::Begin { .. } => self.events.append(&mut transaction.events),
             Message::Marker { prefix: BARRIER_PREFIX, .. } => {}
             Message::Marker { prefix, content } => {
                 transaction.events.push(DatabaseEvent::from_message(prefix, content));

@@ -281,10 +281,28 @@ impl SnapshotStore {
         self.directory.join(SLOT_MARKER_FILE).exists() || self.get_follower_directory().exists()
     }
 
-    /// Makes [`may_have_slot`](Self::may_have_slot) true, also after a crash of the host.
-    pub fn create_slot_marker(&self) -> Result<()> {
+    /// Makes [`may_have_slot`](Self::may_have_slot) true, also after a crash of the host. It keeps a
+    /// name that is already recorded.
+    pub fn create_slot_marker(&self, slot_name: &str) -> Result<()> {
         let (directory, path) = (self.lock()?, self.directory.join(SLOT_MARKER_FILE));
-        Ok(File::create(&path).and_then(|_| directory.sync_all()).describe_path("create", &path)?)
+        let create = || {
+            let mut file = File::options().append(true).create(true).open(&path)?;
+            if file.metadata()?.len() == 0 {
+                std::io::Write::write_all(&mut file, slot_name.as_bytes())?;
+            }
+            file.sync_all().and_then(|()| directory.sync_all())
+        };
+        Ok(create().describe_path("create", &path)?)
+    }
+
+    /// Returns the recorded name of the slot, or else that in `config`. Earlier releases record none.
+    pub fn read_slot_name(&self, config: &shadowtee_config::DatabaseConfig) -> Result<String> {
+        let path = self.directory.join(SLOT_MARKER_FILE);
+        let name = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
+            result => result.describe_path("read", &path)?,
+        };
+        Ok(if name.is_empty() { config.snapshot.slot_name.clone() } else { name })
     }
 
     /// Records that the replication slot has been dropped.

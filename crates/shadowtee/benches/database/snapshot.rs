@@ -64,9 +64,12 @@ pub fn create_builder(
     let mut database =
         DatabaseConfig { source_url: Some(production.format_url("reader")), ..Default::default() };
     database.snapshot.stream_count = stream_count;
+    let masker = Masker::new(&Key::generate(), &Policy::parse(policy).unwrap());
+    let fingerprint = masker.fingerprint();
     SnapshotBuilder {
         config: database,
-        masker: Masker::new(&Key::generate(), &Policy::parse(policy).unwrap()),
+        masker,
+        fingerprint_reader: Arc::new(move || Box::pin(std::future::ready(Some(fingerprint)))),
         store: SnapshotStore::new(&config),
         clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
         helper_program: BINARY.into(),

@@ -233,6 +233,15 @@ async fn serves_scheduled_generations_from_a_follower_until_teardown() {
     stop_process(&mut serve, Signal::KILL).await;
     assert_eq!(stop_process(&mut cluster.up, Signal::TERM).await, Some(0));
     assert_eq!(query_text(&production, query).await, "shadowtee");
+    // The slot is found with a file that has another name for it, and not without `[database]`.
+    let path = cluster.directory.path().join("shadowtee.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.split_once("[database]").unwrap().0).unwrap();
+    assert_contains(
+        &cluster.read_error("teardown --yes").await,
+        "may still have the replication slot",
+    );
+    fs::write(&path, format!("{config}\nslot_name = 'other'")).unwrap();
     let result = cluster.read_json(0, "teardown --yes").await;
     assert_contains(&result.to_string(), r#""production's replication slot""#);
     assert_eq!(query_text(&production, query).await, "");

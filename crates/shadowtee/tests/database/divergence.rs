@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use shadowtee_snapshot::Generator;
+use tokio::sync::watch;
 
 use crate::change_log::Followed;
 use crate::fixture::*;
@@ -81,24 +82,149 @@ async fn a_resumed_follower_is_superseded_by_a_later_copy() {
     assert_eq!(results, [false, true]);
 }
 
+/// Commits `script`, and returns the rows that the log gets before it ends, or `None` if it continues.
+async fn count_rows_until_end(followed: &mut Followed, script: &str) -> Option<usize> {
+    let store = &followed.fixture.builder.store;
+    let mut reader = store.open_change_log_reader(&followed.snapshot.to_generation(None)).unwrap();
+    followed.read_through_now().await.unwrap();
+    reader.read_batch().await.unwrap();
+    followed.production.batch_execute(script).await.unwrap();
+    let has_ended = followed.read_through_now().await.is_none();
+    let transactions = reader.read_batch().await.unwrap().transactions;
+    has_ended.then(|| transactions.iter().map(|transaction| transaction.changes.len()).sum())
+}
+
+async fn reload_follower(followed: &mut Followed) {
+    followed.snapshot = followed.generator.create_snapshot().await.unwrap();
+    let generation = followed.snapshot.to_generation(None);
+    followed.reader = followed.fixture.builder.store.open_change_log_reader(&generation).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_value_without_the_syntax_of_its_type_stops_the_follower() {
-    let script = "SET ROLE app; CREATE TYPE house AS (town text, number int);
-        CREATE TABLE addresses (id int PRIMARY KEY, house house, prices money[], ratios float8[],
-            amount numeric, times timestamptz[], opening timetz, stay daterange, flags bool[],
-            is_open bool, networks inet[], block cidr)";
+async fn a_type_that_changes_under_its_name_ends_the_log_before_a_value_is_stored() {
+    let script = "SET ROLE app; CREATE TYPE house AS (town text, number int, lease interval);
+        CREATE DOMAIN houses AS house[]; CREATE DOMAIN code AS uuid;
+        CREATE TABLE addresses (id int PRIMARY KEY, houses houses, code code)";
     let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
-    let insert = "INSERT INTO addresses VALUES (1, ('Leith', NULL), '{-1234.5}',
-        '{NaN,-Infinity,1e-300,NULL}', 1e400, '{-infinity,0044-03-15 BC,2020-01-02 03:04:05.6}',
-        '03:04+05:30', '[2020-01-02,)', '{t,f}', true, '{::ffff:1.2.3.4,10.1.2.3/8}', '10/8')";
-    assert_eq!(followed.commit(insert).await.len(), 1);
-    let migration = "ALTER TYPE house DROP ATTRIBUTE number, ADD ATTRIBUTE number text;
-        INSERT INTO addresses VALUES (2, ('Leith', '14 Quixote Street'))";
-    followed.production.batch_execute(migration).await.unwrap();
+    let insert =
+        "INSERT INTO addresses VALUES (1, ARRAY[('Leith', 1, '1 day')::house], gen_random_uuid());
+        ALTER TABLE addresses ALTER code DROP DEFAULT";
+    assert_eq!(count_rows_until_end(&mut followed, insert).await, None);
+    for migration in [
+        "ALTER TYPE house DROP ATTRIBUTE lease, ADD ATTRIBUTE lease text;
+         INSERT INTO addresses VALUES (2, ARRAY[('Leith', 1, '1985 days')::house])",
+        "DROP DOMAIN code CASCADE; CREATE DOMAIN code AS text; ALTER TABLE addresses ADD code code;
+         INSERT INTO addresses VALUES (3, NULL, gen_random_uuid())",
+    ] {
+        assert_eq!(count_rows_until_end(&mut followed, migration).await, Some(0));
+        reload_follower(&mut followed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_type_that_changes_while_the_node_is_stopped_masks_no_earlier_value() {
+    let script = "SET ROLE app; CREATE TYPE house AS (town text, number text);
+        CREATE TABLE addresses (id int PRIMARY KEY, house house)";
+    let Followed { fixture, generator, .. } =
+        Followed::start(&find_system_programs(), script, "table.addresses.keep = ['id']").await;
+    generator.stop().await.unwrap();
+    fixture.production.execute("INSERT INTO addresses VALUES (1, ('Leith', 'Quixote'))").await;
+    let migration = "ALTER TYPE house DROP ATTRIBUTE number, ADD ATTRIBUTE number interval";
+    fixture.production.execute(migration).await;
+    let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    generator.create_snapshot().await.unwrap();
+    assert_eq!(find_files_containing(fixture.directory.path(), "Quixote").len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_ends_when_a_table_gains_or_loses_a_partition() {
+    let script = "SET ROLE app; CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE first PARTITION OF events FOR VALUES FROM (0) TO (10);
+        CREATE TABLE third (id int PRIMARY KEY); INSERT INTO third VALUES (20)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    assert_eq!(count_rows_until_end(&mut followed, "INSERT INTO events VALUES (1)").await, None);
+    for change in [
+        "CREATE TABLE second PARTITION OF events FOR VALUES FROM (10) TO (20);
+         INSERT INTO events VALUES (2), (10)",
+        "ALTER TABLE events ATTACH PARTITION third FOR VALUES FROM (20) TO (30)",
+        "DROP TABLE first",
+    ] {
+        assert_eq!(count_rows_until_end(&mut followed, change).await, Some(0), "{change}");
+        reload_follower(&mut followed).await;
+    }
+}
+
+const KEYLESS_SCHEMA: &str = "SET ROLE app; CREATE TABLE notes (id int, content text);
+    CREATE TABLE counts (id int); INSERT INTO notes VALUES (1); INSERT INTO counts VALUES (1);
+    ALTER TABLE notes REPLICA IDENTITY FULL; ALTER TABLE counts REPLICA IDENTITY FULL";
+
+fn format_reload(table: &str) -> String {
+    format!("TRUNCATE {table}; INSERT INTO {table} VALUES (1);")
+}
+
+fn format_rewrite(table: &str) -> String {
+    format!("ALTER TABLE {table} SET UNLOGGED; ALTER TABLE {table} SET LOGGED;")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rows_of_a_rewrite_are_not_logged_again_for_a_table_without_a_key() {
+    let programs = find_system_programs();
+    let mut followed = Followed::start(&programs, KEYLESS_SCHEMA, KEEP_ALL_POLICY).await;
+    for (table, rewrite) in [
+        ("counts", format_rewrite("counts")),
+        ("counts", "ALTER TABLE counts ALTER id TYPE int USING id + 1".into()),
+        ("notes", format_reload("notes") + &format_rewrite("notes")),
+    ] {
+        let reload = format!("INSERT INTO {table} VALUES (2); {}", format_reload(table));
+        assert_eq!(count_rows_until_end(&mut followed, &reload).await, None);
+        assert_eq!(count_rows_until_end(&mut followed, &rewrite).await, Some(0), "{rewrite}");
+        reload_follower(&mut followed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log has the rows twice")]
+async fn a_rewrite_is_noticed_in_the_transaction_that_reloads_a_table_of_fixed_width() {
+    let programs = find_system_programs();
+    let mut followed = Followed::start(&programs, KEYLESS_SCHEMA, KEEP_ALL_POLICY).await;
+    let script = format_reload("counts") + &format_rewrite("counts");
+    let row_count = count_rows_until_end(&mut followed, &script).await;
+    assert_eq!(row_count, Some(0), "the log has the rows twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_production_keeps_refusing_diverges() {
+    let mut followed = Followed::start_on_items().await;
+    let script = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots";
+    followed.fixture.production.execute("ALTER ROLE reader NOREPLICATION").await;
+    assert_eq!(count_rows_until_end(&mut followed, script).await, Some(0));
+    assert!(followed.generator.has_diverged());
+    followed.generator.create_snapshot().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stores_changes_only_while_the_controller_confirms_its_policy() {
+    let Followed { mut fixture, generator, snapshot, reader, production } =
+        Followed::start_on_items().await;
+    generator.stop().await.unwrap();
+    let (sender, fingerprint) = watch::channel(Some(fixture.builder.masker.fingerprint()));
+    fixture.builder.fingerprint_reader =
+        Arc::new(move || Box::pin(std::future::ready(*fingerprint.borrow())));
+    let generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    let mut followed = Followed { fixture, generator, snapshot, reader, production };
+    assert_eq!(followed.commit("INSERT INTO items VALUES (1)").await.len(), 1);
+
+    let active_fingerprint = sender.send_replace(None);
     wait_until_ok(async || {
         followed.generator.follow_during(tokio::task::yield_now()).await;
-        followed.generator.has_diverged().then_some(()).ok_or("still following".into())
+        let query = "SELECT FROM pg_replication_slots WHERE active";
+        let rows = followed.production.query(query, &[]).await.unwrap();
+        rows.is_empty().then_some(()).ok_or("still following".into())
     })
     .await;
-    assert_eq!(find_files_containing(followed.fixture.directory.path(), "Quixote").len(), 0);
+    followed.production.batch_execute("INSERT INTO items VALUES (2)").await.unwrap();
+    followed.generator.follow_during(tokio::task::yield_now()).await;
+    assert_eq!(followed.reader.read_batch().await.unwrap().transactions.len(), 0);
+    sender.send_replace(active_fingerprint);
+    assert_eq!(followed.read_through_now().await.unwrap().len(), 1);
 }

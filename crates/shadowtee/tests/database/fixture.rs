@@ -72,9 +72,12 @@ pub fn create_builder(config: DatabaseConfig, policy: &str) -> (SnapshotBuilder,
     let directory = TempDir::with_prefix("shadowtee-database-").unwrap();
     let mut cluster_config = Config::default();
     cluster_config.cluster.data_directory = directory.path().into();
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap());
+    let fingerprint = masker.fingerprint();
     let builder = SnapshotBuilder {
         config,
-        masker: Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap()),
+        masker,
+        fingerprint_reader: Arc::new(move || Box::pin(std::future::ready(Some(fingerprint)))),
         store: SnapshotStore::new(&cluster_config),
         clock: Arc::new(|| Box::pin(async { Ok(SystemTime::now().into()) })),
         helper_program: BINARY.into(),

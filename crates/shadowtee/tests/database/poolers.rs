@@ -9,6 +9,7 @@ use tokio::process::{Child, Command};
 
 use crate::fixture::*;
 use crate::production::PASSWORD;
+use crate::production_conflicts::{CONFLICT_SCHEMA, check_dump_yields_locks};
 
 /// Points `database.source_url` at a new PgBouncer with `settings`.
 async fn start_pooler(fixture: &mut Fixture, settings: &str) -> (Child, TempDir) {
@@ -60,4 +61,12 @@ async fn a_session_pooler_gives_the_same_rows_and_a_transaction_pooler_is_refuse
         let error = fixture.builder.create_snapshot().await.unwrap_err();
         assert_contains(&error.to_string(), "transaction pooler");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_yields_its_locks_through_a_pooler_that_extends_its_application_name() {
+    let mut fixture = Fixture::create(CONFLICT_SCHEMA, KEEP_ALL_POLICY).await;
+    let settings = "pool_mode = session\napplication_name_add_host = 1";
+    let _pooler = start_pooler(&mut fixture, settings).await;
+    check_dump_yields_locks(&fixture).await;
 }

@@ -2,16 +2,25 @@
 
 use shadowtee_config::SnapshotMethod;
 use shadowtee_snapshot::Generator;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::CancellationToken;
 
 use crate::change_log::Followed;
 use crate::fixture::*;
 
 const SLOTS_QUERY: &str = "SELECT slot_name FROM pg_replication_slots";
 
+/// Reading the definition of the view locks both tables.
+pub const CONFLICT_SCHEMA: &str = "SET ROLE app; CREATE TABLE customers (id int);
+    CREATE TABLE orders (id int); CREATE VIEW sales AS SELECT FROM customers, orders";
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_schema_dump_releases_the_lock_that_a_migration_waits_for() {
-    let script = "SET ROLE app; CREATE TABLE customers (id int); CREATE TABLE orders (id int)";
-    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    check_dump_yields_locks(&Fixture::create(CONFLICT_SCHEMA, KEEP_ALL_POLICY).await).await;
+}
+
+pub async fn check_dump_yields_locks(fixture: &Fixture) {
     // No deadlock check may resolve the conflict.
     fixture.production.set_parameter("deadlock_timeout", "1h").await;
     let migration = fixture.production.connect().await;
@@ -40,6 +49,99 @@ async fn a_copy_that_blocks_a_migration_is_repeated_without_duplicate_rows() {
         LOCK notes; END $$";
     let shadow = tokio::join!(fixture.start_shadow(), fixture.production.execute(migration)).0;
     assert_eq!(shadow.query("SELECT count(*) FROM notes").await, "200000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_production_keeps_locked_does_not_hold_up_the_schema_dump() {
+    let script =
+        "SET ROLE app; CREATE TABLE numbers (total int); CREATE TABLE notes AS SELECT 1 AS id";
+    let mut fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    fixture.builder.config.snapshot.empty_tables = vec!["numbers".into()];
+    let service = fixture.production.connect().await;
+    service.batch_execute("BEGIN; LOCK numbers").await.unwrap();
+    let query = "SELECT id, (SELECT count(*) FROM numbers) FROM notes";
+    assert_eq!(fixture.start_shadow().await.query(query).await, "1|0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_production_often_locks_is_copied_in_parts_and_in_order() {
+    let script = "SET ROLE app; CREATE TABLE notes (id int, content text);
+        INSERT INTO notes SELECT n, repeat(md5(n::text), 8) FROM generate_series(1, 50000) n";
+    let fixture = Fixture::create(script, "table.notes.keep = ['id']").await;
+    let service = fixture.production.connect().await;
+    // It needs the lock during every read that extends to the end of the table from its first page.
+    let lock_table = "DO $$ BEGIN LOOP
+        IF EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'COPY%\"notes\" ) TO STDOUT') THEN
+            LOCK notes; PERFORM pg_sleep(0.01);
+        END IF;
+        COMMIT; PERFORM pg_sleep(0.002);
+    END LOOP; END $$";
+    let shadow = tokio::select! {
+        shadow = fixture.start_shadow() => shadow,
+        result = service.batch_execute(lock_table) => panic!("{result:?}"),
+    };
+    let query = "SELECT count(*), bool_and(id = position)
+        FROM (SELECT id, row_number() OVER () AS position FROM notes) numbered";
+    assert_eq!(shadow.query(query).await, "50000|t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_responding_yields_its_locks() {
+    let script = "SET ROLE app; CREATE TABLE notes (id int)";
+    let mut fixture = Fixture::create(script, "").await;
+    // It forwards the node's connections until one has locked the table.
+    let listener = TcpListener::bind(allocate_address()).await.unwrap();
+    let (address, server) = (listener.local_addr().unwrap(), fixture.production.address);
+    let url = fixture.production.format_url("reader");
+    fixture.builder.config.source_url =
+        Some(url.replace(&server.to_string(), &address.to_string()));
+    let pause = CancellationToken::new();
+    let forward_connection = |mut client: TcpStream, pause: CancellationToken| async move {
+        let mut server = TcpStream::connect(server).await.unwrap();
+        let ((mut client_reader, mut client_writer), (mut reader, mut writer)) =
+            (client.split(), server.split());
+        let forward_requests = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = client_reader.read(&mut buffer).await {
+                if memchr::memmem::find(&buffer[..length], b"COPY (SELECT").is_some() {
+                    return pause.cancel();
+                }
+                let _ = writer.write_all(&buffer[..length]).await;
+            }
+        };
+        tokio::select! {
+            () = pause.cancelled() => {}
+            () = forward_requests => {}
+            _ = tokio::io::copy(&mut reader, &mut client_writer) => {}
+        }
+        if pause.is_cancelled() {
+            std::future::pending().await
+        }
+    };
+    let forward = async {
+        loop {
+            tokio::spawn(forward_connection(listener.accept().await.unwrap().0, pause.clone()));
+        }
+    };
+    let migrate = async {
+        pause.cancelled().await;
+        fixture.production.execute("SET lock_timeout = '30s'; LOCK notes").await;
+    };
+    tokio::select! {
+        () = migrate => {}
+        () = forward => {}
+        result = fixture.builder.create_snapshot() => panic!("{:?}", result.err()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_slot_is_dropped_after_its_name_has_changed() {
+    let Followed { mut fixture, generator, production, .. } = Followed::start_on_items().await;
+    generator.stop().await.unwrap();
+    fixture.builder.config.snapshot.slot_name = "other".into();
+    let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
+    generator.create_snapshot().await.unwrap();
+    assert_eq!(query_text(&production, SLOTS_QUERY).await, "other");
 }
 
 #[tokio::test(flavor = "multi_thread")]

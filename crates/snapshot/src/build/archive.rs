@@ -7,6 +7,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use shadowtee_database::{
@@ -14,10 +15,11 @@ use shadowtee_database::{
 };
 use shadowtee_overlay::PathContext;
 use tokio::process::Command;
+use tokio_postgres::Client;
 
 use super::contents::{Entry, remove_with_dependents};
+use super::dump_relay::DumpRelay;
 use super::{Globals, SourceView, Target};
-use crate::Source;
 use crate::error::{Result, SnapshotError};
 use crate::source::LockMonitor;
 
@@ -26,9 +28,6 @@ const ARCHIVE_PATH: &str = "/proc/self/fd/0";
 /// Extensions that replicate, schedule or audit, and that cannot be created without their library.
 const OPERATIONAL_EXTENSIONS: [&str; 5] =
     ["pg_cron", "pg_net", "pg_squeeze", "pgaudit", "pglogical"];
-/// The session of a killed `pg_dump` keeps its locks while it waits for one, and is not monitored. This
-/// ends it before production's default `deadlock_timeout`.
-const LOCK_TIMEOUT_OPTION: &str = "--lock-wait-timeout=800ms";
 const EXIT_ON_ERROR: &str = "--exit-on-error";
 const CLEAR_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', '', false);";
 
@@ -45,8 +44,7 @@ pub(super) struct SchemaArchive {
 impl SchemaArchive {
     pub(super) async fn dump(view: &SourceView, programs: &Programs) -> Result<Self> {
         let monitor = LockMonitor::start(&view.source).await?;
-        let dump = || dump_schema(monitor.source(), &view.snapshot_name, programs);
-        let file = monitor.run_read(dump).await?;
+        let file = monitor.run_read(|client| dump_schema(client, view, programs)).await?;
         drop(monitor);
         let row = view.source.connect().await?.query_one(SEARCH_PATH_STATEMENT, &[]).await;
         let search_path: String = row.describe_sql("list production's schemas")?.get(0);
@@ -181,17 +179,26 @@ impl SchemaArchive {
     }
 }
 
-/// Returns the archive. `pg_dump` locks every table until it ends.
-async fn dump_schema(source: &Source, snapshot_name: &str, programs: &Programs) -> Result<File> {
+/// Returns the archive. `client` is a session in production.
+async fn dump_schema(client: Arc<Client>, view: &SourceView, programs: &Programs) -> Result<File> {
     let file = memfd_create("schema", MemfdFlags::CLOEXEC);
     let file = File::from(file.describe_path("create", ARCHIVE_PATH.as_ref())?);
-    let mut command = source.create_client_command(&programs.get_path("pg_dump"));
+    let mut command = Command::new(programs.get_path("pg_dump"));
     command
-        .args(["--format=custom", "--schema-only", "--no-password", LOCK_TIMEOUT_OPTION])
+        .env_clear()
+        .env("PGDATABASE", view.source.database_name())
+        .args(["--format=custom", "--schema-only", "--no-password"])
         .args(["--no-comments", "--no-publications", "--no-subscriptions", "--no-security-labels"])
-        .args(["--snapshot", snapshot_name])
-        .stdout(file.try_clone().describe_path("open", ARCHIVE_PATH.as_ref())?);
-    run_program("pg_dump", &mut command).await.map(|_| file)
+        .stdout(file.try_clone().describe_path("open", ARCHIVE_PATH.as_ref())?)
+        .kill_on_drop(true);
+    let relay = DumpRelay::bind(&mut command).await?;
+    // Production's error comes first, since `pg_dump` only sees a closed connection.
+    tokio::try_join!(
+        biased;
+        relay.serve_queries(&client, &view.snapshot_name),
+        run_program("pg_dump", &mut command),
+    )?;
+    Ok(file)
 }
 
 /// Returns the program's standard output, if that is a pipe.

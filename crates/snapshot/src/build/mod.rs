@@ -2,6 +2,7 @@
 
 mod archive;
 mod contents;
+mod dump_relay;
 mod globals;
 mod named;
 mod rows;
@@ -14,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{
     ClusterDescription, Programs, Snapshot, SnapshotStore, SqlContext, find_programs, run_blocking,
@@ -38,6 +39,9 @@ use crate::{Phase, Progress, Source};
 pub type ClusterClock =
     Arc<dyn Fn() -> BoxFuture<'static, Result<Timestamp, String>> + Send + Sync>;
 
+/// Returns the cluster's active fingerprint, or `None` if the controller does not answer.
+pub type FingerprintReader = Arc<dyn Fn() -> BoxFuture<'static, Option<Fingerprint>> + Send + Sync>;
+
 /// Everything that building a snapshot needs. It must run on a multi-threaded runtime.
 #[derive(Clone)]
 pub struct SnapshotBuilder {
@@ -49,6 +53,8 @@ pub struct SnapshotBuilder {
     pub store: SnapshotStore,
     /// Stamps the snapshot.
     pub clock: ClusterClock,
+    /// The follower stores changes only while this confirms the fingerprint of `masker`.
+    pub fingerprint_reader: FingerprintReader,
     /// The `shadowtee` binary, for the sandbox's helpers.
     pub helper_program: PathBuf,
     /// Reports how far the snapshot has got.
@@ -65,7 +71,6 @@ pub(crate) struct SourceView {
 /// A running cluster that holds production's masked rows.
 pub(crate) struct LoadedCluster {
     pub(crate) target: Target,
-    pub(crate) schema: DatabaseSchema,
     pub(crate) settings: BTreeMap<String, String>,
     pub(crate) timestamp: Timestamp,
 }
@@ -99,9 +104,13 @@ pub(crate) async fn compute_definition_digest(
     Ok(hasher.finish())
 }
 
-async fn begin_transaction(client: &Client, snapshot_name: Option<&str>) -> Result<()> {
+fn format_begin_statement(snapshot_name: Option<&str>) -> String {
     let import = snapshot_name.map(|name| format!("SET TRANSACTION SNAPSHOT '{name}'"));
-    let query = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", import.unwrap_or_default());
+    format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", import.unwrap_or_default())
+}
+
+async fn begin_transaction(client: &Client, snapshot_name: Option<&str>) -> Result<()> {
+    let query = format_begin_statement(snapshot_name);
     Ok(client.batch_execute(&query).await.describe_sql("start a transaction in production")?)
 }
 
@@ -191,15 +200,15 @@ impl SnapshotBuilder {
         self.progress.start_phase(Phase::Indexes);
         archive.restore_constraints(&target, self.config.snapshot.stream_count).await?;
         globals.apply_role_settings(&target).await?;
-        Ok(LoadedCluster { target, schema, settings: globals.server_settings, timestamp })
+        Ok(LoadedCluster { target, settings: globals.server_settings, timestamp })
     }
 
     /// Makes the loaded database of `target` ready for shadow databases.
     async fn finish_database(&self, source: &Source, target: &Target) -> Result<()> {
         // Reading a sequence locks it until the statement ends.
         let monitor = LockMonitor::start(source).await?;
-        let read = || async {
-            Sequences::read(&monitor.source().connect().await?, &self.config.snapshot).await
+        let read = |client: Arc<Client>| async move {
+            Sequences::read(&client, &self.config.snapshot).await
         };
         let sequences = monitor.run_read(read).await?;
         drop(monitor);

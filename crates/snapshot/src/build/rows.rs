@@ -24,6 +24,8 @@ use crate::{Progress, SnapshotBuilder};
 /// A table is read in parts of this many pages (128 MiB), each in its own transaction. So one table
 /// can use every stream, and a production `ALTER TABLE` aborts one part, not the snapshot.
 const CHUNK_PAGE_COUNT: u64 = 16_384;
+/// A part that blocks production is divided, down to this many pages (256 KiB).
+const MIN_PAGE_COUNT: u64 = 32;
 /// The first release that reads a range of pages without scanning the whole table.
 const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
 const BATCH_BYTES: usize = 256 << 10;
@@ -41,6 +43,10 @@ pub(super) struct Chunk {
     first_page: u64,
     /// Absent for the last chunk.
     end_page: Option<u64>,
+    /// When the table was measured.
+    page_count: u64,
+    /// Whether production can read some of its pages without scanning the others.
+    is_divisible: bool,
     size_bytes: u64,
 }
 
@@ -56,10 +62,10 @@ pub(super) async fn plan_chunks(
                         coalesce(pg_table_size(oid), 0), coalesce(pg_indexes_size(oid), 0), \
                         pg_is_in_recovery() \
                  FROM unnest($1::oid[]) WITH ORDINALITY AS tables (oid, position) ORDER BY position";
-    let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
+    let oids: &Vec<_> = &tables.iter().map(|table| table.oid).collect();
     let monitor = LockMonitor::start(&view.source).await?;
-    let measure = || async {
-        let result = monitor.source().connect().await?.query(query, &[&oids]).await;
+    let measure = |client: Arc<Client>| async move {
+        let result = client.query(query, &[oids]).await;
         Ok(result.describe_sql("measure production's tables")?)
     };
     let rows = monitor.run_read(measure).await?;
@@ -81,6 +87,8 @@ pub(super) async fn plan_chunks(
             table: table.clone(),
             first_page: index * CHUNK_PAGE_COUNT,
             end_page: (index + 1 < chunk_count).then_some((index + 1) * CHUNK_PAGE_COUNT),
+            page_count: (page_count - index * CHUNK_PAGE_COUNT).min(CHUNK_PAGE_COUNT),
+            is_divisible: is_split,
             size_bytes: table_bytes / chunk_count,
         }));
         total_index_bytes += index_bytes;
@@ -112,7 +120,6 @@ pub(super) async fn copy_chunks(
     for _ in 0..stream_count {
         let stream = CopyStream {
             monitor: monitor.clone(),
-            idle_source_client: Mutex::default(),
             loaders: try_join_all((0..loader_count).map(|_| target.connect())).await?,
             snapshot_name: view.snapshot_name.clone(),
             masker: builder.masker.clone(),
@@ -122,7 +129,7 @@ pub(super) async fn copy_chunks(
         let take_chunk = move || queue.lock().pop();
         tasks.spawn(async move {
             while let Some(chunk) = take_chunk() {
-                stream.monitor.run_read(|| stream.copy_chunk(&chunk)).await?;
+                stream.copy_chunk(&chunk).await?;
             }
             Result::<()>::Ok(())
         });
@@ -135,8 +142,6 @@ pub(super) async fn copy_chunks(
 
 struct CopyStream {
     monitor: Arc<LockMonitor>,
-    /// Absent before the first chunk, and after a failure.
-    idle_source_client: Mutex<Option<Client>>,
     loaders: Vec<Client>,
     snapshot_name: String,
     masker: Masker,
@@ -144,26 +149,44 @@ struct CopyStream {
 }
 
 impl CopyStream {
-    /// If production fails it, the target has none of the chunk's rows.
+    /// Each lock conflict halves the number of pages that one transaction reads.
     async fn copy_chunk(&self, chunk: &Chunk) -> Result<()> {
-        let idle_client = self.idle_source_client.lock().take();
-        let client = match idle_client {
-            Some(client) => client,
-            None => self.monitor.source().connect_for_rows().await?,
-        };
-        let result = self.copy_rows(&client, chunk).await;
-        result
-            .map_err(|cause| SnapshotError::Table { table: chunk.table.name.to_string(), cause })?;
-        // The rows are loaded, so a failure here must not cause a retry.
-        if client.batch_execute("COMMIT").await.is_ok() {
-            *self.idle_source_client.lock() = Some(client);
+        let (mut first_page, mut max_page_count) = (chunk.first_page, CHUNK_PAGE_COUNT);
+        loop {
+            let mut is_retry = false;
+            let copy_part = |client: Arc<Client>| {
+                if std::mem::replace(&mut is_retry, true) {
+                    max_page_count = (max_page_count.min(chunk.page_count) / 2).max(MIN_PAGE_COUNT);
+                }
+                let end_page = Some(first_page + max_page_count).filter(|&page| {
+                    chunk.is_divisible && page < chunk.first_page + chunk.page_count
+                });
+                async move {
+                    let pages = (first_page, end_page.or(chunk.end_page));
+                    self.copy_rows(&client, chunk, pages).await.map_err(|cause| {
+                        SnapshotError::Table { table: chunk.table.name.to_string(), cause }
+                    })?;
+                    // The rows are loaded, so a failure here must not cause a retry.
+                    let _ = client.batch_execute("COMMIT").await;
+                    Ok(end_page)
+                }
+            };
+            let Some(end_page) = self.monitor.run_read(copy_part).await? else { break };
+            first_page = end_page;
         }
+        self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
         Ok(())
     }
 
-    async fn copy_rows(&self, client: &Client, chunk: &Chunk) -> Result<(), String> {
+    /// If production fails it, the target has none of the rows of `pages`.
+    async fn copy_rows(
+        &self,
+        client: &Client,
+        chunk: &Chunk,
+        pages: (u64, Option<u64>),
+    ) -> Result<(), String> {
         self.lock_table(client, &chunk.table).await?;
-        let (source_statement, target_statement) = chunk.format_statements();
+        let (source_statement, target_statement) = chunk.format_statements(pages);
         let rows = client.copy_out(&source_statement).await.map_err(describe_source_error)?;
         // A table that is read whole keeps the order of its rows.
         let loaders = if chunk.is_whole_table() { &self.loaders[..1] } else { &self.loaders };
@@ -185,7 +208,6 @@ impl CopyStream {
         let batches = pin!(batches.try_buffered(CONCURRENT_BATCH_COUNT).fuse());
         let batches = tokio::sync::Mutex::new(batches);
         try_join_all(sinks.into_iter().map(|sink| load_batches(&batches, sink))).await?;
-        self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
         Ok(())
     }
 
@@ -261,11 +283,11 @@ impl Chunk {
         self.first_page == 0 && self.end_page.is_none()
     }
 
-    fn format_statements(&self) -> (String, String) {
+    fn format_statements(&self, pages: (u64, Option<u64>)) -> (String, String) {
         let columns: Vec<_> =
             self.table.list_stored_columns().map(|column| quote_identifier(&column.name)).collect();
         let (columns, name) = (columns.join(", "), self.table.name.quote());
-        let condition = match (self.first_page, self.end_page) {
+        let condition = match pages {
             (0, None) => String::new(),
             (first_page, None) => format!("WHERE ctid >= '({first_page},0)'"),
             (first_page, Some(end_page)) => {

@@ -41,11 +41,13 @@ pub(super) struct Applier {
     /// Has `log`, while it appends one batch and the next is applied.
     log_task: Option<JoinHandle<(Option<ChangeLogWriter>, LogTime)>>,
     pub(super) applied: AppliedState,
+    /// The cluster time through which this process has applied every commit.
+    pub(super) complete_through: Timestamp,
 }
 
 impl Applier {
     pub(super) fn new(applied: AppliedState, log: Option<ChangeLogWriter>) -> Self {
-        Self { writer: None, log, log_task: None, applied }
+        Self { writer: None, log, log_task: None, applied, complete_through: Timestamp(0) }
     }
 
     pub(super) fn has_log(&self) -> bool {
@@ -114,7 +116,8 @@ impl Applier {
             }
             (log, time)
         }));
-        let Some((position, _)) = end else { return Ok(()) };
+        let Some((position, complete_through)) = end else { return Ok(()) };
+        self.complete_through = self.complete_through.max(complete_through);
         self.applied.position = position;
         self.get_writer().commit().await.map_err(to_divergence)
     }

@@ -8,7 +8,7 @@ use shadowtee_database::LoggedChange;
 use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::Lsn;
 
-use super::changes::ChangeMasker;
+use super::changes::{ChangeMasker, WriteSummary};
 
 /// Whole transactions, or a part of a large one. A `Change` is an unmasked message of the output
 /// plugin at first, and then a [`LoggedChange`].
@@ -38,10 +38,13 @@ impl<Change> Default for Batch<Change> {
 
 impl Batch<Bytes> {
     /// The error says why the follower no longer matches production.
-    pub(super) fn mask_changes(self, masker: &mut ChangeMasker) -> Result<Batch, String> {
+    pub(super) fn mask_changes(
+        self,
+        masker: &mut ChangeMasker,
+    ) -> Result<(Batch, WriteSummary), String> {
         let Self { changes: messages, mut commits, mut truncated_tables, end } = self;
         let (mut messages, mut changes) = (messages.into_iter(), Vec::new());
-        let mut mask_messages = |count: usize| {
+        let mut mask_messages = |masker: &mut ChangeMasker, count: usize| {
             let previous_count = changes.len();
             for message in messages.by_ref().take(count) {
                 let text = str::from_utf8(&message).map_err(|_| "a change is not valid UTF-8")?;
@@ -52,16 +55,18 @@ impl Batch<Bytes> {
                         changes.extend(truncations);
                         truncated_tables.extend(oids);
                     }
-                    Message::Begin | Message::Commit { .. } | Message::Marker { .. } => {}
+                    Message::Begin { id } => masker.begin_transaction(id),
+                    Message::Commit { .. } | Message::Marker { .. } => {}
                 }
             }
             Ok::<_, String>(changes.len() - previous_count)
         };
         for commit in &mut commits {
-            commit.change_count = mask_messages(commit.change_count)?;
+            commit.change_count = mask_messages(masker, commit.change_count)?;
+            masker.end_transaction();
         }
-        mask_messages(usize::MAX)?;
-        Ok(Batch { changes, commits, truncated_tables, end })
+        mask_messages(masker, usize::MAX)?;
+        Ok((Batch { changes, commits, truncated_tables, end }, masker.take_summary()))
     }
 }
 

@@ -1,9 +1,9 @@
 //! Masks production's decoded changes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
 use shadowtee_database::LoggedChange;
 use shadowtee_database::decoding::{Field, RowMessage, TableName, Value};
 use shadowtee_masking::Masker;
@@ -16,30 +16,32 @@ struct FollowedTable {
     /// Where its rows are written, and by which key.
     target: Arc<TableSchema>,
     /// One for each column, or `None` if the table's rows are not copied.
-    maskers: Option<Vec<CheckedMasker>>,
+    maskers: Option<Vec<ValueMasker>>,
 }
 
-/// A domain or a composite type can change under its name, which is all that a change has of it.
-struct CheckedMasker {
-    syntax_check: ValueMasker,
-    masker: ValueMasker,
+/// What the changes of a batch have written.
+#[derive(Default)]
+pub(super) struct WriteSummary {
+    pub(super) transaction_ids: Vec<u32>,
+    pub(super) table_oids: BTreeSet<u32>,
+    /// The OID of a table, and the ID of a transaction that has inserted into it and not truncated it.
+    pub(super) appends: BTreeSet<(u32, u32)>,
 }
 
-impl CheckedMasker {
-    fn mask_text(&mut self, text: &str) -> Result<ColumnValue, String> {
-        let mut output = String::with_capacity(text.len());
-        if !self.syntax_check.is_identity() {
-            self.syntax_check.mask_value(text, &mut output)?;
-            output.clear();
-        }
-        self.masker.mask_value(text, &mut output).map(|()| Some(output))
-    }
+/// The transaction whose changes are being masked.
+#[derive(Default)]
+struct OpenTransaction {
+    id: u32,
+    /// For each table that it has inserted into or truncated, whether it has truncated it.
+    truncations: BTreeMap<u32, bool>,
 }
 
 /// Its errors say why the follower no longer matches production, and contain no value.
 pub(super) struct ChangeMasker {
     /// By schema and name.
     tables: HashMap<String, HashMap<String, FollowedTable>>,
+    transaction: OpenTransaction,
+    summary: WriteSummary,
 }
 
 impl ChangeMasker {
@@ -56,10 +58,8 @@ impl ChangeMasker {
                 ..ColumnSchema::default()
             });
             let (schema, name) = (name.schema.clone(), name.name.clone());
-            let maskers = table.columns.iter().map(|column| CheckedMasker {
-                syntax_check: ValueMasker::create_syntax_check(&column.value_type),
-                masker: ValueMasker::new(masker, table, column),
-            });
+            let maskers =
+                table.columns.iter().map(|column| ValueMasker::new(masker, table, column));
             let followed = FollowedTable {
                 table: table.clone(),
                 target: Arc::new(TableSchema { schema, name, columns: columns.collect() }),
@@ -70,11 +70,29 @@ impl ChangeMasker {
                 .or_default()
                 .insert(table.name.name.clone(), followed);
         }
-        Self { tables }
+        Self { tables, transaction: OpenTransaction::default(), summary: WriteSummary::default() }
     }
 
-    /// Ignores a relation that the follower does not have. If it is a new table and not a
-    /// materialized view or an extension's, the next schema check finds it.
+    pub(super) fn begin_transaction(&mut self, id: u32) {
+        self.transaction = OpenTransaction { id, ..OpenTransaction::default() };
+        self.summary.transaction_ids.push(id);
+    }
+
+    pub(super) fn end_transaction(&mut self) {
+        let OpenTransaction { id, truncations } = std::mem::take(&mut self.transaction);
+        for (oid, _) in truncations.into_iter().filter(|&(_, is_truncated)| !is_truncated) {
+            self.summary.table_oids.insert(oid);
+            self.summary.appends.insert((oid, id));
+        }
+    }
+
+    /// Describes the changes since the last call.
+    pub(super) fn take_summary(&mut self) -> WriteSummary {
+        std::mem::take(&mut self.summary)
+    }
+
+    /// Ignores a relation that the follower does not have. The check of the batch finds a new
+    /// partition, and the next schema check any other new table.
     pub(super) fn mask_row(
         &mut self,
         row: &RowMessage<'_>,
@@ -88,6 +106,10 @@ impl ChangeMasker {
         if !has_columns_of(row, table) {
             return Err(format!("the columns of {} changed", table.name));
         }
+        self.summary.table_oids.insert(table.oid);
+        if row.operation == RowOperation::Insert {
+            self.transaction.truncations.entry(table.oid).or_default();
+        }
         let has_key = table.columns.iter().any(|column| column.is_replica_identity);
         let old_fields = row.old_fields.as_deref().unwrap_or(&row.new_fields);
         let (mut old_values, mut new_values) =
@@ -99,9 +121,12 @@ impl ChangeMasker {
                 _ if column.is_generated => Ok(None),
                 Value::Null => Ok(None),
                 Value::Unchanged => Err(format!("a change of {} lacks a value", table.name)),
-                Value::Text(text) => masker.mask_text(text).map_err(|cause| {
-                    format!("cannot mask {}.{}: {cause}", table.name, column.name)
-                }),
+                Value::Text(text) => {
+                    let mut output = String::with_capacity(text.len());
+                    masker.mask_value(text, &mut output).map(|()| Some(output)).map_err(|cause| {
+                        format!("cannot mask {}.{}: {cause}", table.name, column.name)
+                    })
+                }
             };
             let is_identifying = column.is_replica_identity || !has_key;
             if row.operation != RowOperation::Insert {
@@ -129,7 +154,7 @@ impl ChangeMasker {
 
     /// Also returns the object IDs of the truncated tables.
     pub(super) fn convert_truncation(
-        &self,
+        &mut self,
         names: &[TableName<'_>],
     ) -> Result<(Vec<LoggedChange>, Vec<u32>), String> {
         let find = |name: &TableName<'_>| self.tables.get(&*name.schema)?.get(&*name.name);
@@ -145,7 +170,9 @@ impl ChangeMasker {
             row: RowChange::without_values(root.target.clone(), RowOperation::Truncate),
             unchanged_columns: Vec::new(),
         });
-        Ok((changes.collect(), tables.iter().map(|followed| followed.table.oid).collect()))
+        let oids: Vec<_> = tables.iter().map(|followed| followed.table.oid).collect();
+        self.transaction.truncations.extend(oids.iter().map(|&oid| (oid, true)));
+        Ok((changes.collect(), oids))
     }
 }
 

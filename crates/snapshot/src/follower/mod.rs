@@ -12,6 +12,7 @@ pub(crate) mod preconditions;
 mod sampler;
 mod session;
 pub(crate) mod slot;
+mod table_versions;
 mod watermark;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Fingerprint, Timestamp};
-use shadowtee_database::replication::WalIdentity;
+use shadowtee_database::replication::{Lsn, WalIdentity};
 use shadowtee_database::{
     ChangeLogDescription, PartialSnapshot, Programs, SqlContext, list_triggers, run_blocking,
 };
@@ -35,6 +36,7 @@ use self::backup::Backup;
 use self::changes::ChangeMasker;
 use self::sampler::Sampler;
 use self::session::{Session, StopCondition};
+use self::table_versions::{TableVersions, VersionChecker, read_table_versions};
 use crate::build::{LoadedCluster, SourceView, Target, compute_definition_digest, select_tables};
 use crate::error::{Result, SnapshotError};
 use crate::schema::DatabaseSchema;
@@ -44,8 +46,11 @@ const DATA_DIRECTORY: &str = "data";
 const SCRATCH_DIRECTORY: &str = "scratch";
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
-const STATE_FORMAT_VERSION: u32 = 2;
+const STATE_FORMAT_VERSION: u32 = 3;
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long the stream may fail at one position while production accepts connections. Production
+/// takes up to 10 s to release the slot of a broken connection.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_SCHEMA_CHECK_INTERVAL: Duration = Duration::from_mins(5);
 
 /// What identifies the follower's content.
@@ -58,12 +63,15 @@ struct State {
     definition_digest: u64,
     /// The file node of each copied table. A rewrite changes it, and is not in the WAL stream.
     file_nodes: BTreeMap<u32, u32>,
+    /// Versions 1 and 2 lack it.
+    #[serde(default)]
+    table_versions: TableVersions,
     settings: BTreeMap<String, String>,
     /// Version 1 lacks it.
     wal_identity: Option<WalIdentity>,
     /// Current only in the file.
     applied: AppliedState,
-    /// Where the change log continues. Present only in a file of version 2.
+    /// Where the change log continues. Present only in a file, from version 2.
     log_segment: Option<Timestamp>,
 }
 
@@ -96,6 +104,8 @@ pub(crate) struct Follower {
     session: Option<Session>,
     /// Whether the current outage has been logged.
     is_disconnected: bool,
+    /// What had been applied when the stream last failed, and since when it fails there.
+    stall: Option<((Lsn, Timestamp), Instant)>,
     schema_checked_at: Instant,
     /// Runs beside the stream, which a large schema would hold up.
     schema_check: Option<JoinHandle<Result<Definitions>>>,
@@ -115,7 +125,8 @@ pub(crate) struct ClusterCopy {
 impl Follower {
     /// Creates the slot and copies every table. If it fails, the caller drops the slot.
     pub(crate) async fn load(builder: &SnapshotBuilder) -> Result<Self> {
-        slot::drop_slot(&builder.config).await?;
+        slot::drop_recorded_slot(builder).await?;
+        slot::drop_slot(&builder.config, &builder.config.snapshot.slot_name).await?;
         let source = Source::new(&builder.config)?;
         let programs = builder.select_programs(&source).await?;
         let directory = builder.store.get_follower_directory();
@@ -128,13 +139,13 @@ impl Follower {
 
         let mut connection = source.connect_for_replication().await?;
         let wal_identity = Some(connection.identify_system().await?);
-        builder.store.create_slot_marker()?;
+        builder.store.create_slot_marker(&builder.config.snapshot.slot_name)?;
         let slot = connection.create_slot(&builder.config.snapshot.slot_name, false).await?;
         let view = SourceView::open(&source, Some(&slot.snapshot_name)).await?;
         drop(connection);
         let definitions = Definitions::read(builder, &view, &target.programs).await?;
-        let LoadedCluster { mut target, schema, settings, .. } =
-            builder.load_cluster(view, target).await?;
+        let (schema, table_versions) = read_tables(builder, &view).await?;
+        let LoadedCluster { mut target, settings, .. } = builder.load_cluster(view, target).await?;
         // Each generation then vacuums only the pages that have changed.
         target.vacuum(builder.config.snapshot.stream_count).await?;
         target.restart_as_follower().await?;
@@ -144,6 +155,7 @@ impl Follower {
             major_version: target.programs.major_version,
             definition_digest: definitions.digest,
             file_nodes: definitions.file_nodes,
+            table_versions,
             settings,
             applied: AppliedState { position: slot.position, ..AppliedState::default() },
             wal_identity,
@@ -162,17 +174,19 @@ impl Follower {
         let Ok(encoded) = std::fs::read(&state_path) else { return Ok(None) };
         let source = Source::new(&builder.config)?;
         let programs = builder.select_programs(&source).await?;
-        let view = SourceView::open(&source, None).await?;
-        let schema = DatabaseSchema::read(&view.client).await?;
-        drop(view);
+        let (schema, table_versions) =
+            read_tables(builder, &SourceView::open(&source, None).await?).await?;
+        let slot_name = &builder.store.read_slot_name(&builder.config)?;
         let state = serde_json::from_slice(&encoded).ok().filter(|state: &State| {
             (1..=STATE_FORMAT_VERSION).contains(&state.format_version)
                 && !state.applied.is_uncertain
+                && *slot_name == builder.config.snapshot.slot_name
+                && state.table_versions == table_versions
                 && (state.fingerprint, state.major_version)
                     == (builder.masker.fingerprint(), programs.major_version)
         });
         let Some(state) = state else { return Ok(None) };
-        builder.store.create_slot_marker()?;
+        builder.store.create_slot_marker(&builder.config.snapshot.slot_name)?;
         std::fs::remove_file(&state_path)
             .and_then(|()| flush_path(&directory))
             .describe_path("remove", &state_path)?;
@@ -210,6 +224,7 @@ impl Follower {
             state,
             session: None,
             is_disconnected: false,
+            stall: None,
             schema_checked_at: Instant::now(),
             schema_check: None,
             target,
@@ -240,10 +255,10 @@ impl Follower {
     /// Applies changes until `stop` is cancelled, and reconnects meanwhile.
     async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
         loop {
-            let mut result = self.apply_changes(&StopCondition::Cancelled(stop)).await;
-            if result.is_ok() {
-                result = self.poll_schema_check().await;
-            }
+            let result = match self.apply_changes(&StopCondition::Cancelled(stop)).await {
+                Ok(()) => self.poll_schema_check().await,
+                Err(error) => Err(self.check_stall(error).await),
+            };
             match result {
                 Ok(()) | Err(SnapshotError::Diverged(_)) => {
                     self.is_disconnected = false;
@@ -256,6 +271,25 @@ impl Follower {
             if stop.run_until_cancelled(tokio::time::sleep(RECONNECT_INTERVAL)).await.is_none() {
                 return Ok(());
             }
+        }
+    }
+
+    /// Returns `error`, or a divergence if reconnecting does not get past it.
+    async fn check_stall(&mut self, error: SnapshotError) -> SnapshotError {
+        // An outage of production or of the cluster ends by itself.
+        if !matches!(error, SnapshotError::Database(_) | SnapshotError::Connect { .. })
+            || self.source.connect().await.is_err()
+        {
+            self.stall = None;
+            return error;
+        }
+        let progress = (self.applier.applied.position, self.applier.complete_through);
+        self.stall.take_if(|stall| stall.0 != progress);
+        match self.stall.get_or_insert((progress, Instant::now())).1.elapsed() > STALL_TIMEOUT {
+            true => {
+                SnapshotError::Diverged(format!("it has failed for {STALL_TIMEOUT:?}: {error}"))
+            }
+            false => error,
         }
     }
 
@@ -281,8 +315,8 @@ impl Follower {
                 "production has failed over or was restored".into(),
             ));
         }
-        let confirmed_position =
-            slot::read_confirmed_position(&self.source.connect().await?, slot_name).await?;
+        let client = self.source.connect().await?;
+        let confirmed_position = slot::read_confirmed_position(&client, slot_name).await?;
         // The server would skip what somebody else has consumed.
         if confirmed_position.is_none_or(|confirmed_position| confirmed_position > position) {
             return Err(SnapshotError::Diverged(format!(
@@ -290,8 +324,9 @@ impl Follower {
             )));
         }
         let sampler = Sampler::start(&self.builder, &self.source).await?;
+        let version_checker = VersionChecker::create(client, &self.state.table_versions).await?;
         connection.start_streaming(slot_name, position, false).await?;
-        Session::create(connection, sampler, position).await
+        Session::create(connection, sampler, version_checker, position).await
     }
 
     /// Starts a schema check if one is due, and evaluates one that has ended.
@@ -437,6 +472,16 @@ async fn start_target(
     let [data_directory, scratch_directory]: [PathBuf; 2] =
         [DATA_DIRECTORY, SCRATCH_DIRECTORY].map(|name| directory.join(name));
     builder.create_target(source, programs, &data_directory, &scratch_directory).await
+}
+
+async fn read_tables(
+    builder: &SnapshotBuilder,
+    view: &SourceView,
+) -> Result<(DatabaseSchema, TableVersions)> {
+    let schema = DatabaseSchema::read(&view.client).await?;
+    let tables = select_tables(&builder.config, &schema)?;
+    let versions = read_table_versions(&view.client, &schema, &tables).await?;
+    Ok((schema, versions))
 }
 
 fn list_file_nodes(

@@ -1,4 +1,5 @@
 //! Samples production's clock and WAL positions, and relates them to cluster time. It only reads.
+//! There are samples only while the controller confirms the follower's key and policy.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -18,6 +19,9 @@ use crate::{SnapshotBuilder, Source};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CLUSTER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The follower stops this long after the last request that confirmed its fingerprint.
+const POLICY_LEASE: Duration = Duration::from_secs(5);
+const POLICY_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A clock drifts by at most one part in this many, which is the limit of NTP's slewing.
 const DRIFT_DIVISOR: u32 = 2000;
 
@@ -94,11 +98,15 @@ impl Sample {
 /// Samples in a task until it is dropped.
 pub(super) struct Sampler {
     latest: Arc<Mutex<Sample>>,
+    policy_confirmed_at: Arc<Mutex<Instant>>,
     task: JoinHandle<SnapshotError>,
 }
 
 impl Sampler {
     pub(super) async fn start(builder: &SnapshotBuilder, source: &Source) -> Result<Self> {
+        let confirmed_at = confirm_policy(builder).await.ok_or(SnapshotError::UnconfirmedPolicy)?;
+        let policy_confirmed_at = Arc::new(Mutex::new(confirmed_at));
+        let shared_confirmed_at = policy_confirmed_at.clone();
         let client = source.connect().await?;
         let statement = client.prepare(include_str!("sample.sql")).await;
         let statement = statement.describe_sql("read production's WAL position")?;
@@ -127,16 +135,28 @@ impl Sampler {
                     tokio::time::sleep(CLUSTER_CLOCK_INTERVAL).await;
                 }
             };
+            let renew_lease = async {
+                loop {
+                    tokio::time::sleep(POLICY_RENEWAL_INTERVAL).await;
+                    if let Some(confirmed_at) = confirm_policy(&builder).await {
+                        *shared_confirmed_at.lock() = confirmed_at;
+                    }
+                }
+            };
             tokio::select! {
+                error = renew_lease => error,
                 error = sample_production => error,
                 error = sample_cluster => error,
             }
         });
-        Ok(Self { latest, task })
+        Ok(Self { latest, policy_confirmed_at, task })
     }
 
     /// Returns the newest sample. After an error, the sampler must be dropped.
     pub(super) async fn get_sample(&mut self) -> Result<Sample> {
+        if self.policy_confirmed_at.lock().elapsed() > POLICY_LEASE {
+            return Err(SnapshotError::UnconfirmedPolicy);
+        }
         if !self.task.is_finished() {
             return Ok(*self.latest.lock());
         }
@@ -149,6 +169,13 @@ impl Drop for Sampler {
     fn drop(&mut self) {
         self.task.abort();
     }
+}
+
+/// Returns an instant after which the fingerprint of `builder` was active.
+async fn confirm_policy(builder: &SnapshotBuilder) -> Option<Instant> {
+    let started_at = Instant::now();
+    let fingerprint = tokio::time::timeout(POLICY_LEASE, (builder.fingerprint_reader)()).await;
+    (fingerprint.ok()?? == builder.masker.fingerprint()).then_some(started_at)
 }
 
 async fn read_cluster_clock(builder: &SnapshotBuilder) -> Result<ClockBounds> {

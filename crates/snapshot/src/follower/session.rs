@@ -17,6 +17,7 @@ use super::applier::Applier;
 use super::batch::{Batch, Commit};
 use super::changes::ChangeMasker;
 use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
+use super::table_versions::VersionChecker;
 use super::watermark::Watermark;
 use crate::error::{Result, SnapshotError};
 
@@ -31,6 +32,7 @@ pub(super) struct Session {
     connection: ReplicationConnection,
     sampler: Sampler,
     sample: Sample,
+    version_checker: Arc<VersionChecker>,
     watermark: Watermark,
     /// The complete transactions that have not been passed on, and their decoded size.
     batch: (Batch<Bytes>, usize),
@@ -57,12 +59,14 @@ impl Session {
     pub(super) async fn create(
         connection: ReplicationConnection,
         mut sampler: Sampler,
+        version_checker: VersionChecker,
         position: Lsn,
     ) -> Result<Self> {
         Ok(Self {
             connection,
             sample: sampler.get_sample().await?,
             sampler,
+            version_checker: Arc::new(version_checker),
             watermark: Watermark::default(),
             batch: Default::default(),
             transaction: None,
@@ -83,10 +87,17 @@ impl Session {
     ) -> Result<()> {
         let (sender, mut received_batches) = mpsc::channel::<Batch<Bytes>>(1);
         let (masked_sender, mut masked_batches) = mpsc::channel(1);
+        let version_checker = self.version_checker.clone();
         let mask = async move {
             while let Some(batch) = received_batches.recv().await {
                 let masker = masker.clone();
                 let result = run_blocking(move || batch.mask_changes(&mut masker.lock())).await;
+                let result = match result {
+                    Ok((batch, writes)) => {
+                        version_checker.check_writes(&writes).await.map(|()| batch)
+                    }
+                    Err(reason) => Err(SnapshotError::Diverged(reason)),
+                };
                 // The batches that precede an error are still applied.
                 let _ = masked_sender.send(result).await;
             }
@@ -97,7 +108,7 @@ impl Session {
         let apply = async {
             let _applied_guard = applied.drop_guard_ref();
             while let Some(batch) = masked_batches.recv().await {
-                applier.apply_batch(batch.map_err(SnapshotError::Diverged)?).await?;
+                applier.apply_batch(batch?).await?;
                 applied_position.store(applier.applied.position.0, Ordering::Relaxed);
             }
             applier.wait_for_log().await;
@@ -228,7 +239,7 @@ impl Session {
         }
         let (transaction, byte_count) = self.transaction.get_or_insert_default();
         *byte_count += content.len();
-        if content.starts_with(b"table ") {
+        if content.starts_with(b"table ") || content.starts_with(b"BEGIN ") {
             transaction.changes.push(content);
             return Ok(());
         }

@@ -8,8 +8,8 @@ use shadowtee_database::replication::Lsn;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::Source;
 use crate::error::Result;
+use crate::{SnapshotBuilder, Source};
 
 /// A slot with this name but another plugin or database is somebody else's.
 const OWN_SLOT: &str = "FROM pg_replication_slots \
@@ -26,20 +26,29 @@ pub(super) async fn read_confirmed_position(client: &Client, name: &str) -> Resu
     Ok(row.and_then(|row| row.get::<_, Option<&str>>(0).map(str::parse)).transpose()?)
 }
 
-/// Whether production has the follower's replication slot.
-pub async fn has_slot(config: &DatabaseConfig) -> Result<bool> {
+/// Whether production has the follower's replication slot `name`.
+pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
     let client = Source::new(config)?.connect().await?;
-    let row = client.query_opt(&format!("SELECT {OWN_SLOT}"), &[&config.snapshot.slot_name]).await;
+    let row = client.query_opt(&format!("SELECT {OWN_SLOT}"), &[&name]).await;
     Ok(row.describe_sql("read the replication slot")?.is_some())
 }
 
-/// Drops the follower's replication slot, if production has it. It fails while a follower uses it.
-pub async fn drop_slot(config: &DatabaseConfig) -> Result<()> {
-    let (client, name) = (Source::new(config)?.connect().await?, &config.snapshot.slot_name);
+/// Drops the slot that the store of `builder` has recorded, if any, and then the record.
+pub(crate) async fn drop_recorded_slot(builder: &SnapshotBuilder) -> Result<()> {
+    let SnapshotBuilder { config, store, .. } = builder;
+    if store.may_have_slot() {
+        drop_slot(config, &store.read_slot_name(config)?).await?;
+    }
+    Ok(store.remove_slot_marker()?)
+}
+
+/// Drops the follower's replication slot `name`, if production has it. It fails while a follower uses it.
+pub async fn drop_slot(config: &DatabaseConfig, name: &str) -> Result<()> {
+    let client = Source::new(config)?.connect().await?;
     let statement = format!("SELECT pg_drop_replication_slot(slot_name) {OWN_SLOT}");
     let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {
-        match client.execute(&statement, &[name]).await {
+        match client.execute(&statement, &[&name]).await {
             Err(error)
                 if error.code() == Some(&SqlState::OBJECT_IN_USE) && Instant::now() < deadline =>
             {

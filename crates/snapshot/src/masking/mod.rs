@@ -1,6 +1,5 @@
 //! Masks the rows of a table in `COPY` text format.
 
-mod syntax;
 mod value;
 
 use shadowtee_masking::Masker;

@@ -4,19 +4,13 @@ use std::borrow::Cow;
 
 use shadowtee_masking::{ColumnMasker, Masker};
 
-use super::syntax::{SyntaxPredicate, get_syntax_predicate};
 use crate::schema::{Column, Table, ValueType};
 
 /// Masks one value in PostgreSQL's text form. Its errors contain no value.
 pub(crate) enum ValueMasker {
     Identity,
     Scalar(Box<ColumnMasker>),
-    /// Fails unless the predicate accepts the scalar, and writes nothing.
-    SyntaxCheck(SyntaxPredicate),
-    Array {
-        element: Box<ValueMasker>,
-        delimiter: char,
-    },
+    Array { element: Box<ValueMasker>, delimiter: char },
     Range(Box<ValueMasker>),
     Composite(Vec<ValueMasker>),
 }
@@ -33,26 +27,11 @@ impl ValueMasker {
         value_type: &ValueType,
         create_scalar: &impl Fn(shadowtee_masking::ColumnType) -> ColumnMasker,
     ) -> Self {
-        Self::from_scalars(value_type, &|column_type| {
-            Self::Scalar(Box::new(create_scalar(column_type.clone())))
-        })
-    }
-
-    /// Creates a masker that fails on a value without the syntax of `value_type`. Its output is not
-    /// masked, and must be discarded.
-    pub(crate) fn create_syntax_check(value_type: &ValueType) -> Self {
-        Self::from_scalars(value_type, &|column_type| {
-            get_syntax_predicate(column_type).map_or(Self::Identity, Self::SyntaxCheck)
-        })
-    }
-
-    fn from_scalars(
-        value_type: &ValueType,
-        create_scalar: &impl Fn(&shadowtee_masking::ColumnType) -> Self,
-    ) -> Self {
-        let create = |value_type| Self::from_scalars(value_type, create_scalar);
+        let create = |value_type| Self::from_type(value_type, create_scalar);
         let masker = match value_type {
-            ValueType::Scalar(column_type) => create_scalar(column_type),
+            ValueType::Scalar(column_type) => {
+                Self::Scalar(Box::new(create_scalar(column_type.clone())))
+            }
             ValueType::Array { element, delimiter } => Self::Array {
                 element: Box::new(create(element)),
                 delimiter: char::from(*delimiter),
@@ -64,7 +43,6 @@ impl ValueMasker {
         };
         let is_identity = match &masker {
             Self::Identity => true,
-            Self::SyntaxCheck(_) => false,
             Self::Scalar(scalar) => scalar.is_identity(),
             Self::Array { element: inner, .. } | Self::Range(inner) => inner.is_identity(),
             Self::Composite(attributes) => attributes.iter().all(Self::is_identity),
@@ -81,8 +59,6 @@ impl ValueMasker {
         let mut input = Literal(value);
         match self {
             Self::Identity => output.push_str(value),
-            Self::SyntaxCheck(is_valid) if is_valid(value) => {}
-            Self::SyntaxCheck(_) => return Err("a value lacks the syntax of its type".into()),
             Self::Scalar(scalar) => {
                 scalar.mask_value(value, output).map_err(|error| error.detail)?
             }

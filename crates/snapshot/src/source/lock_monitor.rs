@@ -3,119 +3,93 @@
 //! PostgreSQL resolves a deadlock by aborting whichever session detects it, and queues every query of
 //! a table behind a waiting `ALTER TABLE`. So no lock timeout of the reader protects production.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shadowtee_database::SqlContext;
-use tokio::sync::Mutex;
-use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Statement};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use shadowtee_database::{SqlContext, describe_sql_error};
+use tokio::sync::SetOnce;
+use tokio_postgres::Client;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Source;
 use crate::error::{Result, SnapshotError};
 
-const CONFLICTS_QUERY: &str = include_str!("lock_conflicts.sql");
-/// Far below the default `deadlock_timeout` of 1 s.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The server has the next run of the monitor's statement before one ends.
+const QUEUED_STATEMENT_COUNT: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A read is retried for this long after its first conflict.
 const RETRY_TIMEOUT: Duration = Duration::from_mins(1);
 
-/// Polls production's locks in a task until it is dropped.
+/// Keeps `lock_monitor.sql` running in production until it is dropped.
 pub(crate) struct LockMonitor {
+    /// Opens the sessions that are monitored.
     source: Source,
-    /// Locked during each poll, so a terminated session's owner always sees the increment.
-    conflict_count: Arc<Mutex<usize>>,
-    /// Cancelled when the task has failed.
-    stop: CancellationToken,
-    /// The task's error, which is set before `stop` is cancelled.
-    failure: Arc<OnceLock<String>>,
+    idle_clients: Mutex<Vec<Arc<Client>>>,
+    /// The error that has ended the statement.
+    failure: Arc<SetOnce<String>>,
     _stop_guard: DropGuard,
 }
 
 impl LockMonitor {
     pub(crate) async fn start(source: &Source) -> Result<Self> {
         let client = source.connect().await?;
-        let (row, statement) = tokio::try_join!(
-            client.query_one("SELECT 'shadowtee-' || pg_backend_pid()", &[]),
-            client.prepare(CONFLICTS_QUERY),
-        )
-        .describe_sql("monitor production's locks")?;
-        let (application_name, mut source): (String, _) = (row.get(0), source.clone());
-        source.config.application_name(&application_name);
-        let (conflict_count, stop) = (Arc::new(Mutex::new(0)), CancellationToken::new());
-        let (shared_count, task_guard) = (conflict_count.clone(), stop.clone().drop_guard());
-        let failure = Arc::new(OnceLock::new());
+        let row = client.query_one("SELECT 'shadowtee-' || pg_backend_pid()", &[]).await;
+        let reader_name: String = row.describe_sql("monitor production's locks")?.get(0);
+        let statement = include_str!("lock_monitor.sql").replace("READER_NAME", &reader_name);
+        let mut source = source.clone();
+        source.config.application_name(reader_name);
+        let (stop, failure) = (CancellationToken::new(), Arc::new(SetOnce::new()));
         let shared_failure = failure.clone();
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let _task_guard = task_guard;
-            loop {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                let mut count = shared_count.lock().await;
-                match resolve_conflicts(&client, &statement, &application_name).await {
-                    Ok(conflict_count) => *count += conflict_count,
-                    Err(error) => {
-                        shared_failure.get_or_init(|| error.to_string());
-                        return;
-                    }
+            let runs = stream::repeat_with(|| client.batch_execute(&statement));
+            let mut results = runs.buffered(QUEUED_STATEMENT_COUNT);
+            while let Some(result) = results.next().await {
+                if let Err(error) = result {
+                    return drop(shared_failure.set(describe_sql_error(&error)));
                 }
             }
         }));
-        Ok(Self { source, conflict_count, failure, _stop_guard: stop.clone().drop_guard(), stop })
+        Ok(Self { source, idle_clients: Mutex::default(), failure, _stop_guard: stop.drop_guard() })
     }
 
-    /// Opens the sessions that are monitored.
-    pub(crate) fn source(&self) -> &Source {
-        &self.source
-    }
-
-    /// Runs `read`, and again if it has failed during a lock conflict of a monitored session.
-    pub(crate) async fn run_read<T, F>(&self, read: impl Fn() -> F) -> Result<T>
+    /// Runs `read` in a monitored session, which it must leave outside a transaction. If it fails and
+    /// the session has ended, it is run again in another one.
+    pub(crate) async fn run_read<T, F>(&self, mut read: impl FnMut(Arc<Client>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let mut first_conflict_at = None;
-        loop {
-            let previous_count = *self.conflict_count.lock().await;
-            let error = match self.stop.run_until_cancelled(read()).await {
-                None => {
-                    let cause = self.failure.get().map_or("its task has ended", String::as_str);
-                    return Err(SnapshotError::Lock(format!(
-                        "the lock monitor has failed: {cause}"
-                    )));
+        let retry = async {
+            let mut first_conflict_at = None;
+            loop {
+                let idle_client = self.idle_clients.lock().pop();
+                let client = match idle_client {
+                    Some(client) => client,
+                    None => Arc::new(self.source.connect_for_rows().await?),
+                };
+                let error = match read(client.clone()).await {
+                    Ok(output) => {
+                        self.idle_clients.lock().push(client);
+                        return Ok(output);
+                    }
+                    Err(error) => error,
+                };
+                if client.batch_execute("ROLLBACK").await.is_ok() {
+                    return Err(error);
                 }
-                Some(Ok(output)) => return Ok(output),
-                Some(Err(error)) => error,
-            };
-            if *self.conflict_count.lock().await == previous_count {
-                return Err(error);
+                if first_conflict_at.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT {
+                    let reason = format!("production has needed the locks for {RETRY_TIMEOUT:?}");
+                    return Err(SnapshotError::Lock(format!("{reason}: {error}")));
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            if first_conflict_at.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT {
-                let reason = format!("production has needed the locks for {RETRY_TIMEOUT:?}");
-                return Err(SnapshotError::Lock(format!("{reason}: {error}")));
+        };
+        tokio::select! {
+            result = retry => result,
+            cause = self.failure.wait() => {
+                Err(SnapshotError::Lock(format!("the lock monitor has failed: {cause}")))
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
-}
-
-/// Terminates each session named `application_name` that blocks a lock request, and returns the number
-/// of conflicts. `statement` is the prepared [`CONFLICTS_QUERY`].
-async fn resolve_conflicts(
-    client: &Client,
-    statement: &Statement,
-    application_name: &str,
-) -> Result<usize> {
-    let result = client.query(statement, &[&application_name]).await;
-    let conflicts = result.describe_sql("monitor production's locks")?;
-    // The server checks the privilege on `pg_terminate_backend` even if a query has no row.
-    if conflicts.iter().any(|row| row.get("is_blocking")) {
-        let query = format!(
-            "SELECT pg_terminate_backend(pid) FROM ({CONFLICTS_QUERY}) conflicts WHERE is_blocking"
-        );
-        let result = client.query_typed(&query, &[(&application_name, Type::TEXT)]).await;
-        result.describe_sql("terminate a read that blocks production")?;
-    }
-    Ok(conflicts.len())
 }

@@ -4,7 +4,6 @@ mod lock_monitor;
 mod pooler;
 mod tls;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -15,7 +14,6 @@ use shadowtee_database::{
     SEARCH_PATH_STATEMENT, SqlContext, TEXT_FORMAT_OPTIONS, describe_sql_error,
 };
 use tokio::net::{TcpStream, UnixStream};
-use tokio::process::Command;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{Client, NoTls};
 
@@ -199,27 +197,6 @@ impl Source {
             Host::Tcp(host) => host.clone(),
             Host::Unix(directory) => directory.to_string_lossy().into(),
         }
-    }
-
-    /// Returns a command that runs the client program at `path`, connected to production. The
-    /// password is in its environment, not in its arguments, which every user can read.
-    pub(crate) fn create_client_command(&self, path: &Path) -> Command {
-        let mut command = Command::new(path);
-        let user_options = self.config.get_options().unwrap_or_default();
-        command
-            .env_clear()
-            .envs([("PGUSER", &self.role), ("PGDATABASE", &self.database_name)])
-            .envs([("PGHOST", self.format_host()), ("PGPORT", self.port.to_string())])
-            .env("PGAPPNAME", self.config.get_application_name().unwrap_or_default())
-            .envs(self.tls.list_environment())
-            .kill_on_drop(true);
-        if !self.is_pooler.load(Ordering::Relaxed) {
-            command.env("PGOPTIONS", format!("{user_options} {READ_ONLY_OPTION}"));
-        }
-        if let Some(password) = self.config.get_password() {
-            command.env("PGPASSWORD", &*String::from_utf8_lossy(password));
-        }
-        command
     }
 }
 

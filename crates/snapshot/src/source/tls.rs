@@ -77,20 +77,6 @@ impl TlsOptions {
         self.mode.unwrap_or(if self.has_system_roots() { Mode::VerifyFull } else { Mode::Prefer })
     }
 
-    /// Returns the same options as libpq's environment variables.
-    pub(super) fn list_environment(&self) -> impl Iterator<Item = (&str, &str)> {
-        let mode_name =
-            MODE_NAMES.iter().find(|entry| entry.1 == self.get_mode()).map(|entry| entry.0);
-        [
-            ("PGSSLMODE", mode_name),
-            ("PGSSLROOTCERT", self.root_file.as_deref()),
-            ("PGSSLCERT", self.certificate_file.as_deref()),
-            ("PGSSLKEY", self.key_file.as_deref()),
-        ]
-        .into_iter()
-        .filter_map(|(name, value)| Some((name, value?)))
-    }
-
     pub(super) async fn negotiate(
         &self,
         mut stream: TcpStream,

@@ -111,7 +111,7 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
         masker.fingerprint(),
         policy.fingerprint,
     );
-    let log = admin.log.clone();
+    let (log, controller) = (admin.log.clone(), admin.controller.clone());
     Ok(SnapshotBuilder {
         config,
         masker,
@@ -119,6 +119,10 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
         clock: Arc::new(move || {
             let log = log.clone();
             Box::pin(async move { log.get_cluster_time().await.map_err(|error| error.to_string()) })
+        }),
+        fingerprint_reader: Arc::new(move || {
+            let controller = controller.clone();
+            Box::pin(async move { Some(controller.get_settings().await.ok()??.policy.fingerprint) })
         }),
         helper_program: SandboxSpec::default().helper_program,
         progress: Progress::default(),

@@ -55,13 +55,16 @@ fn open_directory(path: &Path) -> anyhow::Result<File> {
 /// Returns the name of the follower's replication slot, if production has it. With `removes`, it
 /// drops the slot.
 async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<String>> {
-    let has_follower = SnapshotStore::new(config).may_have_slot();
-    let Some(database) = config.database.as_ref().filter(|_| has_follower) else { return Ok(None) };
-    let name = &database.snapshot.slot_name;
+    let store = SnapshotStore::new(config);
+    if !store.may_have_slot() {
+        return Ok(None);
+    }
+    let database = &config.database.clone().unwrap_or_default();
+    let name = &store.read_slot_name(database)?;
     let find = async {
-        let exists = shadowtee_snapshot::has_slot(database).await?;
+        let exists = shadowtee_snapshot::has_slot(database, name).await?;
         if removes {
-            shadowtee_snapshot::drop_slot(database).await?;
+            shadowtee_snapshot::drop_slot(database, name).await?;
         }
         anyhow::Ok(exists.then(|| name.clone()))
     };

@@ -1,0 +1,118 @@
+//! Checks production's catalog before each batch is stored, for the changes that would make the batch
+//! wrong although its rows fit the follower's tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shadowtee_database::{DatabaseError, SqlContext};
+use tokio_postgres::{Client, Row, Statement};
+
+use super::changes::WriteSummary;
+use crate::error::{Result, SnapshotError};
+use crate::schema::{DatabaseSchema, Table};
+
+const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
+/// A transaction is decoded before it is visible, while it waits for a synchronous standby.
+const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
+const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct TableVersion {
+    /// Attaching, detaching or dropping a partition changes the table's rows without a row change.
+    children: Option<String>,
+    /// The structure of its user-defined types. A change has only their names, and a value must not
+    /// reach the masker of another type.
+    types: Option<String>,
+    /// Present for a table without a key, in which the rows of a rewrite cause no duplicate key. A
+    /// rewrite changes it, unless it is 0, and a truncation does not.
+    keyless_toast_oid: Option<u32>,
+}
+
+/// By OID, for the tables that have any part of one.
+pub(super) type TableVersions = BTreeMap<u32, TableVersion>;
+
+impl TableVersion {
+    fn from_row(row: &Row) -> Self {
+        Self {
+            children: row.get("children"),
+            types: row.get("types"),
+            keyless_toast_oid: row.get("keyless_toast_oid"),
+        }
+    }
+}
+
+/// Reads the versions of `copied_tables` and of their ancestors in `schema`.
+pub(super) async fn read_table_versions(
+    client: &Client,
+    schema: &DatabaseSchema,
+    copied_tables: &[&Table],
+) -> Result<TableVersions> {
+    let root_names: BTreeSet<_> = copied_tables.iter().map(|table| &table.root_name).collect();
+    let tables = schema.tables.iter().filter(|table| root_names.contains(&table.root_name));
+    let oids: Vec<_> = tables.map(|table| table.oid).collect();
+    let rows = client.query(VERSIONS_QUERY, &[&oids, &Vec::<u32>::new()]).await;
+    let rows = rows.describe_sql("read production's tables")?;
+    let versions = rows.iter().map(|row| (row.get("oid"), TableVersion::from_row(row)));
+    Ok(versions.filter(|(_, version)| *version != TableVersion::default()).collect())
+}
+
+pub(super) struct VersionChecker {
+    client: Client,
+    statement: Statement,
+    expected_versions: TableVersions,
+    parent_oids: BTreeSet<u32>,
+}
+
+impl VersionChecker {
+    pub(super) async fn create(client: Client, versions: &TableVersions) -> Result<Self> {
+        let settings = "SET plan_cache_mode = force_generic_plan; SET jit = off";
+        let ((), statement) =
+            tokio::try_join!(client.batch_execute(settings), client.prepare(VERSIONS_QUERY))
+                .describe_sql("read production's tables")?;
+        let parents = versions.iter().filter(|(_, version)| version.children.is_some());
+        let parent_oids = parents.map(|(&oid, _)| oid).collect();
+        Ok(Self { client, statement, expected_versions: versions.clone(), parent_oids })
+    }
+
+    /// Fails if a table of `writes` or a partitioned table has changed, up to a moment after them.
+    pub(super) async fn check_writes(&self, writes: &WriteSummary) -> Result<()> {
+        let oids = self.parent_oids.union(&writes.table_oids);
+        let oids: Vec<_> = oids.filter(|oid| self.expected_versions.contains_key(oid)).collect();
+        if oids.is_empty() {
+            return Ok(());
+        }
+        for row in self.read_current_rows(&oids, &writes.transaction_ids).await? {
+            let (oid, version) = (row.get("oid"), TableVersion::from_row(&row));
+            if version != self.expected_versions[&oid] {
+                return Err(SnapshotError::Diverged(format!(
+                    "production has rewritten the table with the OID {oid}, or changed its types or \
+                     partitions"
+                )));
+            }
+            // A rewrite updates the table's row of the catalog, and is decoded as inserts.
+            let writer_id = row.get::<_, Option<u32>>("writer_id");
+            if version.keyless_toast_oid.is_some()
+                && writer_id.is_some_and(|id| writes.appends.contains(&(oid, id)))
+            {
+                return Err(SnapshotError::Diverged("production has rewritten a table".into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until a query sees the transactions with `transaction_ids`.
+    async fn read_current_rows(&self, oids: &[&u32], transaction_ids: &[u32]) -> Result<Vec<Row>> {
+        let deadline = Instant::now() + VISIBILITY_TIMEOUT;
+        while Instant::now() < deadline {
+            let rows = self.client.query(&self.statement, &[&oids, &transaction_ids]).await;
+            let rows = rows.describe_sql("read production's tables")?;
+            if rows.iter().all(|row| row.get("is_current")) {
+                return Ok(rows);
+            }
+            tokio::time::sleep(VISIBILITY_POLL_INTERVAL).await;
+        }
+        let reason = format!("a decoded transaction is not visible after {VISIBILITY_TIMEOUT:?}");
+        Err(DatabaseError::Replication(reason).into())
+    }
+}
