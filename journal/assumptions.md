@@ -73,8 +73,7 @@ Left as they are. Only the first can hide a difference:
 - A key that contains a generated column makes the follower diverge, and reload, when the other key columns
   are not unique.
 - A continued or cyclic sequence that was restarted and not used since is left at its start value.
-- `lc_monetary`, `lc_numeric` and `lc_time` are not copied, and neither is a server parameter that the reading
-  role overrides. Materialized views are refreshed in UTC.
+- A server parameter that the reading role overrides is not copied.
 - In an `SQL_ASCII` database, bytes that are not UTF-8 fail the snapshot.
 
 ## FUSE (fuser 0.23) and the preloaded library

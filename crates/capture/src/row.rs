@@ -41,6 +41,9 @@ pub struct TableSchema {
     pub name: String,
     /// The columns, in the order of a change's values.
     pub columns: Vec<ColumnSchema>,
+    /// The partition that a shadow database has reported the change for, as `SCHEMA.NAME`.
+    #[serde(skip)]
+    pub partition_name: Option<String>,
 }
 
 /// What a statement did to a row.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -15,8 +16,9 @@ use shadowtee_sandbox::{
     get_sandbox_user,
 };
 use tokio::net::UnixStream;
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::{AsyncMessage, Client, NoTls, Notification};
 
 use crate::error::{DatabaseError, Result, SqlContext};
 use crate::replication::ReplicationConnection;
@@ -42,6 +44,8 @@ pub const ADMIN_OPTIONS: &str = "-c default_transaction_read_only=off -c synchro
 
 /// The subdirectory of a data directory that holds the tables and indexes.
 pub(crate) const RELATIONS_DIRECTORY: &str = "base";
+/// A session drops the notifications that exceed this between two reads.
+const MAX_NOTIFICATION_COUNT: usize = 1 << 14;
 const DATA_PATH: &str = "/postgresql/data";
 const SOCKET_PATH: &str = "/postgresql/socket";
 const HBA_PATH: &str = "/postgresql/pg_hba.conf";
@@ -336,13 +340,29 @@ impl Connector {
 
     /// Connects to `database` with [`TEXT_FORMAT_OPTIONS`].
     pub async fn connect(&self, database: &str) -> Result<Client> {
+        Ok(self.connect_for_notifications(database).await?.0)
+    }
+
+    /// Like [`connect`](Self::connect), and also returns the notifications that the session gets.
+    pub(crate) async fn connect_for_notifications(
+        &self,
+        database: &str,
+    ) -> Result<(Client, mpsc::Receiver<Notification>)> {
         let mut config = tokio_postgres::Config::new();
         config.user(ADMIN_ROLE).dbname(database);
         config.options(format!("{TEXT_FORMAT_OPTIONS} {ADMIN_OPTIONS}"));
         let result = config.connect_raw(self.connect_socket().await?, NoTls).await;
-        let (client, connection) = result.describe_sql("connect to the sandboxed database")?;
-        tokio::spawn(connection);
-        Ok(client)
+        let (client, mut connection) = result.describe_sql("connect to the sandboxed database")?;
+        let (sender, receiver) = mpsc::channel(MAX_NOTIFICATION_COUNT);
+        tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
+            {
+                if let AsyncMessage::Notification(notification) = message {
+                    let _ = sender.try_send(notification);
+                }
+            }
+        });
+        Ok((client, receiver))
     }
 
     pub(crate) async fn connect_for_replication(

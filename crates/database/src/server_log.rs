@@ -7,15 +7,19 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio::sync::watch;
 
+use crate::changes::NotifySource;
 use crate::{ADMIN_ROLE, DatabaseError};
 
-/// Each line starts with its SQLSTATE, its virtual transaction ID and [`CODE_SEPARATOR`].
-pub(crate) const LINE_PREFIX: &str = "%e %v| ";
+/// Each line starts with its SQLSTATE, its process and virtual transaction ID, its database, and
+/// [`CODE_SEPARATOR`].
+pub(crate) const LINE_PREFIX: &str = "%e %p/%v %d| ";
 const CODE_SEPARATOR: &str = "| ";
 /// Followed by the barrier's number.
 pub(crate) const BARRIER_MESSAGE: &str = "shadowtee barrier ";
 /// Lack of descriptors, disk or memory; an I/O error; a corrupt table or index.
-const HOST_FAILURE_CODES: [&str; 6] = ["53000", "53100", "53200", "58030", "XX001", "XX002"];
+const HOST_FAILURE_CODES: [&str; 6] =
+    ["53000", "53100", OUT_OF_MEMORY_CODE, "58030", "XX001", "XX002"];
+const OUT_OF_MEMORY_CODE: &str = "53200";
 const CORRUPTION_CLASS: &str = "XX";
 const MAX_LINE_BYTES: u64 = 1024;
 const MAX_LINE_COUNT: usize = 12;
@@ -49,27 +53,34 @@ struct State {
     connection_counts: BTreeMap<(String, String), u64>,
     first_host_failure: Option<String>,
     has_corruption: bool,
-    /// By backend number: its last transaction with a `NOTIFY`, and the channels.
-    pending_channels: BTreeMap<String, (String, BTreeSet<String>)>,
-    notified_channels: Vec<String>,
+    /// By process ID: its last transaction with a `NOTIFY`, and the channels.
+    pending_channels: BTreeMap<i32, (String, BTreeSet<String>)>,
+    /// Each with its database.
+    notified_channels: Vec<(String, NotifySource)>,
 }
 
 impl State {
-    /// `transaction_id` has the form `BACKEND/NUMBER`.
-    fn trace_notification(&mut self, transaction_id: &str, line: &str) {
-        let Some((backend, _)) = transaction_id.split_once('/') else { return };
+    /// `session` has the form `PROCESS/BACKEND/NUMBER DATABASE`.
+    fn trace_notification(&mut self, session: &str, line: &str) {
+        let (transaction_id, database) = session.split_once(' ').unwrap_or_default();
+        let Some(Ok(process_id)) = transaction_id.split('/').next().map(str::parse) else { return };
         if let Some(channel) = line.strip_prefix("DEBUG:  Async_Notify(") {
-            let pending = self.pending_channels.entry(backend.into()).or_default();
+            // A backend that ends after a rollback leaves its entry.
+            if self.pending_channels.len() > MAX_CHANNEL_COUNT {
+                self.pending_channels.pop_first();
+            }
+            let pending = self.pending_channels.entry(process_id).or_default();
             if pending.0 != transaction_id {
                 *pending = (transaction_id.into(), BTreeSet::new());
             }
             pending.1.insert(channel.strip_suffix(')').unwrap_or(channel).into());
         } else if line == "DEBUG:  PreCommit_Notify"
-            && let Some((pending_id, channels)) = self.pending_channels.remove(backend)
+            && let Some((pending_id, channels)) = self.pending_channels.remove(&process_id)
             && pending_id == transaction_id
             && self.notified_channels.len() < MAX_CHANNEL_COUNT
         {
-            self.notified_channels.extend(channels);
+            let sources = channels.into_iter().map(|name| (database.into(), (process_id, name)));
+            self.notified_channels.extend(sources);
         }
     }
 }
@@ -98,12 +109,15 @@ impl ServerLog {
 
     fn add_line(&self, line: &str) {
         let (prefix, line) = line.split_once(CODE_SEPARATOR).unwrap_or(("", line));
-        let (code, transaction_id) = prefix.split_once(' ').unwrap_or_default();
+        let (code, session) = prefix.split_once(' ').unwrap_or_default();
         let mut state = self.state.lock();
         if IGNORED_LEVELS.iter().any(|level| line.starts_with(level)) {
-            return state.trace_notification(transaction_id, line);
+            return state.trace_notification(session, line);
         }
-        if HOST_FAILURE_CODES.contains(&code) || code.starts_with("58") && line.contains("\"base/")
+        // The server's fixed tables, such as that of locks, fill up in production too.
+        let is_full_table = code == OUT_OF_MEMORY_CODE && !line.contains("out of memory");
+        if HOST_FAILURE_CODES.contains(&code) && !is_full_table
+            || code.starts_with("58") && line.contains("\"base/")
         {
             state.first_host_failure.get_or_insert_with(|| line.into());
             state.has_corruption |= code.starts_with(CORRUPTION_CLASS);
@@ -137,9 +151,10 @@ impl ServerLog {
         self.state.lock().has_corruption
     }
 
-    /// Returns the channels of each transaction's `NOTIFY` statements since the last call.
-    pub(crate) fn take_notified_channels(&self) -> Vec<String> {
-        std::mem::take(&mut self.state.lock().notified_channels)
+    /// Returns the channels of each transaction's `NOTIFY` statements in `database` since the last call.
+    pub(crate) fn take_notified_channels(&self, database: &str) -> Vec<NotifySource> {
+        let channels = &mut self.state.lock().notified_channels;
+        channels.extract_if(.., |entry| entry.0 == database).map(|entry| entry.1).collect()
     }
 
     pub(crate) fn get_last_lines(&self) -> String {

@@ -111,10 +111,13 @@ impl SetupSession {
         let Some((column, key_names)) = names.split_last() else { return Ok(()) };
         let conditions: Vec<_> = (key_names.iter().zip(key))
             .map(|(name, value)| format!("{name} = {}", quote(value)))
-            .chain(
-                old_value
-                    .map(|value| format!("{column}::text IS NOT DISTINCT FROM {}", quote(value))),
-            )
+            // The casts of `char(n)` and `inet` to `text` differ from their text forms.
+            .chain(old_value.map(quote).map(|value| {
+                format!(
+                    "({column}::text IS NOT DISTINCT FROM {value} \
+                      OR {column}::text IS NOT NULL AND format('%s', {column}) = {value})"
+                )
+            }))
             .collect();
         let statement = format!(
             "UPDATE {}.{} SET {column} = {} WHERE {}",

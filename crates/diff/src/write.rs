@@ -25,6 +25,8 @@ pub struct StoreWrite {
     /// The other parts by name, such as `headers` and `value`. A write without any changed nothing,
     /// and is not compared.
     pub parts: Vec<(Cow<'static, str>, WriteValue)>,
+    /// Whether it is a command that removed nothing from the copy. It might have from production's store.
+    pub is_no_op: bool,
 }
 
 /// A part of a [`StoreWrite`].
@@ -100,6 +102,7 @@ impl StoreWrite {
             target: "process".into(),
             key: None,
             parts: vec![("status".into(), WriteValue::Null)],
+            is_no_op: false,
         }
     }
 

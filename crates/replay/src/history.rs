@@ -13,6 +13,8 @@ use crate::session_table::SessionLimits;
 
 /// A session with more history than this is not rebuilt.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// A step of the search is at least this fraction of the earlier ones, which limits their number.
+const MIN_STEP_DIVISOR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct SessionHistory {
@@ -36,10 +38,13 @@ pub(crate) async fn fetch_histories(
 ) -> Result<HashMap<SessionId, SessionHistory>, ReplayError> {
     let mut histories: HashMap<SessionId, SessionHistory> = HashMap::default();
     let mut unfinished = next_requests.to_vec();
-    // Most sessions are short, so the search goes back in steps of doubling length.
-    let (mut through, mut step_length) = (cursor, limits.idle_timeout);
+    // The search goes little further back than a request can be, since older spans may be in a store
+    // that is down. `needed_from` is the oldest time that can continue an unfinished session.
+    let first_timestamp = next_requests.iter().map(|next| next.timestamp()).min();
+    let (mut through, mut needed_from) =
+        (cursor, first_timestamp.unwrap_or(cursor) - limits.idle_timeout);
     while !unfinished.is_empty() && through > cursor - limits.max_age {
-        let range = TimeRange { after: through - step_length, through };
+        let range = plan_step(cursor, through, needed_from);
         let keys: Vec<_> =
             unfinished.iter().map(|next| (next.record.header.slot, next.session)).collect();
         let lookup = log.fetch_session_captures(&keys, range).await?;
@@ -69,9 +74,12 @@ pub(crate) async fn fetch_histories(
             if is_cut_off {
                 histories.entry(next.session).or_default().missing_through = searched_after;
             }
+            if may_continue && !is_cut_off {
+                needed_from = needed_from.min(started_at - limits.idle_timeout);
+            }
             may_continue && !is_cut_off
         });
-        (through, step_length) = (range.after, step_length.saturating_mul(2));
+        through = range.after;
     }
 
     let mut requests = Vec::new();
@@ -99,6 +107,15 @@ pub(crate) async fn fetch_histories(
     Ok(histories)
 }
 
+/// Returns the next range of a search that has got from `cursor` back to `through`, and needs `needed_from`.
+fn plan_step(cursor: Timestamp, through: Timestamp, needed_from: Timestamp) -> TimeRange {
+    let min_step_length = cursor.duration_since(through) / MIN_STEP_DIVISOR;
+    TimeRange {
+        after: needed_from.min(through - min_step_length) - Duration::from_nanos(1),
+        through,
+    }
+}
+
 fn mark_uncertain_order(newest_first: &mut [RecordedRequest], next: &RecordedRequest) {
     let mut later_headers = vec![next.record.header];
     let mut max_error_us = next.record.header.clock_error_us;
@@ -114,3 +131,24 @@ fn mark_uncertain_order(newest_first: &mut [RecordedRequest], next: &RecordedReq
 
 /// The calls that a request made longer than this before its response are not rebuilt.
 pub(crate) const MAX_LATENCY: Duration = Duration::from_mins(5);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_includes_the_needed_time_and_little_before_it() {
+        let cursor = Timestamp(0) + Duration::from_hours(24);
+        let count_minutes = |searched: u64, needed: u64| {
+            let [through, needed_from] =
+                [searched, needed].map(|it| cursor - Duration::from_mins(it));
+            let range = plan_step(cursor, through, needed_from);
+            assert!(range.after < needed_from && range.through == through);
+            cursor.duration_since(range.after).as_secs() / 60
+        };
+        assert_eq!(
+            [count_minutes(0, 30), count_minutes(90, 110), count_minutes(80, 81)],
+            [30, 110, 90]
+        );
+    }
+}

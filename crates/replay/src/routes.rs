@@ -279,9 +279,9 @@ impl Routes {
         call_window: Duration,
     ) -> Duration {
         match self.get(route).and_then(|history| history.producer_delay) {
+            Some(delay) if delay.is_zero() && !may_write => Duration::ZERO,
             Some(delay) => add_wait_margin(delay.max(self.producer_delay)).min(call_window),
-            None if may_write => call_window,
-            None => Duration::ZERO,
+            None => call_window,
         }
     }
 

@@ -40,6 +40,9 @@ pub enum SnapshotError {
     /// The follower's key and policy may have been replaced.
     #[error("the controller has not confirmed that the follower's key and policy are active")]
     UnconfirmedPolicy,
+    /// The caller has stopped the operation.
+    #[error("the start was cancelled")]
+    Cancelled,
     /// A statement, a program or the store failed.
     #[error(transparent)]
     Database(#[from] DatabaseError),

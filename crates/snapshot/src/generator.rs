@@ -4,6 +4,7 @@ use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::{Snapshot, run_blocking};
 use shadowtee_overlay::OwnedDirectory;
+use tokio_util::sync::CancellationToken;
 
 use crate::build::NamedStores;
 use crate::error::{Result, SnapshotError};
@@ -38,6 +39,15 @@ impl Generator {
     /// Resumes the follower that an earlier [`stop`](Self::stop) left. With the method `follow`, it
     /// refuses a production that cannot be followed safely.
     pub async fn start(builder: SnapshotBuilder) -> Result<Self> {
+        Self::start_unless_cancelled(builder, &CancellationToken::new()).await
+    }
+
+    /// Like [`start`](Self::start), but does not wait for production once `stop` is cancelled. Unlike
+    /// dropping the future, that keeps the follower.
+    pub async fn start_unless_cancelled(
+        builder: SnapshotBuilder,
+        stop: &CancellationToken,
+    ) -> Result<Self> {
         let mut generator = Self {
             builder,
             follower: None,
@@ -46,9 +56,10 @@ impl Generator {
             last_timestamp: None,
         };
         let is_required = generator.builder.config.snapshot.method == Some(SnapshotMethod::Follow);
-        let result = generator.check_preconditions(is_required).await;
+        let result = stop.run_until_cancelled(generator.check_preconditions(is_required)).await;
+        let result = result.ok_or(SnapshotError::Cancelled)?;
         if let Ok(true) = result {
-            if let Some((follower, timestamp)) = Follower::resume(&generator.builder).await? {
+            if let Some((follower, timestamp)) = Follower::resume(&generator.builder, stop).await? {
                 (generator.follower, generator.last_timestamp) = (Some(follower), timestamp);
             }
             generator.has_diverged = generator.follower.is_none();

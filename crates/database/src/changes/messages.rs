@@ -1,32 +1,38 @@
 //! What a service sends through its database without writing a row.
 
-/// The prefixes of the logical messages of `report_ddl.sql`. The channel or the view follows.
+/// The prefixes of the logical messages of `report_ddl.sql`. The channel, view or sequence follows.
 const NOTIFY_PREFIX: &str = "shadowtee_notify ";
 const REFRESH_PREFIX: &str = "shadowtee_refresh ";
+const SETVAL_PREFIX: &str = "shadowtee_setval ";
 
-/// A committed notification, logical message or refresh of a materialized view.
+/// A committed notification, logical message or refresh of a materialized view, or a call of `setval`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct DatabaseEvent {
-    /// `notify`, `message` or `refresh`.
+    /// `notify`, `message`, `refresh` or `setval`.
     pub operation: &'static str,
-    /// The channel, the message's prefix, or the view.
+    /// The channel, the message's prefix, the view or the sequence.
     pub target: String,
-    /// Absent for a refresh, and for a `NOTIFY` statement, whose payload the server does not log.
+    /// Absent for a refresh, and for a `NOTIFY` statement that was committing as it was read. For
+    /// `setval`, the next value.
     pub payload: Option<String>,
 }
 
 impl DatabaseEvent {
     pub(super) fn from_message(prefix: &str, content: &str) -> Self {
-        let (operation, target, payload) =
-            match (prefix.strip_prefix(NOTIFY_PREFIX), prefix.strip_prefix(REFRESH_PREFIX)) {
-                (Some(channel), _) => ("notify", channel, Some(content)),
-                (_, Some(view)) => ("refresh", view, None),
-                _ => ("message", prefix, Some(content)),
-            };
+        let (operation, target, payload) = if let Some(channel) = prefix.strip_prefix(NOTIFY_PREFIX)
+        {
+            ("notify", channel, Some(content))
+        } else if let Some(view) = prefix.strip_prefix(REFRESH_PREFIX) {
+            ("refresh", view, None)
+        } else if let Some(sequence) = prefix.strip_prefix(SETVAL_PREFIX) {
+            ("setval", sequence, Some(content))
+        } else {
+            ("message", prefix, Some(content))
+        };
         Self { operation, target: target.into(), payload: payload.map(String::from) }
     }
 
-    pub(super) fn from_notify_statement(channel: String) -> Self {
-        Self { operation: "notify", target: channel, payload: None }
+    pub(super) fn from_notification(channel: String, payload: Option<String>) -> Self {
+        Self { operation: "notify", target: channel, payload }
     }
 }

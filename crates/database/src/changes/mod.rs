@@ -1,5 +1,6 @@
 //! The rows that a service commits to its shadow database.
 
+mod listener;
 mod messages;
 mod sequences;
 mod tables;
@@ -9,10 +10,12 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use shadowtee_capture::{RowChange, RowOperation};
+use shadowtee_capture::{RowChange, RowOperation, TableSchema};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
+use self::listener::Listener;
+pub(crate) use self::listener::NotifySource;
 pub use self::messages::DatabaseEvent;
 use self::tables::Tables;
 pub(crate) use self::tables::read_table_schema;
@@ -23,8 +26,9 @@ use crate::replication::{Lsn, ReplicationConnection, ReplicationEvent};
 use crate::server_log::{BARRIER_MESSAGE, ServerLog};
 
 const BARRIER_PREFIX: &str = "shadowtee_barrier";
-/// The prefix of the messages of `report_ddl.sql`.
+/// The prefixes of messages of `report_ddl.sql`.
 const DDL_PREFIX: &str = "shadowtee_ddl";
+const LARGE_OBJECT_PREFIX: &str = "shadowtee_large_object";
 /// The prefix of the message with [`Transaction::label`].
 pub(crate) const LABEL_PREFIX: &str = "shadowtee_label";
 /// A batch ends after the transaction that reaches this size, and a transaction is truncated at it.
@@ -62,7 +66,9 @@ pub struct ChangeStream {
     connection: ReplicationConnection,
     client: Client,
     barrier_statement: Statement,
+    database_name: String,
     log: ServerLog,
+    listener: Listener,
     tables: Tables,
     /// The plugin's output is in the database's encoding, whatever the client's is.
     needs_conversion: bool,
@@ -82,6 +88,7 @@ struct OpenTransaction {
     events: Vec<DatabaseEvent>,
     label: Option<usize>,
     omitted_tables: HashSet<TableName<'static>>,
+    has_large_object: bool,
     byte_count: usize,
 }
 
@@ -91,13 +98,11 @@ fn allocate_number() -> u64 {
     NEXT_NUMBER.fetch_add(1, Ordering::Relaxed)
 }
 
-/// Logical decoding omits large objects. Returns a marker for that if `change` stores a reference to one.
-fn mark_large_object(change: &RowChange) -> Option<RowChange> {
-    let mut columns = change.table.columns.iter().zip(&change.new_values).enumerate();
-    let has_reference = columns.any(|(index, (column, value))| {
-        column.type_name == "oid" && value.is_some() && change.old_values.get(index) != Some(value)
-    });
-    has_reference.then(|| RowChange::without_values(change.table.clone(), RowOperation::Omitted))
+/// Logical decoding omits large objects, so this stands for a write to one.
+fn create_large_object_marker() -> RowChange {
+    let (schema, name) = ("pg_catalog".into(), "pg_largeobject".into());
+    let table = TableSchema { schema, name, ..TableSchema::default() };
+    RowChange::without_values(table.into(), RowOperation::Omitted)
 }
 
 /// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.
@@ -128,7 +133,9 @@ impl ChangeStream {
             connection,
             client,
             barrier_statement,
+            database_name: database.into(),
             log: server.log().clone(),
+            listener: Listener::open(connector, database).await?,
             tables,
             needs_conversion,
             pending_message: None,
@@ -162,12 +169,13 @@ impl ChangeStream {
             self.apply_message(message, position, content.len()).await?;
             self.pending_message = None;
         }
+        self.listener.sources.extend(self.log.take_notified_channels(&self.database_name));
+        let notifications = self.listener.read_events(&self.events).await?;
+        self.events.extend(notifications);
         self.connection.queue_status(self.committed_position, Some(self.committed_position), false);
         self.batch_bytes = 0;
         let transactions = std::mem::take(&mut self.transactions);
-        let mut events = std::mem::take(&mut self.events);
-        let channels = self.log.take_notified_channels().into_iter();
-        events.extend(channels.map(DatabaseEvent::from_notify_statement));
+        let events = std::mem::take(&mut self.events);
         Ok(ChangeBatch { transactions, events, is_caught_up })
     }
 
@@ -208,6 +216,11 @@ impl ChangeStream {
                 transaction.schema_changes.push(content.into());
                 transaction.byte_count += byte_count;
             }
+            Message::Marker { prefix: LARGE_OBJECT_PREFIX, .. } => {
+                if !std::mem::replace(&mut transaction.has_large_object, true) {
+                    transaction.changes.push(create_large_object_marker());
+                }
+            }
             Message::Marker { prefix: LABEL_PREFIX, content } => {
                 transaction.label = content.parse().ok();
             }
@@ -230,8 +243,7 @@ impl ChangeStream {
             }
             Message::Row(row) => {
                 let change = self.tables.convert_row(&self.client, row).await?;
-                let marker = change.as_ref().and_then(mark_large_object);
-                transaction.changes.extend(change.into_iter().chain(marker));
+                transaction.changes.extend(change);
                 transaction.byte_count += byte_count;
             }
             Message::Truncate(names) => {

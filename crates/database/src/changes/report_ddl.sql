@@ -1,6 +1,9 @@
 -- Emits a logical message for each DDL statement on an object that is not temporary, and for each call
--- of pg_notify. The functions are in pg_catalog, where no tool that inspects the service's schema looks.
-DO $install$ BEGIN
+-- of pg_notify, setval or a function that writes a large object. The functions are in pg_catalog, where no
+-- tool that inspects the service's schema looks.
+DO $install$ DECLARE
+    statement text;
+BEGIN
 IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'shadowtee_report_ddl') THEN
     RETURN;
 END IF;
@@ -23,6 +26,33 @@ BEGIN
     PERFORM shadowtee_notify($1, $2);
     PERFORM pg_logical_emit_message(true, 'shadowtee_notify ' || $1, coalesce($2, ''));
 END $$;
+
+-- The message has the next value. As setval is, it is not transactional. This role's own calls have none.
+EXECUTE format($sql$
+    CREATE FUNCTION pg_catalog.shadowtee_report_setval(regclass, int8, bool DEFAULT true) RETURNS bool
+    LANGUAGE sql SET search_path = pg_catalog AS $$
+        SELECT count(pg_logical_emit_message(false, 'shadowtee_setval ' || $1::text,
+                                             ($2::numeric + seqincrement * $3::int)::text)) >= 0
+        FROM pg_sequence JOIN pg_class ON oid = seqrelid
+        WHERE seqrelid = $1 AND relpersistence <> 't' AND session_user <> %L
+    $$ $sql$, session_user);
+
+FOR statement IN
+    SELECT format($sql$
+        ALTER FUNCTION %1$s RENAME TO shadowtee_%2$s;
+        CREATE FUNCTION pg_catalog.%1$s RETURNS %3$s LANGUAGE sql STRICT
+        AS $$ SELECT result FROM pg_catalog.shadowtee_%2$s(%4$s) AS result WHERE %5$s $$ $sql$,
+        oid::regprocedure, proname, prorettype::regtype, arguments,
+        CASE proname WHEN 'setval' THEN format('pg_catalog.shadowtee_report_setval(%s)', arguments)
+        ELSE $$pg_catalog.pg_logical_emit_message(true, 'shadowtee_large_object', text '') IS NOT NULL$$ END)
+    FROM pg_proc, LATERAL (SELECT string_agg('$' || number, ', ') AS arguments
+                           FROM generate_series(1, pronargs) AS number) AS list
+    WHERE pronamespace = 'pg_catalog'::regnamespace
+      AND proname = ANY ('{setval, lo_creat, lo_create, lo_from_bytea, lo_import, lo_put, lo_truncate,
+                           lo_truncate64, lo_unlink, lowrite}')
+LOOP
+    EXECUTE statement;
+END LOOP;
 
 CREATE FUNCTION pg_catalog.shadowtee_report_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$

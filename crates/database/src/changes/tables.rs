@@ -150,7 +150,10 @@ impl Table {
     async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
         let result = Self::query(client, name).await;
         let mut table = result.describe_sql(format_args!("read the columns of {}", name.name))?;
-        let result = read_defaults(client, name, Arc::make_mut(&mut table.schema)).await;
+        let schema = Arc::make_mut(&mut table.schema);
+        let is_partition = schema.schema != name.schema || schema.name != name.name;
+        schema.partition_name = is_partition.then(|| format!("{}.{}", name.schema, name.name));
+        let result = read_defaults(client, name, schema).await;
         result.describe_sql(format_args!("read the defaults of {}", name.name))?;
         Ok(table)
     }
@@ -170,6 +173,7 @@ impl Table {
             schema: first_row.map_or_else(|| name.schema.to_string(), |row| row.get("root_schema")),
             name: first_row.map_or_else(|| name.name.to_string(), |row| row.get("root_name")),
             columns: columns.collect(),
+            partition_name: None,
         };
         Ok(Self {
             schema: Arc::new(schema),

@@ -97,9 +97,20 @@ impl RowWriter {
         &mut self,
         transactions: &[LoggedTransaction],
     ) -> Result<(), StatementError> {
+        self.undo_and_apply(&[], transactions).await
+    }
+
+    /// Like [`undo_rows`](Self::undo_rows) and then [`apply_logged`](Self::apply_logged), in one
+    /// transaction, so that no background job sees the state in between. Added triggers fire for both.
+    pub async fn undo_and_apply(
+        &mut self,
+        undone_rows: &[RowChange],
+        transactions: &[LoggedTransaction],
+    ) -> Result<(), StatementError> {
         let changes = transactions.iter().flat_map(|transaction| &transaction.changes);
-        let rows = changes.map(|change| (&change.row, &change.unchanged_columns[..])).collect();
-        let writes = self.convert_rows(rows, false).await?;
+        let rows = (undone_rows.iter().rev().map(|row| (row, &[][..])))
+            .chain(changes.map(|change| (&change.row, &change.unchanged_columns[..])));
+        let writes = self.convert_rows(rows.collect(), undone_rows.len()).await?;
         // A trigger can read any row, so it needs production's order.
         if self.has_triggers == Some(false) {
             let groups = plan_batches(&writes, &self.executor.targets, Assignment::ChangedColumns);
@@ -119,7 +130,7 @@ impl RowWriter {
         label: usize,
     ) -> Result<(), StatementError> {
         let rows = transaction.changes.iter().map(|it| (&it.row, &it.unchanged_columns[..]));
-        let writes = self.convert_rows(rows.collect(), false).await?;
+        let writes = self.convert_rows(rows.collect(), 0).await?;
         let prologue = format!(
             "SELECT pg_replication_origin_session_reset(); {BEGIN_WITH_TRIGGERS}; \
              SELECT pg_logical_emit_message(true, '{LABEL_PREFIX}', text '{label}')"
@@ -132,31 +143,44 @@ impl RowWriter {
         if let Some(has_triggers) = self.has_triggers {
             return Ok(has_triggers);
         }
+        self.executor.client.batch_execute(include_str!("constraints.sql")).await?;
         let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
         Ok(*self.has_triggers.insert(prepare_triggers(&self.executor.client, triggers).await?))
+    }
+
+    /// Whether `transaction` deletes from a table that has more columns here than in production, so that
+    /// its own images could not restore the rows.
+    pub async fn deletes_added_columns(
+        &mut self,
+        transaction: &LoggedTransaction,
+    ) -> Result<bool, StatementError> {
+        let rows = transaction.changes.iter().map(|change| &change.row);
+        let deletes = rows.filter(|row| row.operation == RowOperation::Delete);
+        let indexes =
+            self.executor.resolve_targets(deletes.map(|row| &row.table).collect()).await?;
+        Ok(indexes.into_iter().any(|index| self.executor.targets[index].has_added_column))
     }
 
     /// Undoes `rows`, which this database's change stream has reported, from the last to the first.
     /// It fails if they include a `Truncate` or an `Omitted`.
     pub async fn undo_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
-        let rows = rows.iter().rev().map(|row| (row, &[][..])).collect();
-        let writes = self.convert_rows(rows, true).await?;
+        let reversed_rows = rows.iter().rev().map(|row| (row, &[][..])).collect();
+        let writes = self.convert_rows(reversed_rows, rows.len()).await?;
         self.execute_serially(HIDDEN, &writes).await
     }
 
     /// Writes `rows` in order, without any trigger. An update sets only the columns whose old and
     /// new values differ. A row's `table` may have only some of the columns, including a key.
     pub async fn write_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
-        let writes =
-            self.convert_rows(rows.iter().map(|row| (row, &[][..])).collect(), false).await?;
+        let writes = self.convert_rows(rows.iter().map(|row| (row, &[][..])).collect(), 0).await?;
         self.execute_serially(HIDDEN, &writes).await
     }
 
-    /// Each of `rows` is a change and its unchanged columns.
+    /// Each of `rows` is a change and its unchanged columns. The first `reversed_count` are reversed.
     async fn convert_rows<'a>(
         &mut self,
         rows: Vec<(&'a RowChange, &'a [u16])>,
-        is_reversed: bool,
+        reversed_count: usize,
     ) -> Result<Vec<Write<'a>>, StatementError> {
         if self.is_interrupted {
             self.executor.client.batch_execute(&format!("ROLLBACK; {RESTORE_ORIGIN}")).await?;
@@ -167,9 +191,11 @@ impl RowWriter {
         let indexes =
             executor.resolve_targets(rows.iter().map(|row| &row.0.table).collect()).await?;
         let mut writes = Vec::with_capacity(rows.len());
-        for ((row, unchanged_columns), index) in rows.into_iter().zip(indexes) {
+        for (position, ((row, unchanged_columns), index)) in
+            rows.into_iter().zip(indexes).enumerate()
+        {
             let write = Write::new(index, row, unchanged_columns);
-            let write = if is_reversed { write.reverse() } else { write };
+            let write = if position < reversed_count { write.reverse() } else { write };
             write.validate(&executor.targets[index])?;
             writes.extend(write.split_identity_change(&executor.targets[index]));
         }

@@ -15,6 +15,8 @@ pub(super) struct Target {
     pub(super) is_partitioned: bool,
     /// One for each supplied column. `None` if the table lacks it.
     pub(super) columns: Vec<Option<TargetColumn>>,
+    /// Whether the table has a stored column that is not supplied.
+    pub(super) has_added_column: bool,
     /// The indexes of the columns by which a row is looked up.
     pub(super) key: Vec<usize>,
     /// Otherwise a row is identified by all of its supplied values.
@@ -42,7 +44,7 @@ impl Target {
         supplied: &Arc<TableSchema>,
         has_only_key: bool,
     ) -> Result<Self, StatementError> {
-        let TableSchema { schema, name, columns } = &**supplied;
+        let TableSchema { schema, name, columns, .. } = &**supplied;
         let column_rows = client.query(include_str!("columns.sql"), &[schema, name]).await?;
         let key_rows = client.query(include_str!("keys.sql"), &[schema, name]).await?;
         let Some(first_row) = column_rows.first() else {
@@ -67,6 +69,12 @@ impl Target {
             columns: (columns.iter())
                 .map(|column| find_row(&column.name).map(TargetColumn::from_row))
                 .collect(),
+            has_added_column: column_rows.iter().any(|row| {
+                let name = row.get::<_, Option<&str>>("name");
+                name.is_some_and(|name| {
+                    find_index(&name).is_none() && !row.get::<_, bool>("is_computed")
+                })
+            }),
             is_key_unique: unique_key.is_some(),
             key: unique_key.unwrap_or(declared_key),
         })

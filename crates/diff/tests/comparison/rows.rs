@@ -331,6 +331,23 @@ fn a_truncation_removes_the_rows_before_it() {
 }
 
 #[test]
+fn a_truncation_of_a_partition_removes_only_its_own_earlier_rows() {
+    for (partition_name, expected) in
+        [("east", "mismatch; offers insert missing"), ("west", "match")]
+    {
+        let mut control = write(&[("offers", "", "id=1")]);
+        let mut partition = (*control.rows[0].table).clone();
+        (partition.name, partition.partition_name) = ("east".into(), Some("east".into()));
+        std::sync::Arc::make_mut(&mut control.rows[0].table).partition_name =
+            Some(partition_name.into());
+        let mut candidate = control.clone();
+        control.rows.insert(0, RowChange::without_values(partition.into(), RowOperation::Truncate));
+        candidate.rows.push(control.rows[0].clone());
+        assert_eq!(Session::new().describe("POST /a", [write(&[]), control, candidate]), expected);
+    }
+}
+
+#[test]
 fn an_equal_number_that_is_another_rows_key_is_a_wrong_reference() {
     let insert = |streets: [&str; 2], pickup_id: &str| {
         write(&[

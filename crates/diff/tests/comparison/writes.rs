@@ -11,6 +11,7 @@ fn to_value(bytes: impl AsRef<[u8]>) -> WriteValue {
 
 fn build_message(topic: &str, key: &str, value: impl AsRef<[u8]>) -> StoreWrite {
     StoreWrite {
+        is_no_op: false,
         source: "bus".into(),
         operation: "produce".into(),
         target: topic.into(),

@@ -4,6 +4,7 @@
 //! the `exclusive` stage executes again.
 
 mod contention;
+mod no_op_removals;
 mod overtaking;
 mod pool;
 mod startup;
@@ -306,6 +307,7 @@ impl Environment {
 
         let (mut values, mut effect_counts) = (Values::default(), [0; 2]);
         let has_unowned_effects = context.run.spec.database.is_some()
+            || !context.run.spec.egress.kafka_clusters.is_empty()
             || context.has_store_writes.get()
             || context.has_uncorrelated_calls.get();
         let observations = [&mut candidate].into_iter().chain(&mut control);

@@ -14,6 +14,7 @@ use shadowtee_diff::Effect;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use super::contention::{ContendedEffect, Contention, EffectState};
+use super::no_op_removals::NoOpRemovals;
 use super::windows::{Contender, Search, Windows};
 use crate::background::hash_value;
 use crate::instance::UnownedEffect;
@@ -45,6 +46,7 @@ pub(crate) struct EffectPool {
     call_window: Duration,
     summary: Rc<RefCell<RunSummary>>,
     pub(super) windows: Windows,
+    no_op_removals: NoOpRemovals,
     /// Indexed by side, oldest first.
     pending: [VecDeque<PendingEffect>; 2],
     /// The unpaired effects that preceded those, for as long as a contender has no verdict.
@@ -77,6 +79,7 @@ impl EffectPool {
             call_window,
             summary,
             windows,
+            no_op_removals: NoOpRemovals::default(),
             pending,
             expired,
             paired_with_other_columns,
@@ -91,6 +94,7 @@ impl EffectPool {
         unowned: UnownedEffect,
         pair_effects: &mut PairEffects,
     ) {
+        self.no_op_removals.add_effect(side, &unowned.effect, false);
         let shape = hash_shape(&unowned);
         let others = &mut self.pending[usize::from(side == Side::Candidate)];
         // The sides commit in nearly the same order, so the oldest that is not overdue comes first.
@@ -217,9 +221,22 @@ impl EffectPool {
                     Contention { effect: contended.clone(), lateness, max_delay, is_linked };
                 self.windows.add_contention(id, contention);
             }
+            self.no_op_removals.add_effect(side, &effect.unowned.effect, true);
             effect.contended = Some(contended);
         }
+        self.excuse_shared_removals();
         self.assign_opposites();
+    }
+
+    /// Keeps them from being reported as uncompared. Their contenders are still executed again.
+    fn excuse_shared_removals(&self) {
+        for PendingEffect { unowned, contended, .. } in self.pending.iter().flatten() {
+            if let Some(contended) = contended.as_ref().filter(|it| !it.is_explained.get())
+                && self.no_op_removals.is_shared(contended.side, &unowned.effect)
+            {
+                contended.is_explained.set(true);
+            }
+        }
     }
 
     /// Gives each surplus effect one of the other side on the same targets, if there is one.
@@ -319,6 +336,30 @@ mod tests {
         assert_eq!(count_suspicions(&contentions), 2);
         drop(contentions);
         assert!(!is_summary_empty(pool));
+    }
+
+    #[test]
+    fn a_removal_that_found_nothing_is_reported_only_if_the_other_side_makes_none_like_it() {
+        let (candidate, control) = (Side::Candidate, Side::Control);
+        for (removals, is_no_op, is_reported) in [
+            (&[(candidate, "a"), (control, "b"), (candidate, "a")][..], true, false),
+            (&[(candidate, "a"), (control, "a"), (candidate, "a")], true, false),
+            (&[(candidate, "a"), (control, "a"), (candidate, "b")], true, true),
+            (&[(candidate, "a"), (control, "b")], false, true),
+        ] {
+            let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+            for &(side, key) in removals {
+                let (key, crash) = (Some(key.into()), shadowtee_diff::StoreWrite::from_crash());
+                let effect =
+                    Effect::Write(shadowtee_diff::StoreWrite { key, is_no_op, ..crash }.into());
+                let unowned = UnownedEffect { effect, recording: None, interval: start..start };
+                pool.add_effect(side, unowned, &mut |[left, right]| {
+                    (left.effect.as_write() == right.effect.as_write())
+                        .then_some(EffectState::Paired)
+                });
+            }
+            assert_eq!(!is_summary_empty(pool), is_reported, "{removals:?}");
+        }
     }
 
     #[test]

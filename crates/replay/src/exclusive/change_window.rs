@@ -142,27 +142,21 @@ impl ChangeWindow {
             self.transactions.range(nearby..).take(2).map(|transaction| transaction.time_error);
         let error = clock_error + errors.max().unwrap_or_default();
         let (start, end) = (interval.start - error, interval.end + error);
-        let mut passed =
-            self.list_transactions(self.first_state..current_state.max(self.first_state)).rev();
-        let oldest = self.find_state(start - MAX_VISIBILITY_DELAY);
-        let barrier = passed
-            .by_ref()
-            .take_while(|found| found.0 >= oldest)
-            .find(|found| !is_reversible(found.1));
+        let (oldest, latest) =
+            (self.find_state(start - MAX_VISIBILITY_DELAY), self.find_state(end));
+        // The search may go back from any state that the lane has reached.
+        let mut passed = self.list_transactions(oldest..current_state.max(latest)).rev();
+        let barrier = passed.find(|found| !is_reversible(found.1));
         let states = StateRange {
             oldest: barrier.map_or(oldest, |(state, _)| state + 1),
             earliest: self.find_state(start),
             nominal: self.find_state(interval.start),
             after_session: self.find_state((written_at + error).clamp(start, end)),
-            latest: self.find_state(end),
+            latest,
         };
-        let can_go_back = self
-            .list_transactions(states.earliest..states.latest)
-            .all(|found| is_reversible(found.1));
         (self.first_timestamp <= start
             && end <= self.complete_through
-            && states.oldest <= states.earliest
-            && can_go_back)
+            && states.oldest <= states.earliest)
             .then_some(states)
     }
 
@@ -219,6 +213,11 @@ impl ChangeWindow {
         self.first_state
     }
 
+    /// Whether a lane that has moved from `origin` to `target` can go back.
+    pub fn can_return(&self, origin: State, target: State) -> bool {
+        self.list_transactions(origin..target.max(origin)).all(|found| is_reversible(found.1))
+    }
+
     /// Returns the transactions that lead from one state to another, in either direction.
     pub fn plan_transition(&self, from: State, to: State) -> Vec<LoggedTransaction> {
         match from <= to {
@@ -229,5 +228,33 @@ impl ChangeWindow {
                 .map(|found| reverse_transaction(found.1))
                 .collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_state_before_a_truncation_is_searched_after_one_behind_it() {
+        let to_timestamp = |milliseconds| Timestamp(0) + Duration::from_millis(milliseconds);
+        let row = RowChange::without_values(Default::default(), RowOperation::Truncate);
+        let changes = vec![LoggedChange { row, unchanged_columns: Vec::new() }];
+        let (timestamp, time_error) = (to_timestamp(900), Duration::ZERO);
+        let mut window = ChangeWindow::new(Timestamp(0));
+        window.add_batch(ChangeLogBatch {
+            transactions: vec![LoggedTransaction { timestamp, time_error, changes }],
+            complete_through: to_timestamp(9000),
+            has_ended: false,
+        });
+        let find_oldest = |start, end, state| {
+            let interval = to_timestamp(start)..to_timestamp(end);
+            window
+                .find_states(interval, Timestamp(0), Duration::ZERO, state)
+                .map(|states| states.oldest)
+        };
+        assert_eq!([0, 1].map(|state| find_oldest(1000, 1100, state)), [Some(1); 2]);
+        assert_eq!([0, 1].map(|state| find_oldest(700, 800, state)), [Some(0), None]);
+        assert_eq!(find_oldest(800, 1000, 0), None);
     }
 }

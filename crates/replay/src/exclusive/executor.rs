@@ -582,7 +582,7 @@ impl UndoableSide {
                 }
             }
             let activity = instance.recorder.get_kafka_activity();
-            if activity.published_at.is_some() || (activity.may_hold_message() && may_write) {
+            if activity.connected_at.is_some() || activity.published_at.is_some() {
                 let delay = activity.published_at.map(|time| time.duration_since(sent_at));
                 context.routes.borrow_mut().record_producer_delay(subject.route, delay);
             }

@@ -21,7 +21,7 @@ use super::executor::{Execution, Executor, RoundOptions, SuspendedWrites, Undoab
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, StoreError};
+use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, Store, StoreError};
 use crate::patches::Patches;
 
 const MAX_ROUND_COUNT: usize = 64;
@@ -34,6 +34,8 @@ const STALE_SEARCH_PAUSE_FACTOR: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How many transactions are applied at once.
 const MAX_STEP_COUNT: usize = 4096;
+/// How often a step is repeated in one transaction with the undo of a background job's writes.
+const MAX_COMBINED_ATTEMPT_COUNT: usize = 16;
 /// How many of production's transactions are compared with one of the control's.
 const MAX_COUNTERPART_COUNT: usize = 1024;
 /// The same for those that differ from it only in their keys.
@@ -298,7 +300,9 @@ impl Lane {
                 for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
                     side.undo_writes().await?;
                     apply_transition(side, window, state, target).await?;
-                    if origin == target || !has_jobs || !side.has_stray_writes().await? {
+                    let can_repeat =
+                        has_jobs && origin != target && window.can_return(origin, target);
+                    if !can_repeat || !side.has_stray_writes().await? {
                         return Ok(());
                     }
                     // Undoing a write that preceded production's would also undo production's.
@@ -628,17 +632,26 @@ async fn apply_step(
     state: State,
     target: State,
 ) -> Result<State, StoreError> {
-    if !database.has_triggers().await? {
-        let next = target.clamp(state.saturating_sub(MAX_STEP_COUNT), state + MAX_STEP_COUNT);
-        database.apply_logged(&window.plan_transition(state, next)).await?;
-        Ok(next)
-    } else if let Some((_, transaction)) = window.list_transactions(state..target.max(state)).next()
-    {
-        database.apply_reversibly(transaction, state, window.first_state()).await?;
-        Ok(state + 1)
-    } else {
-        database.reverse_applied(state - 1).await.map(|()| state - 1)
+    let get_index = |state: State| if state < target { state } else { state - 1 };
+    let get_transaction = |index| window.list_transactions(index..index + 1).next().map(|it| it.1);
+    let mut next = state;
+    while next != target && next.abs_diff(state) < MAX_STEP_COUNT {
+        let transaction = get_transaction(get_index(next)).expect("the window has both states");
+        if !database.needs_stored_rows(transaction).await? {
+            next = if next < target { next + 1 } else { next - 1 };
+        } else if next != state {
+            break;
+        } else {
+            database.undo_writes().await?;
+            if state > target {
+                return database.reverse_applied(state - 1).await.map(|()| state - 1);
+            }
+            database.apply_reversibly(transaction, state, window.first_state()).await?;
+            return Ok(state + 1);
+        }
     }
+    database.apply_logged(&window.plan_transition(state, next)).await?;
+    Ok(next)
 }
 
 /// Applies production's transactions to `side`, or reverses them, until its `state` is `target`.
@@ -653,8 +666,8 @@ async fn apply_transition(
         let database = side.instance.stores.find_followed_database();
         let database = database.expect("a lane has a change log");
         match apply_step(database, window, *state, target).await {
-            Ok(next) => *state = next,
-            Err(error) if failure_count == MAX_WRITE_ATTEMPT_COUNT => {
+            Ok(next) => (*state, failure_count) = (next, 0),
+            Err(error) if failure_count == MAX_COMBINED_ATTEMPT_COUNT + MAX_WRITE_ATTEMPT_COUNT => {
                 return Err(side
                     .instance
                     .to_error(&format_args!("cannot apply production's changes: {error}")));
@@ -662,7 +675,10 @@ async fn apply_transition(
             Err(_) => {
                 failure_count += 1;
                 side.has_stray_writes().await?;
-                side.undo_writes().await?;
+                // An undo of its own gives a background job its work back, such as a row to delete.
+                if failure_count > MAX_COMBINED_ATTEMPT_COUNT {
+                    side.undo_writes().await?;
+                }
             }
         }
     }

@@ -70,5 +70,12 @@ pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
         ("headers".into(), WriteValue::Headers(headers.collect())),
         ("value".into(), value),
     ]);
-    StoreWrite { source: cluster.into(), operation: "produce".into(), target: topic, key, parts }
+    StoreWrite {
+        source: cluster.into(),
+        operation: "produce".into(),
+        target: topic,
+        key,
+        parts,
+        is_no_op: false,
+    }
 }

@@ -90,8 +90,10 @@ impl Followed {
 /// Returns `rows` without the values that `transactions` omit, and without what is not stored of a column.
 fn omit_unchanged(mut rows: Vec<RowChange>, transactions: &[LoggedTransaction]) -> Vec<RowChange> {
     for (row, change) in rows.iter_mut().zip(transactions.iter().flat_map(|it| &it.changes)) {
-        let columns = &mut std::sync::Arc::make_mut(&mut row.table).columns;
-        columns
+        let table = std::sync::Arc::make_mut(&mut row.table);
+        table.partition_name = None;
+        table
+            .columns
             .iter_mut()
             .for_each(|column| (column.default_value, column.is_sequence_value) = (None, false));
         for index in change.unchanged_columns.iter().map(|&index| usize::from(index)) {

@@ -87,8 +87,11 @@ async fn check_decoding(programs: &Programs) {
         (
             "CREATE TABLE files (content oid); INSERT INTO files VALUES (NULL);
              UPDATE files SET content = lo_from_bytea(90001, 'a')",
-            &["Insert files () (NULL); Update files (NULL) (90001); Omitted files () ()"],
+            &["Insert files () (NULL); Omitted pg_largeobject () (); Update files (NULL) (90001)"],
         ),
+        ("SELECT lo_put(90001, 1, 'b')", &["Omitted pg_largeobject () ()"]),
+        ("SELECT lowrite(lo_open(90001, 131072), 'c')", &["Omitted pg_largeobject () ()"]),
+        ("SELECT lo_get(90001)", &[]),
         ("UPDATE files SET content = content", &["Update files (90001) (90001)"]),
         ("CREATE TABLE brief AS SELECT 1 AS a; DROP TABLE brief", &["Insert brief () (1)"]),
     ] {
@@ -182,6 +185,17 @@ async fn cancelled_and_oversized_reads_lose_nothing_uncounted() {
     assert_eq!(Vec::from_iter(transaction.changes.iter().map(format_change)), expected_changes);
     assert!(!batch.is_caught_up);
     assert_eq!(read_transactions(&mut stream).await, ["Delete parts (0) ()"]);
+
+    // A full lock table is no failure of the host.
+    let statement =
+        "SELECT count(pg_advisory_xact_lock(n)::text) FROM generate_series(1, 5000000) n";
+    assert_contains(
+        &format!("{:?}", client.batch_execute(statement).await),
+        "out of shared memory",
+    );
+    // The server sends the error before it releases the locks.
+    query_text(&client, "SELECT").await;
+    stream.read_committed().await.unwrap();
 
     // A crashed backend ends the server, and the stream says so.
     let superuser = shadow.connect_as("postgres").await.unwrap();
@@ -288,7 +302,8 @@ async fn only_a_value_that_its_sequence_produced_is_marked_as_one() {
 }
 
 async fn check_events(programs: &Programs) {
-    let script = "SET ROLE app; CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id)";
+    let script = "SET ROLE app; CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id);
+        CREATE SEQUENCE numbers";
     let fixture = Fixture::create_with_programs(programs, script, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
     let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
@@ -299,7 +314,15 @@ async fn check_events(programs: &Programs) {
             &["notify paid 7", "notify paid 8"][..],
         ),
         ("BEGIN; NOTIFY lost; SELECT pg_notify('lost', NULL); ROLLBACK", &[]),
-        ("NOTIFY shipped, '7'", &["notify shipped -"]),
+        ("NOTIFY shipped, '7'", &["notify shipped 7"]),
+        ("SELECT pg_notify('shipped', '8')", &["notify shipped 8"]),
+        (
+            r#"NOTIFY shipped, '9'; NOTIFY "New One"; SELECT pg_notify('shipped', '10')"#,
+            &["notify shipped 10", "notify shipped 9", "notify New One "],
+        ),
+        ("SELECT setval('numbers', 40)", &["setval public.numbers 41"]),
+        ("BEGIN; SELECT setval('numbers', 41, false); ROLLBACK", &["setval public.numbers 41"]),
+        ("SELECT nextval('numbers')", &[]),
         ("SELECT pg_logical_emit_message(true, 'outbox', text 'a')", &["message outbox a"]),
         ("SELECT pg_logical_emit_message(false, 'outbox', text 'b')", &["message outbox b"]),
         ("REFRESH MATERIALIZED VIEW totals", &["refresh public.totals -"]),

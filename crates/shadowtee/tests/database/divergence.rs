@@ -1,11 +1,14 @@
 //! The follower notices what the WAL does not describe, and is loaded again.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
+use rustix::process::Signal;
 use shadowtee_snapshot::Generator;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::change_log::Followed;
 use crate::fixture::*;
@@ -227,4 +230,57 @@ async fn a_follower_stores_changes_only_while_the_controller_confirms_its_policy
     assert_eq!(followed.reader.read_batch().await.unwrap().transactions.len(), 0);
     sender.send_replace(active_fingerprint);
     assert_eq!(followed.read_through_now().await.unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_continues_after_a_crash_of_production_and_ends_after_a_restore() {
+    let mut followed = Followed::start_on_items().await;
+    followed.commit("INSERT INTO items VALUES (1)").await;
+    followed.fixture.production.restart(Signal::QUIT, |_| {}).await;
+    followed.production = followed.fixture.production.connect().await;
+    assert_eq!(followed.commit("INSERT INTO items VALUES (2)").await.len(), 1);
+
+    // The restored WAL ends before the follower's position, and then after it.
+    for script in ["", "INSERT INTO items SELECT generate_series(100, 50000)"] {
+        let backup = |path: &Path| {
+            let mut command = std::process::Command::new("cp");
+            shadowtee_testing::run_expecting(
+                0,
+                command.arg("-a").args([path, &path.with_extension("old")]),
+            );
+        };
+        followed.fixture.production.restart(Signal::QUIT, backup).await;
+        followed.production = followed.fixture.production.connect().await;
+        followed.commit("INSERT INTO items VALUES (3); DELETE FROM items WHERE id < 3").await;
+        let restore = |path: &Path| {
+            std::fs::remove_dir_all(path).unwrap();
+            std::fs::rename(path.with_extension("old"), path).unwrap();
+        };
+        followed.fixture.production.restart(Signal::QUIT, restore).await;
+        followed.production = followed.fixture.production.connect().await;
+        followed.production.batch_execute(script).await.unwrap();
+        assert_eq!(followed.read_through_now().await, None, "{script}");
+        reload_follower(&mut followed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_is_cancelled_at_any_point_keeps_the_follower() {
+    let Followed { fixture, generator, .. } = Followed::start_on_items().await;
+    generator.stop().await.unwrap();
+    let state_path = fixture.builder.store.get_follower_directory().join("state.json");
+    for is_early in [true, false] {
+        let stop = CancellationToken::new();
+        let cancel = async {
+            while !is_early && state_path.exists() {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            stop.cancel();
+        };
+        let start = Generator::start_unless_cancelled(fixture.builder.clone(), &stop);
+        if let (Ok(generator), ()) = tokio::join!(start, cancel) {
+            generator.stop().await.unwrap();
+        }
+    }
+    assert!(!Generator::start(fixture.builder.clone()).await.unwrap().has_diverged());
 }

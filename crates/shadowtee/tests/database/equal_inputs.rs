@@ -59,8 +59,12 @@ async fn a_migrations_trigger_is_undone_with_its_transaction_and_ignores_a_patch
     writer.apply_labeled(&transactions[0], 7).await.unwrap();
     let columns =
         ["id", "cents"].map(|name| ColumnSchema { name: name.into(), ..Default::default() });
-    let table =
-        TableSchema { schema: "public".into(), name: "items".into(), columns: columns.into() };
+    let table = TableSchema {
+        schema: "public".into(),
+        name: "items".into(),
+        columns: columns.into(),
+        partition_name: None,
+    };
     let session = database.open_setup_session().await.unwrap();
     session.update_column(&table, &[Some("1".into())], None, &Some("500".into())).await.unwrap();
     assert_eq!(lane.query(query).await, "500\n1");
@@ -84,4 +88,28 @@ async fn a_replaced_sequence_returns_to_its_range_unless_it_would_repeat_a_key()
         let migrated = Shadow::start(&image, fixture.directory.path()).await;
         assert_eq!(migrated.query("SELECT nextval('orders_id_seq')").await, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_patch_replaces_the_value_that_the_change_stream_has_reported() {
+    let script =
+        "SET ROLE app; CREATE TABLE hosts (id int, code char(4), address inet, is_up bool)";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    shadow.query("INSERT INTO hosts VALUES (1, 'a', '192.0.2.1', true)").await;
+    let session = shadow.database.get_first_database().open_setup_session().await.unwrap();
+    for (name, old_value, new_value) in [
+        ("code", "a   ", "b   "),
+        ("code", "a   ", "c   "),
+        ("address", "192.0.2.1", "192.0.2.2"),
+        ("is_up", "true", "false"),
+    ] {
+        let columns =
+            ["id", name].map(|name| ColumnSchema { name: name.into(), ..Default::default() });
+        let (schema, name) = ("public".into(), "hosts".into());
+        let table = TableSchema { schema, name, columns: columns.into(), partition_name: None };
+        let [key, old_value, new_value] = ["1", old_value, new_value].map(|text| Some(text.into()));
+        session.update_column(&table, &[key], Some(&old_value), &new_value).await.unwrap();
+    }
+    assert_eq!(shadow.query("TABLE hosts").await, "1|b   |192.0.2.2|f");
 }

@@ -6,6 +6,7 @@ use shadowtee_database::get_file_owner;
 use shadowtee_snapshot::{Generator, Source};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
+use tokio_postgres::NoTls;
 
 use crate::fixture::*;
 use crate::production::PASSWORD;
@@ -69,4 +70,29 @@ async fn a_read_yields_its_locks_through_a_pooler_that_extends_its_application_n
     let settings = "pool_mode = session\napplication_name_add_host = 1";
     let _pooler = start_pooler(&mut fixture, settings).await;
     check_dump_yields_locks(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pooler_that_would_give_the_parameters_to_other_clients_is_refused() {
+    let mut fixture = Fixture::create("", "").await;
+    for (settings, expected) in [
+        ("pool_mode = transaction\nserver_round_robin = 1", "transaction pooler"),
+        ("pool_mode = session\nserver_reset_query =", "does not reset"),
+    ] {
+        let _pooler = start_pooler(&mut fixture, settings).await;
+        // This leaves two connections in the pool.
+        let url = fixture.builder.config.source_url.as_ref().unwrap();
+        let mut clients = Vec::new();
+        for _ in 0..2 {
+            let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+            tokio::spawn(connection);
+            client.batch_execute("BEGIN").await.unwrap();
+            clients.push(client);
+        }
+        for client in clients {
+            client.batch_execute("COMMIT").await.unwrap();
+        }
+        let result = Source::new(&fixture.builder.config).unwrap().connect().await;
+        assert_contains(&result.unwrap_err().to_string(), expected);
+    }
 }

@@ -41,6 +41,19 @@ fn create_directory() -> TempDir {
     directory
 }
 
+fn spawn_server(programs: &Programs, directory: &Path, address: SocketAddr) -> Child {
+    create_command(programs, "postgres", directory)
+        .args(["-D", "data", "--fsync=off", "--wal_level=logical", "--unix_socket_directories="])
+        .args(["--dynamic_shared_memory_type=mmap", "--hot_standby_feedback=on"])
+        .args([
+            format!("--listen_addresses={}", address.ip()),
+            format!("--port={}", address.port()),
+        ])
+        .stderr(File::create(directory.join("log")).unwrap())
+        .spawn()
+        .unwrap()
+}
+
 impl Production {
     pub async fn start(programs: &Programs) -> Self {
         let directory = create_directory();
@@ -82,28 +95,26 @@ impl Production {
         let address = allocate_address();
         let rules = "host all all 127.0.0.0/8 scram-sha-256\nhost replication all 127.0.0.0/8 scram-sha-256\n";
         fs::write(directory.path().join("data/pg_hba.conf"), rules).unwrap();
-        let process = create_command(programs, "postgres", directory.path())
-            .args([
-                "-D",
-                "data",
-                "--fsync=off",
-                "--wal_level=logical",
-                "--unix_socket_directories=",
-            ])
-            .args(["--dynamic_shared_memory_type=mmap", "--hot_standby_feedback=on"])
-            .args([
-                format!("--listen_addresses={}", address.ip()),
-                format!("--port={}", address.port()),
-            ])
-            .stderr(File::create(directory.path().join("log")).unwrap())
-            .spawn()
-            .unwrap();
+        let process = spawn_server(programs, directory.path(), address);
         let production = Self { programs: programs.clone(), address, process, directory };
+        production.wait_until_ready().await;
+        production
+    }
+
+    /// Stops the server with `signal`, calls `action` with its data directory, and starts it again.
+    pub async fn restart(&mut self, signal: Signal, action: impl FnOnce(&Path)) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        self.process.wait().unwrap();
+        action(&self.get_data_directory());
+        self.process = spawn_server(&self.programs, self.directory.path(), self.address);
+        self.wait_until_ready().await;
+    }
+
+    async fn wait_until_ready(&self) {
         wait_until_ok(async || {
-            production.connect_to("postgres").await.map_err(|error| error.to_string())
+            self.connect_to("postgres").await.map_err(|error| error.to_string())
         })
         .await;
-        production
     }
 
     pub fn get_data_directory(&self) -> PathBuf {

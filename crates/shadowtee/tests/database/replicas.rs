@@ -88,3 +88,15 @@ async fn a_replica_is_read_only_and_has_every_commit_on_the_system_release() {
 async fn a_replica_is_read_only_and_has_every_commit_on_the_newest_release() {
     check_replica(&find_newest_programs()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the replica's address accepts writes")]
+async fn a_replica_that_is_listed_in_addresses_refuses_writes() {
+    let mut fixture = Fixture::create("SET ROLE app; CREATE TABLE items (id int)", "").await;
+    let standby = fixture.production.start_standby().await;
+    fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    fixture.builder.config.addresses = vec![standby.address.to_string()];
+    let shadow = fixture.start_shadow().await;
+    let result = shadow.connect().await.batch_execute("INSERT INTO items VALUES (1)").await;
+    assert!(result.is_err(), "the replica's address accepts writes");
+}

@@ -127,3 +127,24 @@ async fn a_failed_call_has_no_effect_and_leaves_the_writer_usable() {
     writer.write_rows(&[subset]).await.unwrap();
     assert_eq!(shadow.query("TABLE items ORDER BY id").await, "1|11|newer\n2|21|newer");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restores_a_row_that_violates_a_constraint_that_is_not_valid() {
+    let script = "SET ROLE app; CREATE DOMAIN amount AS int;
+        CREATE TABLE items (id int PRIMARY KEY, price int, stock amount) PARTITION BY RANGE (id);
+        CREATE TABLE all_items PARTITION OF items DEFAULT; INSERT INTO items VALUES (1, -1, -1);
+        ALTER TABLE items ADD CONSTRAINT positive CHECK (price > 0) NOT VALID";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    shadow.query("ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID").await;
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    for _ in 0..2 {
+        let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
+        shadow.query("UPDATE items SET price = 1, stock = 1").await;
+        writer.undo_rows(&read_rows(&mut stream).await).await.unwrap();
+        assert_eq!(shadow.query("TABLE items").await, "1|-1|-1");
+    }
+    let result = shadow.connect().await.batch_execute("INSERT INTO items VALUES (2, -1, 1)").await;
+    assert_contains(&format!("{result:?}"), "positive");
+    assert_eq!(stream.read_committed().await.unwrap().transactions, []);
+}

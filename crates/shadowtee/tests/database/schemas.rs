@@ -201,6 +201,49 @@ async fn a_role_is_refused_what_production_refuses_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn has_productions_locales_and_refreshes_views_in_its_time_zone() {
+    let script = "ALTER DATABASE shop SET timezone = 'Asia/Tokyo'; SET ROLE app;
+        CREATE TABLE orders AS SELECT timestamptz '2026-01-01 20:00Z' AS day;
+        CREATE MATERIALIZED VIEW days AS SELECT day::date FROM orders";
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let query = "TABLE days; SHOW lc_monetary; SHOW lc_numeric; SHOW lc_time";
+    let expected = "2026-01-02\nC.UTF-8\nC.UTF-8\nC.UTF-8";
+    assert_eq!(fixture.start_shadow().await.query(query).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "invalid byte sequence")]
+async fn copies_an_sql_ascii_database_with_bytes_that_are_not_utf8() {
+    let mut fixture = Fixture::create("", "").await;
+    let statement = "CREATE DATABASE legacy TEMPLATE template0 ENCODING SQL_ASCII LOCALE 'C'";
+    fixture.production.execute(statement).await;
+    let client = fixture.production.connect_to("legacy").await.unwrap();
+    client
+        .batch_execute(r"CREATE TABLE notes AS SELECT E'caf\351'::text AS content")
+        .await
+        .unwrap();
+    let url = fixture.production.format_url("reader").replace("/shop", "/legacy");
+    fixture.builder.config.source_url = Some(url);
+    fixture.builder.create_snapshot().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_credential_in_the_schema_is_masked_and_the_code_around_it_is_not() {
+    let key = ["sk", "live", "4eC39HqLyjWDarjtT1zdp7dc"].join("_");
+    let script = format!(
+        "SET ROLE app; CREATE TABLE hooks (key text DEFAULT '{key}');
+         CREATE FUNCTION format_header() RETURNS text LANGUAGE sql
+             AS $$ /* it's a key */ SELECT 'password = $1, Bearer {key}' $$"
+    );
+    let fixture = Fixture::create(&script, "").await;
+    let token = fixture.builder.masker.scrub_text(&key);
+    assert_ne!(token, key);
+    let query = "INSERT INTO hooks DEFAULT VALUES RETURNING key, format_header()";
+    let expected = format!("{token}|password = $1, Bearer {token}");
+    assert_eq!(fixture.start_shadow().await.query(query).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the schema's text is stored unmasked")]
 async fn a_literal_in_the_schema_is_masked() {
     let script = "CREATE TABLE alerts (email text DEFAULT 'Zebediah@example.test')";

@@ -13,6 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shadowtee_database::{
     ADMIN_OPTIONS, DatabaseError, Programs, SEARCH_PATH_STATEMENT, SqlContext,
 };
+use shadowtee_masking::Masker;
 use shadowtee_overlay::PathContext;
 use tokio::process::Command;
 use tokio_postgres::Client;
@@ -42,9 +43,13 @@ pub(super) struct SchemaArchive {
 }
 
 impl SchemaArchive {
-    pub(super) async fn dump(view: &SourceView, programs: &Programs) -> Result<Self> {
+    pub(super) async fn dump(
+        view: &SourceView,
+        programs: &Programs,
+        masker: &Masker,
+    ) -> Result<Self> {
         let monitor = LockMonitor::start(&view.source).await?;
-        let file = monitor.run_read(|client| dump_schema(client, view, programs)).await?;
+        let file = monitor.run_read(|client| dump_schema(client, view, programs, masker)).await?;
         drop(monitor);
         let row = view.source.connect().await?.query_one(SEARCH_PATH_STATEMENT, &[]).await;
         let search_path: String = row.describe_sql("list production's schemas")?.get(0);
@@ -180,7 +185,12 @@ impl SchemaArchive {
 }
 
 /// Returns the archive. `client` is a session in production.
-async fn dump_schema(client: Arc<Client>, view: &SourceView, programs: &Programs) -> Result<File> {
+async fn dump_schema(
+    client: Arc<Client>,
+    view: &SourceView,
+    programs: &Programs,
+    masker: &Masker,
+) -> Result<File> {
     let file = memfd_create("schema", MemfdFlags::CLOEXEC);
     let file = File::from(file.describe_path("create", ARCHIVE_PATH.as_ref())?);
     let mut command = Command::new(programs.get_path("pg_dump"));
@@ -195,7 +205,7 @@ async fn dump_schema(client: Arc<Client>, view: &SourceView, programs: &Programs
     // Production's error comes first, since `pg_dump` only sees a closed connection.
     tokio::try_join!(
         biased;
-        relay.serve_queries(&client, &view.snapshot_name),
+        relay.serve_queries(&client, &view.snapshot_name, masker),
         run_program("pg_dump", &mut command),
     )?;
     Ok(file)

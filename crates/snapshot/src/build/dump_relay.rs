@@ -9,6 +9,7 @@ use std::io;
 use bytes::BufMut;
 use futures::{StreamExt, TryStreamExt, stream};
 use shadowtee_database::SqlContext;
+use shadowtee_masking::Masker;
 use shadowtee_overlay::PathContext;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,6 +18,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::format_begin_statement;
 use crate::error::Result;
+use crate::masking::mask_credentials;
 
 /// The statements that are acknowledged without being executed.
 const SKIPPED_PREFIXES: [&str; 3] = ["BEGIN", "SET TRANSACTION ", "LOCK TABLE "];
@@ -49,8 +51,14 @@ impl DumpRelay {
         Ok(Self { listener, secret })
     }
 
-    /// Answers the child's queries from the snapshot `snapshot_name`, until it disconnects.
-    pub(super) async fn serve_queries(self, client: &Client, snapshot_name: &str) -> Result<()> {
+    /// Answers the child's queries from the snapshot `snapshot_name`, until it disconnects. `masker`
+    /// replaces the credentials in the answers.
+    pub(super) async fn serve_queries(
+        self,
+        client: &Client,
+        snapshot_name: &str,
+        masker: &Masker,
+    ) -> Result<()> {
         let mut socket = self.accept_child().await.describe_path("accept", "pg_dump".as_ref())?;
         let mut output = Vec::new();
         write_message(&mut output, b'R', &0u32.to_be_bytes());
@@ -65,7 +73,7 @@ impl DumpRelay {
             if !SKIPPED_PREFIXES.iter().any(|prefix| query.starts_with(prefix)) {
                 let result =
                     client.simple_query(&format!("{begin_statement}; {query}\n; COMMIT")).await;
-                write_rows(&mut output, &result.describe_sql("dump production's schema")?);
+                write_rows(&mut output, &result.describe_sql("dump production's schema")?, masker);
             }
             write_message(&mut output, b'C', b"OK\0");
         }
@@ -113,7 +121,7 @@ fn write_message(output: &mut Vec<u8>, tag: u8, body: &[u8]) {
 }
 
 /// Writes the `RowDescription` and each `DataRow` of `messages`, with every column as `text`.
-fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage]) {
+fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage], masker: &Masker) {
     for message in messages {
         let mut body = Vec::new();
         match message {
@@ -132,7 +140,8 @@ fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage]) {
             SimpleQueryMessage::Row(row) => {
                 body.put_u16(row.len() as u16);
                 for value in (0..row.len()).map(|index| row.get(index)) {
-                    body.put_i32(value.map_or(-1, |text| text.len() as i32));
+                    let value = value.map(|text| mask_credentials(masker, text));
+                    body.put_i32(value.as_ref().map_or(-1, |text| text.len() as i32));
                     body.put_slice(value.unwrap_or_default().as_bytes());
                 }
                 write_message(output, b'D', &body);

@@ -11,7 +11,7 @@ use crate::error::{Result, SnapshotError};
 
 /// The parameters that are copied, from the server, the database and its roles. They change what a
 /// statement does. Any other parameter could hold a secret or lead back to production.
-const COPIED_PARAMETERS: [&str; 20] = [
+const COPIED_PARAMETERS: [&str; 23] = [
     "array_nulls",
     "bytea_output",
     "datestyle",
@@ -22,6 +22,9 @@ const COPIED_PARAMETERS: [&str; 20] = [
     "idle_in_transaction_session_timeout",
     "intervalstyle",
     "jit",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
     "lock_timeout",
     "max_locks_per_transaction",
     "max_prepared_transactions",
@@ -88,6 +91,26 @@ impl Globals {
             "{:?}",
             (&self.server_settings, self.role_statements.concat(), statements, role_settings)
         )
+    }
+
+    /// A server does not start with a locale that is not installed.
+    pub(super) async fn remove_missing_locales(&mut self, target: &Target) -> Result<()> {
+        let client = target.connector().connect("template1").await?;
+        let mut locales = self.server_settings.clone();
+        locales.retain(|name, _| name.starts_with("lc_"));
+        for (name, locale) in locales {
+            match client.execute("SELECT set_config($1, $2, true)", &[&name, &locale]).await {
+                Err(error) if error.code() == Some(&SqlState::INVALID_PARAMETER_VALUE) => {
+                    tracing::warn!(
+                        "the snapshot has {name} = C. Install production's locale {locale} here and \
+                         on the workers"
+                    );
+                    self.server_settings.remove(&name);
+                }
+                result => drop(result.describe_sql(format_args!("set {name}"))?),
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn create_database(&self, target: &Target) -> Result<()> {

@@ -91,9 +91,10 @@ pub(crate) async fn compute_definition_digest(
     view: &SourceView,
     tables: &[&Table],
     programs: &Programs,
+    masker: &Masker,
 ) -> Result<u64> {
     let (globals, archive) =
-        tokio::try_join!(Globals::read(view), SchemaArchive::dump(view, programs))?;
+        tokio::try_join!(Globals::read(view), SchemaArchive::dump(view, programs, masker))?;
     let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
     let row = view.client.query_one(include_str!("column_versions.sql"), &[&oids]).await;
     let mut hasher = Xxh3::new();
@@ -181,13 +182,14 @@ impl SnapshotBuilder {
     ) -> Result<LoadedCluster> {
         // Read after the snapshot was taken, so a request that starts later has no write in it.
         let timestamp = self.read_clock().await?;
-        let (schema, globals, archive) = tokio::try_join!(
+        let (schema, mut globals, archive) = tokio::try_join!(
             DatabaseSchema::read(&view.client),
             Globals::read(&view),
-            SchemaArchive::dump(&view, &target.programs),
+            SchemaArchive::dump(&view, &target.programs, &self.masker),
         )?;
         let tables = select_tables(&self.config, &schema)?;
         let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
+        globals.remove_missing_locales(&target).await?;
         globals.create_database(&target).await?;
         let archive = archive.restore_definitions(&target, &globals).await?;
         target.prepare_tables().await?;
@@ -213,7 +215,7 @@ impl SnapshotBuilder {
         let sequences = monitor.run_read(read).await?;
         drop(monitor);
         sequences.apply(target).await?;
-        target.refresh_materialized_views(&source.connect().await?).await?;
+        target.refresh_materialized_views(source).await?;
         self.progress.start_phase(Phase::Vacuum);
         target.vacuum(self.config.snapshot.stream_count).await
     }

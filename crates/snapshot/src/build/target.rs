@@ -12,8 +12,8 @@ use shadowtee_overlay::OwnedDirectory;
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio_postgres::Client;
 
-use crate::SnapshotBuilder;
 use crate::error::Result;
+use crate::{SnapshotBuilder, Source};
 
 /// A failed build is discarded, and the finished one is flushed once, so nothing is flushed here.
 const SETTINGS: [(&str, &str); 12] = [
@@ -113,9 +113,16 @@ impl Target {
     }
 
     /// Fills the materialized views that are populated in production, from the masked tables.
-    pub(super) async fn refresh_materialized_views(&self, source_client: &Client) -> Result<()> {
-        let result = source_client.query(include_str!("materialized_views.sql"), &[]).await;
+    pub(super) async fn refresh_materialized_views(&self, source: &Source) -> Result<()> {
+        // The usual connection options would hide production's time zone.
+        let source_client = source.connect_with_options("-c search_path=pg_catalog").await?;
+        let row = source_client.query_one("SHOW timezone", &[]).await;
+        let time_zone: String = row.describe_sql("read production's time zone")?.get(0);
         let client = self.connect().await?;
+        let result =
+            client.execute("SELECT set_config('timezone', $1, false)", &[&time_zone]).await;
+        result.describe_sql("set production's time zone")?;
+        let result = source_client.query(include_str!("materialized_views.sql"), &[]).await;
         for row in result.describe_sql("list production's materialized views")? {
             let name: &str = row.get(0);
             let result = client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&name]).await;

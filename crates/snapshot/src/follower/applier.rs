@@ -15,6 +15,7 @@ use shadowtee_database::{
 use tokio::task::JoinHandle;
 
 use super::batch::{Batch, Commit};
+use super::overlap::CommitId;
 use super::watermark::LogTime;
 use crate::build::Target;
 use crate::error::{Result, SnapshotError};
@@ -25,6 +26,8 @@ use crate::error::{Result, SnapshotError};
 pub(super) struct AppliedState {
     /// Every transaction that committed before this position is applied, and no later one.
     pub(super) position: Lsn,
+    /// The last of those, or the slot's first position. A file before version 3 lacks it.
+    pub(super) last_commit: Option<CommitId>,
     /// The tables that were truncated since their file nodes were recorded.
     pub(super) truncated_tables: BTreeSet<u32>,
     /// Set in a version 1 file if the cluster may be ahead of `position`.
@@ -106,6 +109,8 @@ impl Applier {
         self.wait_for_log().await;
         // Nothing suspends from here until the commit is sent, so no cancellation parts it from the log.
         self.applied.truncated_tables.extend(batch.truncated_tables.drain(..));
+        self.applied.last_commit =
+            batch.commits.last().map(|it| it.id).or(self.applied.last_commit);
         let (end, mut log, mut time) = (batch.end, self.log.take(), self.applied.log_time);
         self.log_task = Some(tokio::task::spawn_blocking(move || {
             if let Some(Err(error)) = log.as_mut().map(|log| log_batch(log, &mut time, batch, rows))

@@ -9,6 +9,7 @@ use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::Lsn;
 
 use super::changes::{ChangeMasker, WriteSummary};
+use super::overlap::CommitId;
 
 /// Whole transactions, or a part of a large one. A `Change` is an unmasked message of the output
 /// plugin at first, and then a [`LoggedChange`].
@@ -22,8 +23,7 @@ pub(super) struct Batch<Change = LoggedChange> {
 }
 
 pub(super) struct Commit {
-    /// The end of its record.
-    pub(super) position: Lsn,
+    pub(super) id: CommitId,
     /// How many of the batch's changes are in this transaction.
     pub(super) change_count: usize,
     pub(super) timestamp: Timestamp,
@@ -79,7 +79,7 @@ impl Batch {
             change_count = self.changes.len() / 2;
             commits.iter_mut().for_each(|commit| commit.change_count -= change_count);
         }
-        let end = self.commits.last().map(|commit| (commit.position, Timestamp(0)));
+        let end = self.commits.last().map(|commit| (commit.id.position, Timestamp(0)));
         let (changes, end) =
             (self.changes.split_off(change_count), std::mem::replace(&mut self.end, end));
         Self { changes, commits, truncated_tables: Vec::new(), end }

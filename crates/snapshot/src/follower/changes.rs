@@ -62,7 +62,12 @@ impl ChangeMasker {
                 table.columns.iter().map(|column| ValueMasker::new(masker, table, column));
             let followed = FollowedTable {
                 table: table.clone(),
-                target: Arc::new(TableSchema { schema, name, columns: columns.collect() }),
+                target: Arc::new(TableSchema {
+                    schema,
+                    name,
+                    columns: columns.collect(),
+                    partition_name: None,
+                }),
                 maskers: is_copied.then(|| maskers.collect()),
             };
             tables

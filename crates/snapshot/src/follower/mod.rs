@@ -8,6 +8,7 @@ mod applier;
 mod backup;
 mod batch;
 mod changes;
+mod overlap;
 pub(crate) mod preconditions;
 mod sampler;
 mod session;
@@ -34,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use self::applier::{AppliedState, Applier};
 use self::backup::Backup;
 use self::changes::ChangeMasker;
+use self::overlap::{CommitId, Overlap, create_restore_error};
 use self::sampler::Sampler;
 use self::session::{Session, StopCondition};
 use self::table_versions::{TableVersions, VersionChecker, read_table_versions};
@@ -89,7 +91,7 @@ impl Definitions {
     ) -> Result<Self> {
         let schema = DatabaseSchema::read(&view.client).await?;
         let tables = select_tables(&builder.config, &schema)?;
-        let digest = compute_definition_digest(view, &tables, programs).await?;
+        let digest = compute_definition_digest(view, &tables, programs, &builder.masker).await?;
         Ok(Self { digest, file_nodes: list_file_nodes(builder, &schema)? })
     }
 }
@@ -157,7 +159,14 @@ impl Follower {
             file_nodes: definitions.file_nodes,
             table_versions,
             settings,
-            applied: AppliedState { position: slot.position, ..AppliedState::default() },
+            applied: AppliedState {
+                position: slot.position,
+                last_commit: Some(CommitId {
+                    position: slot.position,
+                    time: std::time::UNIX_EPOCH,
+                }),
+                ..AppliedState::default()
+            },
             wal_identity,
             log_segment: None,
         };
@@ -165,17 +174,23 @@ impl Follower {
     }
 
     /// Continues from where [`stop`](Self::stop) left the follower, if it did. Also returns the
-    /// timestamp of the generation whose change log it continues.
+    /// timestamp of the generation whose change log it continues. Dropping the future can lose the
+    /// follower, and cancelling `stop` does not.
     pub(crate) async fn resume(
         builder: &SnapshotBuilder,
+        stop: &CancellationToken,
     ) -> Result<Option<(Self, Option<Timestamp>)>> {
         let directory = builder.store.get_follower_directory();
         let state_path = directory.join(STATE_FILE);
         let Ok(encoded) = std::fs::read(&state_path) else { return Ok(None) };
         let source = Source::new(&builder.config)?;
-        let programs = builder.select_programs(&source).await?;
-        let (schema, table_versions) =
-            read_tables(builder, &SourceView::open(&source, None).await?).await?;
+        let read_production = async {
+            let programs = builder.select_programs(&source).await?;
+            let tables = read_tables(builder, &SourceView::open(&source, None).await?).await?;
+            Result::<_>::Ok((programs, tables))
+        };
+        let result = stop.run_until_cancelled(read_production).await;
+        let (programs, (schema, table_versions)) = result.ok_or(SnapshotError::Cancelled)??;
         let slot_name = &builder.store.read_slot_name(&builder.config)?;
         let state = serde_json::from_slice(&encoded).ok().filter(|state: &State| {
             (1..=STATE_FORMAT_VERSION).contains(&state.format_version)
@@ -311,22 +326,23 @@ impl Follower {
         let identity = connection.identify_system().await?;
         // A promoted standby can have the slot and lack transactions that the follower has.
         if *self.state.wal_identity.get_or_insert_with(|| identity.clone()) != identity {
-            return Err(SnapshotError::Diverged(
-                "production has failed over or was restored".into(),
-            ));
+            return Err(create_restore_error());
         }
         let client = self.source.connect().await?;
         let confirmed_position = slot::read_confirmed_position(&client, slot_name).await?;
         // The server would skip what somebody else has consumed.
-        if confirmed_position.is_none_or(|confirmed_position| confirmed_position > position) {
+        let Some(confirmed_position) = confirmed_position.filter(|&it| it <= position) else {
             return Err(SnapshotError::Diverged(format!(
                 "the replication slot {slot_name} is lost"
             )));
-        }
+        };
+        let last_commit = self.applier.applied.last_commit;
+        let start = if last_commit.is_some() { confirmed_position } else { position };
         let sampler = Sampler::start(&self.builder, &self.source).await?;
         let version_checker = VersionChecker::create(client, &self.state.table_versions).await?;
-        connection.start_streaming(slot_name, position, false).await?;
-        Session::create(connection, sampler, version_checker, position).await
+        connection.start_streaming(slot_name, start, false).await?;
+        let overlap = Overlap::new(start, position, last_commit);
+        Session::create(connection, sampler, version_checker, overlap, position).await
     }
 
     /// Starts a schema check if one is due, and evaluates one that has ended.

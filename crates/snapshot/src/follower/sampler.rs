@@ -72,6 +72,7 @@ pub(super) struct WalBound {
 pub(super) struct Sample {
     /// Precedes the query.
     pub(super) taken_at: Instant,
+    pub(super) is_standby: bool,
     /// The end of the WAL that the server can decode.
     pub(super) decodable: WalBound,
     /// The end of the WAL that is written. It can stay unflushed while no transaction commits.
@@ -204,6 +205,7 @@ async fn take_sample(
     let cluster_clock = cluster_clock.lock().shift_to(reading.instant);
     let mut sample = Sample {
         taken_at,
+        is_standby,
         decodable: WalBound {
             position: row.get::<_, &str>("decodable_position").parse()?,
             timestamp: Timestamp(0),

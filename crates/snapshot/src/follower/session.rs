@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::applier::Applier;
 use super::batch::{Batch, Commit};
 use super::changes::ChangeMasker;
+use super::overlap::{CommitId, Overlap, create_restore_error};
 use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
 use super::table_versions::VersionChecker;
 use super::watermark::Watermark;
@@ -33,6 +34,7 @@ pub(super) struct Session {
     sampler: Sampler,
     sample: Sample,
     version_checker: Arc<VersionChecker>,
+    overlap: Overlap,
     watermark: Watermark,
     /// The complete transactions that have not been passed on, and their decoded size.
     batch: (Batch<Bytes>, usize),
@@ -55,16 +57,23 @@ pub(super) enum StopCondition<'a> {
 }
 
 impl Session {
-    /// `connection` must be streaming from `position`.
+    /// `connection` must be streaming from the start of `overlap`, which ends at `position`.
     pub(super) async fn create(
         connection: ReplicationConnection,
         mut sampler: Sampler,
         version_checker: VersionChecker,
+        overlap: Overlap,
         position: Lsn,
     ) -> Result<Self> {
+        let sample = sampler.get_sample().await?;
+        // A standby replays its WAL again after a restart.
+        if !sample.is_standby && sample.decodable.position < position {
+            return Err(create_restore_error());
+        }
         Ok(Self {
             connection,
-            sample: sampler.get_sample().await?,
+            sample,
+            overlap,
             sampler,
             version_checker: Arc::new(version_checker),
             watermark: Watermark::default(),
@@ -194,7 +203,7 @@ impl Session {
         // reports one only after a recent check of the setting, and withdraws it in the same packet.
         let is_confirmation_due = self.confirmed_at.elapsed() >= CONFIRMATION_INTERVAL;
         if is_confirmation_due {
-            if taken_at > self.confirmed_at {
+            if taken_at > self.confirmed_at && self.overlap.is_passed {
                 self.connection.queue_status(self.received_position, Some(applied_position), false);
             }
             self.connection.queue_status(self.received_position, None, false);
@@ -218,6 +227,7 @@ impl Session {
             }
             ReplicationEvent::Keepalive { position, requests_reply } => {
                 self.is_awaiting_keepalive = false;
+                self.overlap.advance(position)?;
                 if std::mem::replace(&mut self.server_position, position) != position {
                     self.watermark.record_progress();
                 }
@@ -237,9 +247,14 @@ impl Session {
         if content.starts_with(b"message: ") {
             return Ok(());
         }
+        let is_repeated = self.overlap.is_repeating();
+        let is_change = content.starts_with(b"table ") || content.starts_with(b"BEGIN ");
+        if is_repeated && is_change {
+            return Ok(());
+        }
         let (transaction, byte_count) = self.transaction.get_or_insert_default();
         *byte_count += content.len();
-        if content.starts_with(b"table ") || content.starts_with(b"BEGIN ") {
+        if is_change {
             transaction.changes.push(content);
             return Ok(());
         }
@@ -247,10 +262,16 @@ impl Session {
         let message =
             parse_message(&text).map_err(|error| SnapshotError::Diverged(error.to_string()))?;
         if let Message::Commit { time, .. } = message {
+            let id = CommitId { position, time };
+            self.overlap.add_commit(id)?;
+            if is_repeated {
+                self.transaction = None;
+                return Ok(());
+            }
             let (batch, batch_bytes) = &mut self.batch;
             let (timestamp, time_error) = self.sample.convert_time(time);
             let change_count = transaction.changes.len();
-            batch.commits.push(Commit { position, change_count, timestamp, time_error });
+            batch.commits.push(Commit { id, change_count, timestamp, time_error });
             batch.changes.append(&mut transaction.changes);
             *batch_bytes += *byte_count;
             (self.transaction, self.received_position) = (None, position);

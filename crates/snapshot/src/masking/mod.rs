@@ -1,9 +1,11 @@
 //! Masks the rows of a table in `COPY` text format.
 
+mod literals;
 mod value;
 
 use shadowtee_masking::Masker;
 
+pub(crate) use self::literals::mask_credentials;
 pub(crate) use self::value::ValueMasker;
 use crate::schema::{Column, Table};
 

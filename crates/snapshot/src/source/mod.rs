@@ -122,8 +122,7 @@ impl Source {
                 }
                 _ => {}
             }
-            let clients = tokio::try_join!(self.open_connection(None), self.open_connection(None))?;
-            pooler::check_session_mode(clients.into()).await?;
+            pooler::check_pooler(|| self.open_connection(None)).await?;
             self.is_pooler.store(true, Ordering::Relaxed);
         }
         let client = self.open_connection(None).await?;

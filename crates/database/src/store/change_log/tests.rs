@@ -10,8 +10,12 @@ use super::*;
 fn create_transaction(time: u64, byte_count: usize) -> LoggedTransaction {
     let column =
         ColumnSchema { name: "note".into(), type_name: "text".into(), ..Default::default() };
-    let table =
-        TableSchema { schema: "public".into(), name: "items".into(), columns: vec![column; 2] };
+    let table = TableSchema {
+        schema: "public".into(),
+        name: "items".into(),
+        columns: vec![column; 2],
+        partition_name: None,
+    };
     let row = RowChange {
         table: Arc::new(table),
         operation: RowOperation::Update,

@@ -72,8 +72,12 @@ pub(super) fn fold_changes<'a>(
             Row { table, operation: *operation, old_values, new_values, children_hash: 0 };
         if *operation == RowOperation::Truncate {
             let is_removed = |earlier: &mut Row| {
+                let is_same_partition = table.partition_name.is_some()
+                    && earlier.table.partition_name == table.partition_name;
                 earlier.operation != RowOperation::Omitted
-                    && (&earlier.table.schema, &earlier.table.name) == (&table.schema, &table.name)
+                    && (is_same_partition
+                        || (&earlier.table.schema, &earlier.table.name)
+                            == (&table.schema, &table.name))
             };
             rows.iter_mut().for_each(|earlier| _ = earlier.take_if(is_removed));
         }

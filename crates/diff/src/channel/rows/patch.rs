@@ -103,5 +103,5 @@ fn describe_row(
     let columns = key_columns.map(|(_, column)| column).chain([column]).cloned().collect();
     let (schema, name) = (row.table.schema.clone(), row.table.name.clone());
     (!key.is_empty() && !column.is_key && row.operation != RowOperation::Delete)
-        .then(|| (Arc::new(TableSchema { schema, name, columns }), key))
+        .then(|| (Arc::new(TableSchema { schema, name, columns, partition_name: None }), key))
 }

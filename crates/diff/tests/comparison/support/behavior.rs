@@ -159,7 +159,12 @@ impl Behavior {
         let to_values =
             |pairs: Vec<(String, String)>| pairs.into_iter().map(|pair| Some(pair.1)).collect();
         self.rows.push(RowChange {
-            table: Arc::new(TableSchema { schema: "public".into(), name: table.into(), columns }),
+            table: Arc::new(TableSchema {
+                schema: "public".into(),
+                name: table.into(),
+                columns,
+                partition_name: None,
+            }),
             operation: match (old_row, new_row) {
                 ("", _) => RowOperation::Insert,
                 (_, "") => RowOperation::Delete,

@@ -10,6 +10,7 @@ use shadowtee_snapshot::{
     Generator, LossDetector, ScheduleInput, SnapshotError, find_cut_reason,
     list_expired_generations,
 };
+use tokio_util::sync::CancellationToken;
 
 use super::create::{create_builder, get_database_config, register_snapshot, wait_for_replacement};
 use super::heartbeat::ProblemSender;
@@ -35,9 +36,17 @@ pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> a
         shadowtee_snapshot::RedisSource::new(name, store)?;
     }
     shadowtee_masking::Key::load(&admin.config.masking.key_file)?;
-    let mut generator = None;
+    let stop = CancellationToken::new();
+    let stop_guard = stop.clone().drop_guard();
+    tokio::spawn(async move {
+        let _stop_guard = stop_guard;
+        shutdown.await;
+    });
+    let Some(mut generator) = Box::pin(start_generator(admin, problem_sender, &stop)).await? else {
+        return Ok(());
+    };
     let run = async {
-        let generator = generator.insert(start_generator(admin, problem_sender).await?);
+        let generator = &mut generator;
         let mut scheduler = Scheduler {
             admin,
             store: &store,
@@ -60,14 +69,8 @@ pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> a
             }
         }
     };
-    let result: anyhow::Result<()> = tokio::select! {
-        result = Box::pin(run) => result,
-        () = shutdown => Ok(()),
-    };
-    if let Some(generator) = generator {
-        generator.stop().await?;
-    }
-    result
+    let _: Option<()> = stop.run_until_cancelled(Box::pin(run)).await;
+    Ok(generator.stop().await?)
 }
 
 async fn start_server(admin: &Admin, store: &SnapshotStore) -> anyhow::Result<Option<Server>> {
@@ -79,15 +82,17 @@ async fn start_server(admin: &Admin, store: &SnapshotStore) -> anyhow::Result<Op
     Ok(Some(transport.bind(&address).await?.serve(store.create_router())))
 }
 
-/// Waits for the controller and production. Only a refusal is an error.
+/// Waits for the controller and production, or until `stop` is cancelled. Only a refusal is an error.
 async fn start_generator(
     admin: &Admin,
     problem_sender: &ProblemSender,
-) -> anyhow::Result<Generator> {
-    loop {
-        let error = match create_builder(admin).await {
-            Ok(builder) => match Generator::start(builder).await {
-                Ok(generator) => return Ok(generator),
+    stop: &CancellationToken,
+) -> anyhow::Result<Option<Generator>> {
+    while let Some(result) = stop.run_until_cancelled(create_builder(admin)).await {
+        let error = match result {
+            Ok(builder) => match Generator::start_unless_cancelled(builder, stop).await {
+                Ok(generator) => return Ok(Some(generator)),
+                Err(SnapshotError::Cancelled) => break,
                 Err(error @ SnapshotError::Refused(_)) => return Err(error.into()),
                 Err(error) => error.into(),
             },
@@ -95,8 +100,9 @@ async fn start_generator(
         };
         tracing::warn!("waiting to start: {error:#}");
         problem_sender.send_replace(Some(format!("waiting to start: {error:#}")));
-        tokio::time::sleep(4 * POLL_INTERVAL).await;
+        stop.run_until_cancelled(tokio::time::sleep(4 * POLL_INTERVAL)).await;
     }
+    Ok(None)
 }
 
 struct Scheduler<'a> {

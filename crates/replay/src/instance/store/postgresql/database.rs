@@ -49,8 +49,9 @@ fn replace_schema(table: &TableSchema, schema: String) -> Arc<TableSchema> {
 fn convert_event(DatabaseEvent { operation, target, payload }: DatabaseEvent) -> Effect {
     let payload = payload.map_or(WriteValue::Null, |text| bytes::Bytes::from(text).into());
     let (source, parts) = ("database".into(), vec![("payload".into(), payload)]);
+    let operation = operation.into();
     Effect::Write(
-        StoreWrite { source, operation: operation.into(), target, key: None, parts }.into(),
+        StoreWrite { source, operation, target, key: None, parts, is_no_op: false }.into(),
     )
 }
 
@@ -181,15 +182,23 @@ impl Database {
         self.get_sessions().setup.has_uncommitted_write().await
     }
 
+    /// Undoes the writes that have been read in the same transaction.
     pub async fn apply_logged(
         &self,
         transactions: &[LoggedTransaction],
     ) -> Result<(), StatementError> {
-        self.get_sessions().writer.lock().await.apply_logged(transactions).await
+        let (mut writer, rows) = (self.get_sessions().writer.lock().await, self.get_written_rows());
+        writer.undo_and_apply(&rows, transactions).await?;
+        self.written_rows.borrow_mut().drain(..rows.len());
+        Ok(())
     }
 
-    pub async fn has_triggers(&self) -> Result<bool, StatementError> {
-        self.get_sessions().writer.lock().await.has_triggers().await
+    pub async fn needs_stored_rows(
+        &self,
+        transaction: &LoggedTransaction,
+    ) -> Result<bool, StatementError> {
+        let mut writer = self.get_sessions().writer.lock().await;
+        Ok(writer.has_triggers().await? || writer.deletes_added_columns(transaction).await?)
     }
 
     /// Labels below `oldest_label` can no longer be reversed.

@@ -141,7 +141,8 @@ impl PostgresqlStore {
         self.image.overlay_backend().to_string()
     }
 
-    /// Applies production's `transactions` to the baseline.
+    /// Applies production's `transactions` to the baseline. The same transaction undoes the first
+    /// database's writes that have been read.
     pub async fn apply_logged(
         &self,
         transactions: &[LoggedTransaction],
@@ -154,9 +155,13 @@ impl PostgresqlStore {
         self.databases.iter().for_each(Database::keep_startup_schema);
     }
 
-    /// Whether a migration has added a trigger, whose writes a reversed transaction would not undo.
-    pub async fn has_triggers(&self) -> Result<bool, StatementError> {
-        self.databases[0].has_triggers().await
+    /// Whether only `reverse_applied` can undo `transaction`, because a migration has added a trigger, or a
+    /// column to a table that it deletes from.
+    pub async fn needs_stored_rows(
+        &self,
+        transaction: &LoggedTransaction,
+    ) -> Result<bool, StatementError> {
+        self.databases[0].needs_stored_rows(transaction).await
     }
 
     /// Like `apply_logged`, and keeps what it writes under `label`. It forgets those below `oldest_label`.

@@ -20,7 +20,7 @@ use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blockin
 use shadowtee_diff::{Effect, StoreWrite};
 use shadowtee_masking::Policy;
 use shadowtee_redis::{
-    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
+    Command, CommandStream, Key, RedisError, Removal, ShadowRedis, SnapshotFile, find_program,
 };
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
@@ -121,7 +121,7 @@ impl RedisImage {
         StoreError::Failed(format!("database.redis.{}: {cause}", self.name))
     }
 
-    fn build_effect(&self, operation: &str, key: &Key, parts: Parts) -> Effect {
+    fn build_effect(&self, operation: &str, key: &Key, parts: Parts, is_no_op: bool) -> Effect {
         // A channel belongs to no database.
         let source = match key.database_index {
             index if index == 0 || operation.ends_with("publish") => self.name.clone(),
@@ -133,7 +133,7 @@ impl RedisImage {
             .find_redis_template(&name)
             .map_or_else(|| derive_template(&name), String::from);
         let (operation, key) = (operation.to_owned().into(), Some(key.name.clone()));
-        Effect::Write(Arc::new(StoreWrite { source, operation, target, key, parts }))
+        Effect::Write(Arc::new(StoreWrite { source, operation, target, key, parts, is_no_op }))
     }
 }
 
@@ -195,8 +195,11 @@ impl RedisStore {
             let writes =
                 self.expiry_times.borrow_mut().describe_writes(&image.contents, command, now_ms)?;
             let operation = get_own_operation(command).unwrap_or(WRITE_OPERATION);
+            let is_no_op = command.removal == Some(Removal::NoOp);
             effects.extend(
-                writes.into_iter().map(|(key, parts)| image.build_effect(operation, &key, parts)),
+                writes
+                    .into_iter()
+                    .map(|(key, parts)| image.build_effect(operation, &key, parts, is_no_op)),
             );
         }
         self.has_untracked_write.update(|had_one| had_one || !effects.is_empty());
@@ -211,7 +214,7 @@ impl RedisStore {
                 if names.is_empty() || get_own_operation(command).is_some() {
                     effects.extend(split_command(command).iter().map(|(name, arguments)| {
                         let parts = describe_command(command, arguments);
-                        image.build_effect(&command.name, &command.build_key(name), parts)
+                        image.build_effect(&command.name, &command.build_key(name), parts, false)
                     }));
                 }
                 let index = command.database_index;
@@ -239,7 +242,7 @@ impl RedisStore {
                 entry.map_err(|reason| RedisError::Server(format!("a written key {reason}")))?;
             effects.push(self.use_tracker(|tracker, image| {
                 let parts = tracker.add_entry(&mut image.contents, key, entry, now_ms);
-                image.build_effect(WRITE_OPERATION, key, parts)
+                image.build_effect(WRITE_OPERATION, key, parts, false)
             }));
         }
         Ok(effects)

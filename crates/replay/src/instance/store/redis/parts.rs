@@ -4,7 +4,7 @@
 //! of the concurrent replay.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use shadowtee_diff::WriteValue;
@@ -166,13 +166,16 @@ fn get_type_name(value: &Value) -> &'static str {
     }
 }
 
-/// Returns the members of `new` that `old` lacks or has with another value, and those that only `old` has.
+/// Returns the members of `new` that `old` lacks or has with another value, and those of `old` and
+/// `removed_names` that `new` lacks.
 fn compare_maps<'a, T: PartialEq>(
     old: &'a BTreeMap<Bytes, T>,
     new: &'a BTreeMap<Bytes, T>,
+    removed_names: &'a [Bytes],
 ) -> (impl Iterator<Item = (&'a Bytes, &'a T)>, impl Iterator<Item = &'a Bytes>) {
     let changed = new.iter().filter(|&(name, value)| old.get(name) != Some(value));
-    (changed, old.keys().filter(|name| !new.contains_key(*name)))
+    let removed = old.keys().chain(removed_names).filter(|name| !new.contains_key(*name));
+    (changed, BTreeSet::from_iter(removed).into_iter())
 }
 
 /// Returns the start in `old`, the start in `new` and the length of a run that both have. It finds the
@@ -197,7 +200,7 @@ fn describe_streams(old: &Stream, new: &Stream) -> [(&'static str, WriteValue); 
         build_stream_entry(id.as_bytes(), fields.iter().map(|(field, value)| (field, value)))
     });
     let removed = skip_run(&old.entries, left, length).map(|(id, _)| build_text(id));
-    let (changed, destroyed) = compare_maps(&old.groups, &new.groups);
+    let (changed, destroyed) = compare_maps(&old.groups, &new.groups, &[]);
     let groups = (changed.map(|(name, id)| (escape_name(name), build_text(id))))
         .chain(destroyed.map(|name| (escape_name(name), WriteValue::Null)));
     [
@@ -207,19 +210,25 @@ fn describe_streams(old: &Stream, new: &Stream) -> [(&'static str, WriteValue); 
     ]
 }
 
-/// Describes how a key got from the value `old` to `new`. Equal values give no part.
-pub(super) fn describe_values(old: Option<&Value>, new: Option<&Value>) -> Parts {
+/// Describes how a key got from the value `old` to `new`. Equal values give no part, except for
+/// those of `removed_names` that `new` lacks: production may have a field or member that `old` does not.
+pub(super) fn describe_values(
+    old: Option<&Value>,
+    new: Option<&Value>,
+    removed_names: &[Bytes],
+) -> Parts {
     let Some(new) = new else {
         return Vec::from_iter(old.map(|_| ("type".into(), build_text("none"))));
     };
     let old = old.filter(|old| get_type_name(old) == get_type_name(new));
     let mut parts = Vec::from_iter(old.is_none().then(|| ("type", build_text(get_type_name(new)))));
     match (old, new) {
-        _ if old == Some(new) => {}
+        _ if old == Some(new) && removed_names.is_empty() => {}
+        (Some(Value::String(old)), Value::String(new)) if old == new => {}
         (_, Value::String(content)) => parts.push(("value", content.clone().into())),
         (_, Value::Hash(new)) => {
             let old = if let Some(Value::Hash(old)) = old { old } else { &BTreeMap::new() };
-            let (changed, removed) = compare_maps(old, new);
+            let (changed, removed) = compare_maps(old, new, removed_names);
             let fields =
                 changed.map(|(name, it)| (name, Some(it))).chain(removed.map(|it| (it, None)));
             parts.push(("fields", build_fields(fields)));
@@ -236,14 +245,15 @@ pub(super) fn describe_values(old: Option<&Value>, new: Option<&Value>) -> Parts
         }
         (_, Value::Set(new)) => {
             let old = if let Some(Value::Set(old)) = old { old } else { &Default::default() };
+            let removed = old.iter().chain(removed_names).filter(|name| !new.contains(*name));
             parts.extend([
                 ("added", build_set(new.difference(old))),
-                ("removed", build_set(old.difference(new))),
+                ("removed", build_set(BTreeSet::from_iter(removed))),
             ]);
         }
         (_, Value::SortedSet(new)) => {
             let old = if let Some(Value::SortedSet(old)) = old { old } else { &BTreeMap::new() };
-            let (changed, removed) = compare_maps(old, new);
+            let (changed, removed) = compare_maps(old, new, removed_names);
             parts.push(("added", build_scores(changed.map(|(member, &score)| (member, score)))));
             parts.push(("removed", build_list(removed)));
         }
@@ -273,7 +283,7 @@ mod tests {
     }
 
     fn describe_lists(old: &str, new: &str) -> Parts {
-        describe_values(Some(&build_letter_list(old)), Some(&build_letter_list(new)))
+        describe_values(Some(&build_letter_list(old)), Some(&build_letter_list(new)), &[])
     }
 
     #[test]
@@ -297,7 +307,7 @@ mod tests {
         for old in &lists[1..] {
             let descriptions =
                 lists[1..].iter().map(|new| format!("{:?}", describe_lists(old, new)));
-            assert_eq!(std::collections::BTreeSet::from_iter(descriptions).len(), lists.len() - 1);
+            assert_eq!(BTreeSet::from_iter(descriptions).len(), lists.len() - 1);
         }
     }
 }

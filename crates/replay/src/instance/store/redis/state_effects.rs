@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use shadowtee_diff::WriteValue;
 use shadowtee_redis::{Command, Entry, Key, RedisError};
@@ -41,6 +42,8 @@ struct KeyHistory {
     old_state: KeyState,
     /// What they have written, merged by part, if the key did not exist before them.
     written_parts: Option<BTreeMap<Cow<'static, str>, WriteValue>>,
+    /// The fields or members that they have tried to remove.
+    removed_names: Vec<Bytes>,
     /// The last expiry time that they gave as a time to live, and that.
     relative_expiry: Option<(u64, u64)>,
 }
@@ -95,6 +98,9 @@ impl WriteTracker {
             let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
             history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         }
+        if matches!(command.name.as_str(), "hdel" | "srem" | "zrem") {
+            history.removed_names.extend(command.arguments.iter().skip(1).cloned());
+        }
         if let Some(time) = command.get_expiry_time() {
             history.relative_expiry = command.ttl_ms.map(|ttl_ms| (time, ttl_ms));
         }
@@ -110,9 +116,11 @@ impl WriteTracker {
         entry: Option<Entry>,
         now_ms: u64,
     ) -> Parts {
-        let KeyHistory { old_state, written_parts, relative_expiry } = &self.histories[key];
+        let KeyHistory { old_state, written_parts, removed_names, relative_expiry } =
+            &self.histories[key];
         let [old, new] = [old_state.as_deref(), entry.as_ref()];
-        let mut parts = describe_values(old.map(|it| &it.value), new.map(|it| &it.value));
+        let mut parts =
+            describe_values(old.map(|it| &it.value), new.map(|it| &it.value), removed_names);
         match (old.and_then(|old| old.expires_at_ms), new.map(|new| new.expires_at_ms)) {
             (Some(_), Some(None)) => parts.push(("ttl_ms".into(), WriteValue::Null)),
             (old_time, Some(Some(time))) if old_time != Some(time) => {
