@@ -16,3 +16,8 @@ no member has is not counted, or it would block every restart until it expired.
 **Cost.** A rolling replacement takes as long as the copying.
 
 **Tests.** `a_voter_is_not_ready_until_it_has_every_retained_entry`, `preferred_leader_leads_only_while_it_has_every_entry`.
+
+**The script's own fault.** After the fix it still missed captures now and then: in 2 of 7 runs, the oldest 10 and 20. Both times the export's
+"retention has purged captures through" had advanced by exactly their 100 and 200 ms, while a node with the old `retention_bytes` led. Replicas
+cut their spans at different ticks, so a new leader can purge the rest of its oldest span. The script now raises the limit on every node before it
+lists the expected captures. One run had 99 of 100 new captures; inferred: it compared the wall clock with cluster time. It now leaves a margin.

@@ -17,8 +17,9 @@ same rules afterwards.
 
 **Cost.** In that state the shard takes no reports, so tees lose their leases and runs cannot change.
 
-**Still true.** Index spans are not counted when a command is admitted. One has at most about 10 MiB, so this matters only where the reserve
-is that small: on the case script's disks of 1.5 MiB, a backlog's span of 236 KB exceeded it, and one of two runs filled up again.
+**Index spans.** They were not counted at first. On the case script's disks of 1.5 MiB, a backlog's span of 236 KB exceeded the reserve, and one
+of two runs filled up again. Now an append allocates the space of its rows, and every replica counts its rows in memory as stored. Keeping a span
+in memory on a full disk was rejected, since retention purges only spans. The shards of one disk do not see each other's allocations.
 
 **Tests.** `full_replicas_keep_space_for_a_purge`, `a_burst_does_not_overrun_the_reserve`,
- `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`.
+ `a_replica_that_is_down_to_its_reserve_does_not_stop_tiering`, `allocated_space_is_not_free_for_commands`.

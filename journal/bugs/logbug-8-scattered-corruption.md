@@ -10,9 +10,12 @@
 entries of one term are equal up to the earlier of them, so a peer can supply exactly what was there, even from behind a gap of its own. The
 rest is discarded only when every voter lacks the entry, as after a torn write.
 
-**Rejected.** Reporting the last intact entry and stopping: after a power loss everywhere, torn writes would stop the shard for good. For
-the same reason, an entry after the checkpoint that is corrupt on all its copies still ends the log there.
+**Rejected.** Reporting the last intact entry and stopping: after a power loss everywhere, torn writes would stop the shard for good.
+
+**Corrupt on every replica.** Such an entry looked like a torn write, and silently ended the log. Each replica now records a recently committed
+entry in the file `committed`. With a gap up to that entry that nobody can fill, it keeps the later entries and waits. With `--trust-disk`, and
+if no replica has applied the entry, an empty command replaces it everywhere. The file is not synced, so after a power loss it may be 30 s old.
 
 **Cost.** The repair needs room for one more segment.
 
-**Tests.** `a_corrupt_entry_on_every_replica_loses_nothing`, and the simulation's random faults.
+**Tests.** `a_corrupt_entry_on_every_replica_loses_nothing`, `an_entry_that_is_corrupt_on_every_replica_costs_no_later_one`, and the simulation's random faults.

@@ -12,6 +12,4 @@ and its own if that had another owner. The old copy then consults its peers.
 **Rejected.** A key of name and address: the address may change in the same move. An ID inside the directory: it misses a move to an empty
 disk.
 
-**Cost.** A directory that only an earlier release has used has no owner, and is not covered.
-
 **Tests.** `a_former_directory_does_not_vote`.

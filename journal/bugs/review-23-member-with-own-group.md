@@ -12,8 +12,13 @@ vote or snapshot request from another node, before Raft sees it, and names the r
 
 **Rejected.** Only refusing the request, or a check by the leader: clients would still read from the duplicate group and write to it.
 
-**Limits.** Captures that the duplicate saves before the first such request are lost. In the script, where agents reach the duplicate
-for 3 s, the ledger afterwards counts 16,384 requests that were never sent as `gateway_lost`; the cause is not examined.
-A duplicate with several members is not detected.
+**Second fix.** Until that request the duplicate saved captures, and told agents that the log had been replaced, so they discarded their queues and
+the ledger counted 16,384 unsent requests as `gateway_lost`. A duplicate with several members was never detected. Now votes, appends, snapshots and
+fetches carry the group's identity. The controller activates no fingerprint on a replaced shard until every configured log node has answered
+without a conflict, and without a fingerprint the shard neither saves nor resets an agent.
 
-**Test.** `reviews/empty_founder_joins_with_own_group.py`.
+**Cost.** Four new method names, with a fallback for earlier releases. A replaced log waits for every log node in the controller's configuration.
+
+**Limits.** A controller whose configuration lists only the duplicate's nodes cannot tell. `capture export` and `ledger` read the duplicate if they reach it first.
+
+**Tests.** `two_groups_of_one_name_exchange_no_entries`, `reviews/empty_founder_joins_with_own_group.py`.

@@ -37,6 +37,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const TARGET_FILL_RATIO: f64 = 1.0 / 16.0;
 /// The tees of one host share this much memory for unacknowledged records.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// This part is divided evenly. Any tee may use the rest, since one record can exceed an even share.
+const GUARANTEED_QUEUE_BYTES: usize = MAX_QUEUED_BYTES / 4;
 /// Small queues are sent this often, or ten times per closing lag.
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -302,7 +304,10 @@ impl Agent {
         let clock = *self.control.clock.borrow();
         let is_synchronized = self.is_clock_synchronized();
         let (mut fill_ratio, mut has_more) = (0.0, false);
-        let queue_capacity = MAX_QUEUED_BYTES / self.producers.len().max(1);
+        let guaranteed_bytes = GUARANTEED_QUEUE_BYTES / self.producers.len().max(1);
+        let get_claimed_bytes =
+            |producer: &Producer| producer.get_used_bytes().max(guaranteed_bytes);
+        let mut claimed_bytes: usize = self.producers.values().map(get_claimed_bytes).sum();
         for producer in self.producers.values_mut() {
             producer.reader.poll_exit();
             // Captures wait for a better clock estimate for as long as they can afford to.
@@ -310,7 +315,10 @@ impl Agent {
                 is_synchronized || producer.reader.get_backlog_age() > self.storage.closing_lag / 4;
             if let (Some(encoder), Some(clock), true) = (&mut self.encoder, &clock, is_due) {
                 fill_ratio = producer.reader.get_fill_ratio().max(fill_ratio);
-                has_more |= producer.drain(encoder, large_thread, clock, queue_capacity);
+                claimed_bytes -= get_claimed_bytes(producer);
+                let capacity = MAX_QUEUED_BYTES.saturating_sub(claimed_bytes).max(guaranteed_bytes);
+                has_more |= producer.drain(encoder, large_thread, clock, capacity);
+                claimed_bytes += get_claimed_bytes(producer);
             } else {
                 self.shed_controller.forget_pressure();
             }

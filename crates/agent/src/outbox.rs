@@ -312,10 +312,12 @@ where
         self.queues[shard].byte_count
     }
 
+    pub fn get_used_bytes(&self) -> usize {
+        (self.page_count - self.free_pages.len()) * PAGE_BYTES + self.reserved_bytes
+    }
+
     pub fn get_free_bytes(&self) -> usize {
-        let used_bytes =
-            (self.page_count - self.free_pages.len()) * PAGE_BYTES + self.reserved_bytes;
-        self.capacity.min(self.page_count * PAGE_BYTES).saturating_sub(used_bytes)
+        self.capacity.min(self.page_count * PAGE_BYTES).saturating_sub(self.get_used_bytes())
     }
 
     /// Returns what a new agent would find.

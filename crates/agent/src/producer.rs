@@ -408,6 +408,11 @@ impl Producer {
         }
     }
 
+    /// Returns the memory that the queues occupy.
+    pub fn get_used_bytes(&self) -> usize {
+        self.outbox.get_used_bytes()
+    }
+
     pub fn count_load_bound_queues(&self, now: Instant) -> usize {
         self.senders.values().filter(|sender| sender.shedder.is_queue_load_bound(now)).count()
     }

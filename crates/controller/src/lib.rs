@@ -2,6 +2,7 @@
 //!
 //! It is on no per-request path. Agents, workers and the log keep working while it is down.
 
+mod duplicates;
 mod fingerprints;
 mod health;
 mod methods;
@@ -133,7 +134,9 @@ impl Controller {
 
     /// Returns each shard's status, by shard index.
     async fn read_shards(&self) -> Vec<Result<ShardStatus, LogError>> {
-        self.log.read_shard_statuses().await
+        let mut results = self.log.read_shard_statuses().await;
+        self.reject_duplicate_shards(&mut results).await;
+        results
     }
 
     async fn read_every_shard(&self) -> Result<Vec<ShardStatus>, Status> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use shadowtee_capture::{Epoch, SlotRange};
 use shadowtee_cluster::{Assignment, Run, RunChange, WorkerId};
-use shadowtee_log::{Ledger, PartitionId, PartitionState, ShardStatus, sum_ledgers};
+use shadowtee_log::{Ledger, LogError, PartitionId, PartitionState, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
 use crate::placement::{PlacedPartition, plan_moves};
@@ -38,11 +38,14 @@ impl Controller {
     async fn reconcile(&self) {
         let results = self.read_shards().await;
         let has_every_shard = results.iter().all(Result::is_ok);
+        // An activation goes to every shard.
+        let may_activate =
+            !results.iter().any(|it| matches!(it, Err(LogError::UnconfirmedShard { .. })));
         let shards: Vec<_> = results.into_iter().flatten().collect();
         let ledger = has_every_shard.then(|| sum_ledgers(&shards));
         self.record_progress(&shards, ledger.as_ref());
         let results = tokio::join!(
-            self.activate_fingerprint(&shards, has_every_shard),
+            self.activate_fingerprint(if may_activate { &shards } else { &[] }, has_every_shard),
             self.synchronize_runs(&shards),
             self.assign_partitions(&shards),
             async { self.log.announce_producers(&shards).await.map_err(convert_log_error) },

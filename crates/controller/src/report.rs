@@ -19,8 +19,9 @@ impl Controller {
         let run = self.get_run(id).await?;
         let range = run.get_range();
         // Read first, so that the statuses have every drop that it has.
-        let drops = self.log.get_run_drops(run.id, range).await.map_err(convert_log_error)?;
+        let mut drops = self.log.get_run_drops(run.id, range).await.map_err(convert_log_error)?;
         let shards = self.read_every_shard().await?;
+        drops.add_partial_reports(&shards, self.config.cluster.shard_count.into(), range);
         let find_problems = async {
             if !run.is_running() {
                 return Ok(Vec::new());

@@ -41,7 +41,9 @@ pub use crate::ledger::{
 pub use crate::producer::{
     ExitReport, MIN_LEASE_SIZE, ProducerActivity, ProducerReport, ProducerStatus, ReceivedCounts,
 };
-pub use crate::protocol::{ActiveDictionary, AppendHeader, AppendReply, Stamp, VerdictPageToken};
+pub use crate::protocol::{
+    ActiveDictionary, AppendHeader, AppendReply, CHECK_SHARDS, Stamp, VerdictPageToken,
+};
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };

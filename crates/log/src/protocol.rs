@@ -81,6 +81,10 @@ pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
 /// Answered by any node. It may lack the latest splits.
 pub(crate) const GET_KNOWN_TOPOLOGY: Method<(), Topology> =
     Method::new("log.get_known_topology", &Role::ALL).idempotent();
+/// Returns the group of each shard that is not only planned, once the log node runs a replica of each.
+/// It needs release version 3.
+pub const CHECK_SHARDS: Method<(), Vec<String>> =
+    Method::new("log.check_shards", &[Role::Admin, Role::Log]).idempotent();
 pub(crate) const GET_TOPOLOGY: ShardMethod<(), Topology> =
     Method::new("log.get_topology", &Role::ALL).idempotent();
 pub(crate) const SPLIT: ShardMethod<(Topology, Vec<Member>), Option<String>> =

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ShardId, SlotRange, SlotTable};
 use shadowtee_replication::Member;
 
-/// Everything in it is committed by some shard and never changes, so copies can be merged in any order.
+/// Everything in it is committed by some shard and changes only by a restore, so copies can be merged
+/// in any order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Topology {
     pub table: SlotTable,
@@ -18,6 +19,15 @@ impl Topology {
     pub fn includes(&self, other: &Self) -> bool {
         self.table.splits().len() >= other.table.splits().len()
             && self.members.len() >= other.members.len()
+    }
+
+    /// Removes the added shard `first_shard` and all later ones.
+    pub fn remove_shards_from(&mut self, first_shard: ShardId) {
+        let mut table = SlotTable::from(self.table.initial_map());
+        let kept_splits = self.table.splits().iter().filter(|split| split.child < first_shard);
+        kept_splits.for_each(|&split| _ = table.add_split(split));
+        self.table = table;
+        self.members.split_off(&first_shard);
     }
 
     pub fn merge(&mut self, other: &Self) {

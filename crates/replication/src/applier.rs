@@ -124,7 +124,7 @@ impl RaftStateMachine<Types> for Applier {
             machine.outline.lock().push_entry(&entry);
             let cost = get_record_bytes(&entry) + ENTRY_COST_BYTES;
             machine.bytes_since_checkpoint.fetch_add(cost as u64, Ordering::Relaxed);
-            let reply = (entry.kind == EntryKind::Command)
+            let reply = (entry.kind == EntryKind::Command && !entry.payload.is_empty())
                 .then(|| machine.state.apply(entry.id.index, entry.payload));
             if reply.is_none() {
                 replica.state_changed.notify_one();

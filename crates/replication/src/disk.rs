@@ -14,6 +14,8 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 /// A symbolic link from a marker directory to the data directory that it describes.
 const ORIGIN_LINK_NAME: &str = "origin";
+/// An empty file in each marker directory whose markers get an owner. Release versions 1 and 2 record none.
+const OWNER_FLAG_NAME: &str = "records-owners";
 
 /// A node's storage.
 pub trait Disk: Send + Sync + 'static {
@@ -26,7 +28,7 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Declares that the volatile file `name` describes the replica `owner`. If this directory had
     /// it for another owner, it is removed. So is that of every other data directory with this owner,
-    /// which is a former copy of the replica.
+    /// which is a former copy of the replica, or of a release that records no owner, which may be one.
     fn claim_volatile_file(&self, _name: &str, _owner: &str) -> io::Result<()> {
         Ok(())
     }
@@ -122,6 +124,7 @@ impl SystemDisk {
         let hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, path_bytes);
         let path = root.join(format!("{hash:016x}"));
         fs::create_dir_all(&path)?;
+        fs::File::create(path.join(OWNER_FLAG_NAME))?;
         let _ = std::os::unix::fs::symlink(&self.path, path.join(ORIGIN_LINK_NAME));
         Ok(path)
     }
@@ -156,8 +159,12 @@ impl Disk for SystemDisk {
         let owner_name = format!("{name}.owner");
         for entry in fs::read_dir(own_path.join(".."))? {
             let path = own_path.with_file_name(entry?.file_name());
-            let Ok(stored_owner) = fs::read_to_string(path.join(&owner_name)) else { continue };
-            if (stored_owner == owner) != (path == own_path) {
+            let is_stale = match fs::read_to_string(path.join(&owner_name)) {
+                Ok(stored_owner) => (stored_owner == owner) != (path == own_path),
+                // In this order, because a starting node creates the flag before its marker.
+                Err(_) => path.join(name).exists() && !path.join(OWNER_FLAG_NAME).exists(),
+            };
+            if is_stale {
                 match fs::remove_file(path.join(name)) {
                     Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                     _ => {}
@@ -248,5 +255,25 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data().map_err(wrap_sync_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_removes_the_marker_of_a_release_that_records_no_owner() {
+        let (root, name) =
+            (tempfile::tempdir().unwrap(), format!("{}.marker", rand::random::<u64>()));
+        let [earlier, starting, own] = ["earlier", "starting", "own"].map(|directory| {
+            let disk = SystemDisk::open(&root.path().join(directory)).unwrap();
+            let marker_path = disk.create_marker_directory().unwrap().join(&name);
+            fs::write(&marker_path, "").unwrap();
+            (disk, marker_path)
+        });
+        fs::remove_file(earlier.1.with_file_name(OWNER_FLAG_NAME)).unwrap();
+        own.0.claim_volatile_file(&name, "owner").unwrap();
+        assert_eq!([earlier, starting, own].map(|(_, path)| path.exists()), [false, true, true]);
     }
 }

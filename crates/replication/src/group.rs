@@ -18,7 +18,7 @@ use crate::replica::Replica;
 use crate::types::EntryKind;
 use crate::{
     ExternalStorage, GroupStatus, Leadership, Member, MembershipError, Node, ProposeError,
-    ReadError, StateMachine,
+    ReadError, SpaceAllocation, StateMachine,
 };
 
 const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -83,7 +83,7 @@ impl<S> Clone for Group<S> {
 }
 
 impl<S: StateMachine> Group<S> {
-    /// Replicates `command` and returns the state machine's reply.
+    /// Replicates `command`, which must not be empty, and returns the state machine's reply.
     pub async fn propose(&self, command: Bytes) -> Result<S::Reply, ProposeError> {
         self.start_proposal(command)?.wait_for_reply().await
     }
@@ -115,10 +115,20 @@ impl<S: StateMachine> Group<S> {
         self.replica.can_store_command(Priority::Ordinary, byte_count)
     }
 
+    /// Whether this replica leads without disk space, and a follower that has some will take over.
+    pub fn is_yielding_leadership(&self) -> bool {
+        self.replica.is_yielding_leadership()
+    }
+
     /// Whether this replica can store a file of `byte_count` bytes that leads to a purge. Such a file
     /// may use most of the reserved disk space.
     pub fn can_store_file(&self, byte_count: u64) -> bool {
         !self.replica.store.is_stalled() && self.replica.store.space.can_store_file(byte_count)
+    }
+
+    /// Sets `byte_count` bytes of this replica's free disk space aside, whether or not it has them.
+    pub fn allocate_space(&self, byte_count: u64) -> SpaceAllocation {
+        SpaceAllocation::new(self.replica.store.space.clone(), byte_count)
     }
 
     fn queue_command(
@@ -188,6 +198,12 @@ impl<S: StateMachine> Group<S> {
     pub fn take_truncation_index(&self) -> Option<u64> {
         let index = self.replica.store.truncation_index.swap(u64::MAX, Ordering::Relaxed);
         (index < u64::MAX).then_some(index)
+    }
+
+    /// Declares that the group had committed no command at some time since this replica started. The
+    /// replica then forms or joins it with a majority, if another member stays silent.
+    pub fn declare_unused(&self) {
+        self.replica.is_unused.store(true, Ordering::Relaxed);
     }
 
     /// Includes `storage` in this replica's status. Call it once, before the node serves requests.

@@ -1,16 +1,19 @@
 //! Tells apart two groups of one name.
 //!
 //! Raft takes entries with equal terms and indexes for equal, which holds only within one group. So a
-//! replica's identity is compared wherever it can enter a group: when it is added, and when it starts
-//! with a disk that the marker does not vouch for.
+//! replica's identity is compared when it is added, when it starts with a disk that the marker does not
+//! vouch for, and with every request that carries a vote or entries.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shadowtee_rpc::CallError;
+use shadowtee_rpc::{CallError, Client, Message, PendingCall, Status, WithPayloads};
+use tokio::time::Instant;
 
+use crate::protocol::{Addressed, GroupMethod, Request};
 use crate::replica::Replica;
 use crate::{Member, admin};
 
@@ -60,6 +63,56 @@ impl Replica {
         GroupIdentity { founder_names, incarnation }
     }
 
+    /// Fails if a request with `identity` comes from another group.
+    pub fn check_sender(&self, identity: &GroupIdentity) -> Result<(), Status> {
+        let identities = [("the sender", identity), ("this node", &self.get_identity())];
+        let conflict = GroupIdentity::describe_conflict(&self.options.name, &identities);
+        conflict.map_or(Ok(()), |conflict| Err(Status::Rejected(conflict)))
+    }
+
+    /// Sends `request` with this replica's identity, unless the peer `is_outdated`.
+    pub async fn start_group_call<Body, Response: Message>(
+        &self,
+        client: &Client,
+        method: &GroupMethod<Body, Response>,
+        request: Request<Body>,
+        is_outdated: bool,
+        timeout: Duration,
+    ) -> Result<PendingCall<Response>, CallError>
+    where
+        Body: Serialize + DeserializeOwned + Send + 'static,
+    {
+        if is_outdated {
+            return client.start_call(method.without_identity, &request, timeout).await;
+        }
+        let WithPayloads { header: Addressed { node_id, body, .. }, payloads } = request;
+        let request = self.build_request(node_id, (self.get_identity(), body), payloads);
+        client.start_call(method.with_identity, &request, timeout).await
+    }
+
+    /// Calls `method` on a peer of any release. The call ends once the peer has been silent for
+    /// `timeout`, or after `max_duration`.
+    pub async fn call_group_method<Body, Response: Message>(
+        &self,
+        client: &Client,
+        method: &GroupMethod<Body, Response>,
+        request: Request<Body>,
+        timeout: Duration,
+        max_duration: Duration,
+    ) -> Result<Response, CallError>
+    where
+        Body: Clone + Serialize + DeserializeOwned + Send + 'static,
+    {
+        let (deadline, mut is_outdated) = (Instant::now() + max_duration, false);
+        loop {
+            let call = self.start_group_call(client, method, request.clone(), is_outdated, timeout);
+            match call.await?.receive_response_until(deadline).await {
+                Err(error) if error.is_unknown_method() && !is_outdated => is_outdated = true,
+                result => return result,
+            }
+        }
+    }
+
     /// Aborts the node if a Raft request from `sender_id` shows that another group counts this node as
     /// a member, while this replica's group has never had a second one. Refusing only the request
     /// would leave this replica serving clients as the leader of that group's name.
@@ -73,7 +126,7 @@ impl Replica {
                     id.index == 0 && membership.members.keys().eq([&self.node_id])
                 })
         };
-        if is_duplicate && sender_id != self.node_id {
+        if is_duplicate && sender_id != self.node_id && self.raft.get().is_some() {
             self.store.disk.abort_node(&format!(
                 "this node is the only member of its {0}, but other nodes hold a {0} that has it as a \
                  member; if theirs is the intended one, delete this node's data and start it with a \

@@ -42,7 +42,7 @@ impl Replica {
             applied_end_indexes.push_front(self.get_applied_end_index());
             let successor_ids = if is_leader { self.list_successors(raft) } else { Vec::new() };
             // Only the leader serves reads, so it should not need its peers for them.
-            let is_unfit = self.store.is_disk_full() || !self.is_complete.load(Ordering::Relaxed);
+            let is_unfit = self.is_short_of_space() || !self.is_complete.load(Ordering::Relaxed);
             let successor_id = match is_unfit {
                 true => successor_ids.first().copied(),
                 false if self.is_preferred_leader => None,

@@ -2,7 +2,8 @@
 //!
 //! Cutting the log at the first gap would lose committed entries if every replica has one. Two logs
 //! with entries of one term are equal up to the earlier of those entries, so a peer can supply exactly
-//! what this log had. A gap that no voter can fill was a torn write, or is lost everywhere.
+//! what this log had. A gap that no voter can fill was a torn write, unless the commit hint is past it.
+//! Then the later entries stay, and the replica waits until an operator has accepted the loss.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,13 +17,22 @@ use tokio::time::{Instant, sleep};
 
 use crate::backfill::{COPY_BATCH_BYTES, Source};
 use crate::protocol::{CommonRequest, EntryHeaders};
-use crate::rejoin::{Decision, PeerReport, decide_rejoin, find_membership};
+use crate::rejoin::{Decision, Floor, PeerReport, decide_rejoin, find_membership};
 use crate::replica::{FETCH_TIMEOUT, Replica};
 use crate::startup::{TRUST_DELAY, WARNING_INTERVAL};
 use crate::types::{Entry, LogId, get_end_index, get_node_id, take_until_lost};
-use crate::{GroupIdentity, Member};
+use crate::{Member, ReadError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+enum PeerSearch {
+    Found(Vec<Entry>),
+    /// `reports` has this replica's own too.
+    Missing {
+        reports: BTreeMap<u64, PeerReport>,
+        has_every_report: bool,
+    },
+}
 
 /// Returns the index before which two logs are equal, given the last entry of each of their terms.
 fn find_common_end(left_ends: &[LogId], right_ends: &[LogId]) -> u64 {
@@ -35,10 +45,7 @@ pub(crate) async fn handle_fetch_common(
     replica: Arc<Replica>,
     request: CommonRequest,
 ) -> Result<WithPayloads<(PeerReport, EntryHeaders)>, Status> {
-    let identities = [("the sender", &request.identity), ("this node", &replica.get_identity())];
-    if let Some(conflict) = GroupIdentity::describe_conflict(&replica.options.name, &identities) {
-        return Err(Status::Rejected(conflict));
-    }
+    replica.check_sender(&request.identity)?;
     let entries = replica.store.read_entries(request.range, COPY_BATCH_BYTES).await;
     // After the read, because Raft may have replaced the entries meanwhile.
     let term_ends = replica.store.list_term_ends();
@@ -81,8 +88,46 @@ impl Replica {
         self.store.discard_detached_entries().await;
     }
 
-    /// Returns the start of `range` from a peer, or nothing once those that a rejoin needs lack it.
+    /// Returns the start of `range` from a peer, or nothing if the entries after it may be discarded.
     pub async fn fetch_common_entries(&self, range: Range<u64>) -> Vec<Entry> {
+        let (index, mut error_time) = (range.start, Instant::now());
+        loop {
+            let (reports, has_every_report) = match self.ask_for_entries(range.clone()).await {
+                PeerSearch::Found(entries) => return entries,
+                PeerSearch::Missing { reports, has_every_report } => (reports, has_every_report),
+            };
+            let newest_id = Floor::from_reports(&reports).last_id;
+            let Some(id) = self.find_irreplaceable_gap(index, newest_id) else {
+                return Vec::new();
+            };
+            if self.options.should_trust_disk {
+                // A replica that has applied the entry would diverge from those that skip it.
+                if !has_every_report || reports.values().any(|it| get_end_index(it.last_id) > index)
+                {
+                    return Vec::new();
+                }
+                tracing::error!(index, "no replica has this entry; accepting its loss");
+                return vec![Entry::from_skipped_id(id)];
+            }
+            if Instant::now() >= error_time {
+                tracing::error!("cannot repair the log: {}", ReadError::Lost { index });
+                error_time = Instant::now() + WARNING_INTERVAL;
+            }
+            sleep(TRUST_DELAY).await;
+        }
+    }
+
+    /// Returns an ID for the missing entry at `index`, if cutting the log there would discard
+    /// committed entries that a log which ends at `newest_id` lacks.
+    fn find_irreplaceable_gap(&self, index: u64, newest_id: Option<LogId>) -> Option<LogId> {
+        let committed_id = self.store.commit_hint.get_id().filter(|id| Some(*id) > newest_id)?;
+        let log_end_index = self.store.tail.lock().outline.end_index();
+        let term = self.store.detached_ids.borrow().iter().find(|id| id.index > index)?.term;
+        (log_end_index..=committed_id.index).contains(&index).then_some(LogId { term, index })
+    }
+
+    /// Asks until a peer has the start of `range`, or those that a rejoin needs lack it.
+    async fn ask_for_entries(&self, range: Range<u64>) -> PeerSearch {
         let known_ids: Vec<_> =
             self.options.list_known_nodes().map(|node| get_node_id(&node.name)).collect();
         let mut reports = BTreeMap::from([(self.node_id, self.describe_log())]);
@@ -99,7 +144,7 @@ impl Replica {
             }
             let Some((node, result)) = requests.next().await else { break };
             match result {
-                Ok((_, entries)) if !entries.is_empty() => return entries,
+                Ok((_, entries)) if !entries.is_empty() => return PeerSearch::Found(entries),
                 Ok((report, _)) => drop(reports.insert(get_node_id(&node.name), report)),
                 Err(_) if self.options.should_trust_disk && start_time.elapsed() >= TRUST_DELAY => {
                     break;
@@ -113,7 +158,8 @@ impl Replica {
                 }
             }
         }
-        Vec::new()
+        let decision = decide_rejoin(self.node_id, &known_ids, &reports);
+        PeerSearch::Missing { reports, has_every_report: !matches!(decision, Decision::Wait(_)) }
     }
 
     async fn request_common(

@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, FutureExt, join_all, ready};
 use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use shadowtee_rpc::{Message, Method, Router, Schedule, Status, Transport};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -17,10 +19,10 @@ use tracing::Instrument;
 use crate::applier::Machine;
 use crate::disk::{Disk, SystemDisk};
 use crate::proposals::ProposalQueue;
-use crate::protocol::{Addressed, Methods, Request};
+use crate::protocol::{Addressed, GroupMethod, Methods, Request};
 use crate::replica::Replica;
 use crate::store::Store;
-use crate::types::get_node_id;
+use crate::types::{Vote, get_node_id};
 use crate::{
     Group, GroupOptions, MembershipError, StartError, StateMachine, admin, log_repair, service,
 };
@@ -74,10 +76,10 @@ impl Node {
     /// Adds the methods that peers and operators call. They also serve groups that start later.
     pub fn add_methods(&self, router: &mut Router) {
         let methods = Methods::new(self.0.transport.role());
-        self.add_peer_method(router, methods.append, service::handle_append);
-        self.add_peer_method(router, methods.install, service::handle_install);
-        self.add_peer_method(router, methods.vote, |it, body, _| service::handle_vote(it, body));
-        self.add_peer_method(router, methods.fetch, |it, body, _| service::handle_fetch(it, body));
+        self.add_group_method(router, methods.append, service::handle_append);
+        self.add_group_method(router, methods.install, service::handle_install);
+        self.add_group_method(router, methods.vote, |it, body, _| service::handle_vote(it, body));
+        self.add_group_method(router, methods.fetch, |it, body, _| service::handle_fetch(it, body));
         self.add_peer_method(router, methods.take_over, |it, body, _| {
             service::handle_take_over(it, body)
         });
@@ -89,6 +91,9 @@ impl Node {
         });
         self.add_peer_method(router, methods.fetch_common, |it, body, _| {
             log_repair::handle_fetch_common(it, body)
+        });
+        self.add_peer_method(router, methods.add_chunk, |it, body, payloads| {
+            ready(it.snapshot_buffer.add_chunk(body, &payloads))
         });
         self.add_peer_method(router, methods.has_reserve, |it, (), _| {
             ready(Ok(it.has_own_reserve_space()))
@@ -115,6 +120,29 @@ impl Node {
                 Err(MembershipError::Invalid(reason)) => Err(Status::Rejected(reason)),
             }
         });
+    }
+
+    fn add_group_method<Body, Response: Message, F>(
+        &self,
+        router: &mut Router,
+        method: GroupMethod<Body, Response>,
+        handler: fn(Arc<Replica>, Body, Vec<Bytes>) -> F,
+    ) where
+        Body: Serialize + DeserializeOwned + Send + 'static,
+        F: Future<Output = Result<Response, Status>> + Send + 'static,
+    {
+        self.add_peer_method(router, method.without_identity, handler);
+        self.add_peer_method(
+            router,
+            method.with_identity,
+            move |it, (identity, body), payloads| match it.check_sender(&identity) {
+                Ok(()) => Either::Left(handler(it, body, payloads)),
+                Err(status) => {
+                    it.abort_if_group_is_duplicate(Vote::NOBODY);
+                    Either::Right(ready(Err(status)))
+                }
+            },
+        );
     }
 
     fn add_peer_method<Body, Response: Message, F>(
@@ -177,11 +205,13 @@ impl Node {
             floor: Default::default(),
             is_outsider: false.into(),
             is_removed: false.into(),
+            is_unused: false.into(),
             external_storage: Default::default(),
             leadership: Default::default(),
             state_changed: Default::default(),
             purge_index: Default::default(),
             is_installing_snapshot: Default::default(),
+            snapshot_buffer: Default::default(),
             election_pause_end: Mutex::new(Instant::now()),
             follower_conditions: Default::default(),
             first_commit_end_index: Default::default(),

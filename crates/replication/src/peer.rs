@@ -1,6 +1,6 @@
 //! Sends openraft's requests to one peer.
 
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -21,16 +21,20 @@ use tokio::time::Instant;
 
 use crate::Member;
 use crate::protocol::{
-    AppendOutcome, AppendRequest, AppendResponse, EntryHeaders, InstallRequest, TakeOverRequest,
-    VoteRequest,
+    AppendOutcome, AppendRequest, AppendResponse, ChunkRequest, EntryHeaders, InstallRequest,
+    TakeOverRequest, VoteRequest,
 };
 use crate::replica::Replica;
+use crate::snapshot_transfer::{CHUNK_BYTES, split_snapshot};
 use crate::store::Checkpoint;
 use crate::types::{Entry, EntryKind, RaftVote, Types};
 
 /// The append requests in flight to one follower. Entries that arrive while the window is full
 /// share the next request.
 const APPEND_WINDOW: usize = 8;
+
+/// The release version that can apply [`Entry::from_skipped_id`].
+const SKIPPED_ENTRY_VERSION: u16 = 3;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,7 +58,8 @@ impl PeerFactory {
                 false => transport.get_client(transport.role(), &address),
             }
         });
-        Peer { replica: self.0.clone(), node_id, client, release_version: 1.into() }
+        let (release_version, is_outdated) = (1.into(), false.into());
+        Peer { replica: self.0.clone(), node_id, client, release_version, is_outdated }
     }
 }
 
@@ -76,6 +81,8 @@ pub(crate) struct Peer {
     client: Option<Client>,
     /// What the peer has stated since the last failed call, after which it may be another process.
     release_version: AtomicU16,
+    /// Whether the last failed call found that the peer's release takes no identity with an append.
+    is_outdated: AtomicBool,
 }
 
 fn to_unreachable(reason: impl ToString) -> Unreachable<Types> {
@@ -99,7 +106,11 @@ impl Peer {
     /// Fails if the peer's release would abort on one of `payloads`.
     async fn check_release(&self, payloads: &[Bytes]) -> PeerResult<()> {
         let (replica, client) = self.get_endpoints()?;
-        let min_version = payloads.iter().map(|it| (replica.options.get_format_version)(it)).max();
+        let get_version = |payload: &Bytes| match payload.is_empty() {
+            true => SKIPPED_ENTRY_VERSION,
+            false => (replica.options.get_format_version)(payload),
+        };
+        let min_version = payloads.iter().map(get_version).max();
         if min_version > Some(self.release_version.load(Ordering::Relaxed)) {
             let version = client.fetch_version(CALL_TIMEOUT).await.map_err(to_unreachable)?;
             self.release_version.store(version, Ordering::Relaxed);
@@ -112,6 +123,7 @@ impl Peer {
 
     fn forget_release(&self, error: CallError) -> Unreachable<Types> {
         self.release_version.store(1, Ordering::Relaxed);
+        self.is_outdated.store(error.is_unknown_method(), Ordering::Relaxed);
         to_unreachable(error)
     }
 
@@ -133,7 +145,10 @@ impl Peer {
             entries,
         };
         let request = replica.build_request(self.node_id, body, payloads);
-        let call = client.start_call(replica.methods.append, &request, CALL_TIMEOUT).await;
+        let (method, is_outdated) =
+            (&replica.methods.append, self.is_outdated.load(Ordering::Relaxed));
+        let call =
+            replica.start_group_call(client, method, request, is_outdated, CALL_TIMEOUT).await;
         Ok((call.map_err(|error| self.forget_release(error))?, deadline))
     }
 
@@ -175,8 +190,8 @@ impl Peer {
             transferred_from: request.leadership_transfer_from.map(Into::into),
         };
         let request = replica.build_request(self.node_id, body, Vec::new());
-        let response = client
-            .call(replica.methods.vote, &request, CALL_TIMEOUT)
+        let response = replica
+            .call_group_method(&client, &replica.methods.vote, request, CALL_TIMEOUT, CALL_TIMEOUT)
             .await
             .map_err(to_unreachable)?;
         Ok(raft::VoteResponse {
@@ -253,14 +268,27 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let (replica, client) = self.get_endpoints()?;
         let Checkpoint { outline, state } = snapshot.snapshot;
-        let body = InstallRequest { vote: vote.into(), outline };
-        let request = replica.build_request(self.node_id, body, vec![state]);
-        self.check_release(&request.payloads).await?;
-        let timeout = INSTALL_TIMEOUT + get_transfer_time(&request.payloads);
+        self.check_release(std::slice::from_ref(&state)).await?;
+        let (vote, last_id) = (vote.into(), outline.last_id);
+        let timeout =
+            INSTALL_TIMEOUT + get_transfer_time(&[state.slice(..state.len().min(CHUNK_BYTES))]);
+        let (chunks, payloads) = split_snapshot(state);
+        let transfer = async {
+            for (index, chunk) in chunks.into_iter().enumerate() {
+                let body = ChunkRequest { vote, last_id, offset: index * CHUNK_BYTES };
+                let request = replica.build_request(self.node_id, body, vec![chunk]);
+                client.call(replica.methods.add_chunk, &request, timeout).await?;
+            }
+            let request =
+                replica.build_request(self.node_id, InstallRequest { vote, outline }, payloads);
+            replica
+                .call_group_method(client, &replica.methods.install, request, timeout, timeout)
+                .await
+        };
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
-            result = client.call(replica.methods.install, &request, timeout) => {
+            result = transfer => {
                 let vote = result.map_err(|error| self.forget_release(error))?;
                 Ok(SnapshotResponse::new(vote.into()))
             }

@@ -81,6 +81,7 @@ impl Replica {
         command: Bytes,
         priority: Priority,
     ) -> Result<oneshot::Receiver<Outcome>, ProposeError> {
+        assert!(!command.is_empty(), "an empty command stands for a lost entry");
         if command.len() > MAX_COMMAND_BYTES {
             return Err(ProposeError::TooLarge { length: command.len() });
         }

@@ -11,7 +11,7 @@ use crate::rejoin::PeerReport;
 use crate::types::{Entry, EntryKind, LogId, LogOutline, Vote};
 
 /// A request for one of a node's groups.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Addressed<T> {
     pub group: String,
     /// The node that the sender expects at this address.
@@ -21,20 +21,37 @@ pub(crate) struct Addressed<T> {
 
 pub(crate) type Request<T> = WithPayloads<Addressed<T>>;
 
+/// A method whose request is valid only within the sender's group.
+pub(crate) struct GroupMethod<Body, Response> {
+    /// It needs release version 3.
+    pub with_identity: Method<Request<(GroupIdentity, Body)>, Response>,
+    pub without_identity: Method<Request<Body>, Response>,
+}
+
+impl<Body, Response> GroupMethod<Body, Response> {
+    fn new(name: &'static str, earlier_name: &'static str, role: Role) -> Self {
+        Self {
+            with_identity: Method::new(name, &[role]),
+            without_identity: Method::new(earlier_name, &[role]),
+        }
+    }
+}
+
 /// The methods of the nodes with one role, which only nodes with that role may call.
-#[derive(Clone, Copy)]
 pub(crate) struct Methods {
-    pub append: Method<Request<AppendRequest>, AppendResponse>,
-    pub vote: Method<Request<VoteRequest>, VoteResponse>,
-    /// The payload is the state machine's snapshot.
-    pub install: Method<Request<InstallRequest>, Vote>,
+    pub append: GroupMethod<AppendRequest, AppendResponse>,
+    pub vote: GroupMethod<VoteRequest, VoteResponse>,
+    /// The payloads are from `snapshot_transfer::split_snapshot`.
+    pub install: GroupMethod<InstallRequest, Vote>,
     pub take_over: Method<Request<TakeOverRequest>, ()>,
     pub report: Method<Request<()>, PeerReport>,
-    pub fetch: Method<Request<FetchRequest>, WithPayloads<FetchResponse>>,
+    pub fetch: GroupMethod<FetchRequest, WithPayloads<FetchResponse>>,
     /// Returns the number of retained entries that the replica lacks.
     pub count_missing: Method<Request<()>, u64>,
     /// This and the following methods need release version 3.
     pub fetch_common: Method<Request<CommonRequest>, WithPayloads<(PeerReport, EntryHeaders)>>,
+    /// The payload is a part of the snapshot that precedes that of `install`.
+    pub add_chunk: Method<Request<ChunkRequest>, ()>,
     /// Returns whether the replica has half of its reserved disk space.
     pub has_reserve: Method<Request<()>, bool>,
     /// Returns whether the replica's node can connect to the member with this ID.
@@ -44,14 +61,15 @@ pub(crate) struct Methods {
 impl Methods {
     pub fn new(role: Role) -> Self {
         Self {
-            append: Method::new("raft.append", &[role]),
-            vote: Method::new("raft.vote", &[role]),
-            install: Method::new("raft.install", &[role]),
+            append: GroupMethod::new("raft.append.3", "raft.append", role),
+            vote: GroupMethod::new("raft.vote.3", "raft.vote", role),
+            install: GroupMethod::new("raft.install.3", "raft.install", role),
             take_over: Method::new("raft.take_over", &[role]),
             report: Method::new("raft.report", &[role]),
-            fetch: Method::new("raft.fetch", &[role]),
+            fetch: GroupMethod::new("raft.fetch.3", "raft.fetch", role),
             count_missing: Method::new("raft.count_missing", &[role]),
             fetch_common: Method::new("raft.fetch_common", &[role]),
+            add_chunk: Method::new("raft.add_chunk", &[role]),
             has_reserve: Method::new("raft.has_reserve", &[role]),
             can_connect: Method::new("raft.can_connect", &[role]),
         }
@@ -107,7 +125,7 @@ pub(crate) struct AppendResponse {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct FollowerCondition {
     pub is_disk_full: bool,
-    /// False while it catches up after a rejoin, or lacks retained entries.
+    /// False while it catches up after a rejoin, or lacks retained entries or disk space.
     pub may_campaign: bool,
     /// Each node speaks only for itself, so differing configurations cannot pass the leadership back
     /// and forth.
@@ -126,7 +144,7 @@ pub(crate) enum AppendOutcome {
     Busy,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct VoteRequest {
     pub is_pre_vote: bool,
     pub vote: Vote,
@@ -141,10 +159,18 @@ pub(crate) struct VoteResponse {
     pub last_id: Option<LogId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstallRequest {
     pub vote: Vote,
     pub outline: LogOutline,
+}
+
+/// `vote` and `last_id` are those of the [`InstallRequest`] that will follow.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChunkRequest {
+    pub vote: Vote,
+    pub last_id: Option<LogId>,
+    pub offset: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,7 +180,7 @@ pub(crate) struct TakeOverRequest {
     pub last_id: Option<LogId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchRequest {
     pub range: Range<u64>,
     pub max_bytes: usize,

@@ -17,8 +17,11 @@ use tokio::time::Instant;
 
 use crate::applier::Machine;
 use crate::proposals::ProposalQueue;
-use crate::protocol::{Addressed, FetchRequest, FollowerCondition, Methods, Request};
+use crate::protocol::{
+    Addressed, FetchRequest, FetchResponse, FollowerCondition, Methods, Request,
+};
 use crate::rejoin::{Floor, PeerReport};
+use crate::snapshot_transfer::SnapshotBuffer;
 use crate::store::Store;
 use crate::types::{Entry, Membership, Raft, get_node_id};
 use crate::{
@@ -50,6 +53,8 @@ pub(crate) struct Replica {
     pub is_outsider: AtomicBool,
     /// Whether a newer membership than this replica's own excludes it.
     pub is_removed: AtomicBool,
+    /// See [`Group::declare_unused`](crate::Group::declare_unused).
+    pub is_unused: AtomicBool,
     pub external_storage: OnceLock<Weak<dyn ExternalStorage>>,
     pub leadership: watch::Sender<Leadership>,
     /// Wakes the supervisor before its next tick.
@@ -57,6 +62,7 @@ pub(crate) struct Replica {
     /// The index before which the user no longer needs entries.
     pub purge_index: AtomicU64,
     pub is_installing_snapshot: AtomicBool,
+    pub snapshot_buffer: SnapshotBuffer,
     /// Until then this replica starts no election, because a slow disk is delaying the last one.
     pub election_pause_end: Mutex<Instant>,
     /// By node ID: what each follower's last response said.
@@ -175,6 +181,17 @@ impl Replica {
         call.receive_response_until(Instant::now() + MAX_TRANSFER_DURATION).await
     }
 
+    pub async fn request_entries(
+        &self,
+        peer: &Member,
+        body: FetchRequest,
+        timeout: Duration,
+    ) -> Result<WithPayloads<FetchResponse>, CallError> {
+        let (client, method) = (self.get_peer_client(peer), &self.methods.fetch);
+        let request = self.build_request(get_node_id(&peer.name), body, Vec::new());
+        self.call_group_method(&client, method, request, timeout, MAX_TRANSFER_DURATION).await
+    }
+
     /// Describes the log as submitted so far, which may not be durable or repaired yet.
     pub fn describe_log(&self) -> PeerReport {
         let initial_membership = Membership::from_voters(&self.options.initial_members);
@@ -224,7 +241,7 @@ impl Replica {
         for (id, peer) in &peers {
             let request = FetchRequest { range: range.clone(), max_bytes };
             let Ok(WithPayloads { header, payloads }) =
-                self.fetch_from_peer(peer, self.methods.fetch, request).await
+                self.request_entries(peer, request, FETCH_TIMEOUT).await
             else {
                 continue;
             };
@@ -249,7 +266,7 @@ impl Replica {
     }
 
     /// Counts the entries in gaps, in damaged segments, missing from the external storage, and
-    /// committed while this replica was down. Readiness, status, leadership and member changes all
+    /// committed while this replica was down or full. Readiness, status, leadership and member changes all
     /// take a replica for complete only if this is 0.
     pub fn count_missing_entries(&self) -> u64 {
         // Read first: applying an entry or a checkpoint can add to the other terms.
@@ -258,7 +275,18 @@ impl Replica {
         let ranges =
             self.store.list_gaps().into_iter().chain(self.store.archive.list_damaged_segments());
         let external_count = self.get_external_storage().map_or(0, |it| it.count_missing_entries());
-        ranges.map(|range| range.end - range.start).sum::<u64>() + external_count + unapplied_count
+        let gap_count = ranges.map(|range| range.end - range.start).sum::<u64>();
+        gap_count + external_count + unapplied_count.max(self.count_unstored_entries())
+    }
+
+    /// Counts the committed entries for which this replica has had no disk space.
+    fn count_unstored_entries(&self) -> u64 {
+        if self.has_own_reserve_space() {
+            return 0;
+        }
+        let (commit_end_index, _) = *self.last_commit.lock();
+        let stored_end_index = self.store.archive.list_segments().last().map_or(0, |it| it.end);
+        commit_end_index.saturating_sub(stored_end_index.max(self.store.get_checkpoint_end_index()))
     }
 
     fn get_external_storage(&self) -> Option<Arc<dyn ExternalStorage>> {
@@ -295,7 +323,7 @@ impl Replica {
             cached_bytes,
             missing_entry_count: self.count_missing_entries(),
             corruption_count: self.store.get_corruption_count(),
-            is_disk_full: self.store.is_disk_full(),
+            is_disk_full: self.is_short_of_space(),
         }
     }
 }

@@ -36,7 +36,8 @@ pub(crate) fn handle_append(
         let condition = FollowerCondition {
             is_disk_full: replica.store.is_disk_full(),
             may_campaign: replica.floor.lock().is_none()
-                && replica.is_complete.load(Ordering::Relaxed),
+                && replica.is_complete.load(Ordering::Relaxed)
+                && !replica.is_short_of_space(),
             is_preferred_leader: replica.is_preferred_leader,
         };
         Ok(AppendResponse { outcome, condition })
@@ -112,11 +113,11 @@ pub(crate) async fn handle_vote(
 pub(crate) async fn handle_install(
     replica: Arc<Replica>,
     request: InstallRequest,
-    mut payloads: Vec<Bytes>,
+    payloads: Vec<Bytes>,
 ) -> Result<Vote, Status> {
     let raft = replica.get_raft()?;
     replica.abort_if_group_is_duplicate(request.vote.node_id);
-    let state = payloads.pop().ok_or_else(|| Status::Rejected("the snapshot is missing".into()))?;
+    let state = replica.snapshot_buffer.take_snapshot(&request, &payloads)?;
     if replica.is_installing_snapshot.swap(true, Ordering::SeqCst) {
         return Err(to_status("another snapshot is being installed"));
     }
@@ -166,6 +167,11 @@ pub(crate) async fn handle_fetch(
     // Until then, the disk may hold another group.
     replica.get_raft()?;
     let range = request.range.start..request.range.end.min(replica.get_applied_end_index());
+    // An empty response states that the entry is lost here, which the sender may accept for good.
+    let is_in_log = range.start < replica.store.tail.lock().outline.end_index();
+    if range.is_empty() && !request.range.is_empty() && is_in_log {
+        return Err(to_status(format!("the entry at index {} is not applied yet", range.start)));
+    }
     let entries = replica.store.read_entries(range, request.max_bytes.min(MAX_FETCH_BYTES)).await;
     let (entries, payloads) = EntryHeaders::split_entries(entries);
     let header = FetchResponse { first_index: replica.store.first_index(), entries };

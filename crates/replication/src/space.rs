@@ -8,6 +8,7 @@
 //! The rest is for elections, purges, the files that replace entries, and checkpoints.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -27,18 +28,60 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader that has entries to send and commits nothing for this long lacks a quorum.
 const COMMIT_STALL_DURATION: Duration = Duration::from_secs(1);
 
-/// The latest measurement of a file system, less the entries since.
+/// The latest measurement of a file system, less the entries since and the allocations.
 #[derive(Default)]
 pub(crate) struct DiskSpace {
     free_bytes: AtomicU64,
     /// 0 until the first measurement.
     reserved_bytes: AtomicU64,
+    /// The sum of the [`SpaceAllocation`]s.
+    allocated_bytes: AtomicU64,
+    /// The size of the last command that would have used the reserve, until it fits or else 0.
+    refused_bytes: AtomicU64,
+}
+
+/// Disk space for a file that is yet to be written. Entries cannot use it until this is dropped.
+pub struct SpaceAllocation {
+    space: Arc<DiskSpace>,
+    byte_count: u64,
+}
+
+impl SpaceAllocation {
+    pub(crate) fn new(space: Arc<DiskSpace>, byte_count: u64) -> Self {
+        let mut allocation = Self { space, byte_count: 0 };
+        allocation.resize(byte_count);
+        allocation
+    }
+
+    /// Changes the size. Released space counts as free from the next measurement on.
+    pub fn resize(&mut self, byte_count: u64) {
+        let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
+        self.space
+            .allocated_bytes
+            .fetch_add(byte_count.wrapping_sub(previous_count), Ordering::SeqCst);
+        self.space.consume(byte_count.saturating_sub(previous_count));
+    }
+}
+
+impl Drop for SpaceAllocation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
 }
 
 impl DiskSpace {
     pub fn update(&self, free_bytes: u64, total_bytes: u64) {
         self.free_bytes.store(free_bytes, Ordering::SeqCst);
         self.reserved_bytes.store(MAX_RESERVED_BYTES.min(total_bytes / 8), Ordering::SeqCst);
+        // A command may be too large for the whole of a small disk.
+        let reserved_bytes = self.reserved_bytes.load(Ordering::SeqCst);
+        if !self.is_below(1, self.refused_bytes.load(Ordering::SeqCst).min(reserved_bytes)) {
+            self.refused_bytes.store(0, Ordering::SeqCst);
+        }
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.allocated_bytes.load(Ordering::SeqCst)
     }
 
     pub fn consume(&self, byte_count: u64) {
@@ -61,6 +104,15 @@ impl DiskSpace {
         !self.is_below(8, byte_count)
     }
 
+    /// Whether a command of `byte_count` bytes leaves the reserve. A refusal is remembered.
+    fn admit_command(&self, byte_count: u64) -> bool {
+        let is_refused = self.is_below(1, byte_count);
+        if is_refused {
+            self.refused_bytes.fetch_max(byte_count, Ordering::SeqCst);
+        }
+        !is_refused
+    }
+
     pub fn is_low(&self) -> bool {
         self.is_below(1, 0)
     }
@@ -76,6 +128,18 @@ impl Replica {
             && self.has_reserve_space()
     }
 
+    /// Whether this replica would refuse commands as the leader. Refusals keep a disk just above its
+    /// reserve, so it need not be full.
+    pub fn is_short_of_space(&self) -> bool {
+        self.store.is_disk_full() || self.store.space.refused_bytes.load(Ordering::SeqCst) > 0
+    }
+
+    /// Whether this replica leads without disk space, and a follower that has some will take over.
+    pub fn is_yielding_leadership(&self) -> bool {
+        self.is_short_of_space()
+            && self.raft.get().is_some_and(|raft| !self.list_successors(raft).is_empty())
+    }
+
     /// Whether this replica and a quorum have half of their reserve.
     fn has_reserve_space(&self) -> bool {
         self.has_own_reserve_space() && !self.is_quorum_exhausted.load(Ordering::Relaxed)
@@ -86,7 +150,7 @@ impl Replica {
         let byte_count = (byte_count + self.proposals.get_queued_bytes()) as u64;
         match priority {
             Priority::Ordinary => {
-                self.has_disk_space() && !self.store.space.is_below(1, byte_count)
+                self.store.space.admit_command(byte_count) && self.has_disk_space()
             }
             Priority::Reserve => {
                 self.has_reserve_space() && self.store.space.can_store_entries(byte_count)
@@ -124,8 +188,7 @@ impl Replica {
             if let Some(leader) = leadership.leader.filter(|_| !leadership.is_leader)
                 && self.store.is_disk_full()
                 && let request = (FetchRequest { range: 0..0, max_bytes: 0 })
-                && let Ok(response) =
-                    self.call_peer(&leader, self.methods.fetch, request, CALL_TIMEOUT).await
+                && let Ok(response) = self.request_entries(&leader, request, CALL_TIMEOUT).await
             {
                 let index = response.header.first_index.min(self.get_applied_end_index());
                 self.purge_index.fetch_max(index, Ordering::Relaxed);

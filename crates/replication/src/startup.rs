@@ -36,6 +36,9 @@ pub(crate) const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a replica that may trust its disk still waits for its peers.
 pub(crate) const TRUST_DELAY: Duration = Duration::from_secs(1);
 
+/// How long the replica of an unused group waits for more than a majority.
+const UNUSED_GROUP_DELAY: Duration = Duration::from_secs(5);
+
 /// The peer that defined the floor may lose its own disk, so an unreached floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -171,6 +174,15 @@ impl Replica {
                     tracing::warn!("trusting the local disk without consulting every replica");
                     return Ok(Floor::from_reports(&reports));
                 }
+                Decision::Wait(_)
+                    if start_time.elapsed() >= UNUSED_GROUP_DELAY
+                        && self.can_start_unused(&reports) =>
+                {
+                    tracing::warn!("starting the unused group without every member");
+                    let floor = Floor::from_reports(&reports);
+                    let is_new = floor.term == 0 && reports[&self.node_id].last_id.is_none();
+                    return Ok(if is_new { self.form_group().await } else { floor });
+                }
                 Decision::Wait(ids) => {
                     format!("no answer from {:?}", ids.iter().map(get_name).collect::<Vec<_>>())
                 }
@@ -203,6 +215,13 @@ impl Replica {
             }
             reports.extend(report.map(|report| (get_node_id(&node.name), report)));
         }
+    }
+
+    fn can_start_unused(&self, reports: &BTreeMap<u64, PeerReport>) -> bool {
+        let founders = &reports[&self.node_id].initial_membership;
+        self.is_unused.load(Ordering::Relaxed)
+            && founders.is_voter(self.node_id)
+            && founders.has_quorum(|id| reports.contains_key(&id))
     }
 
     pub async fn request_report(

@@ -17,7 +17,7 @@ pub trait StateMachine: Send + Sync + 'static {
     /// would recur on every replica.
     fn apply(&mut self, index: u64, command: Bytes) -> Self::Reply;
 
-    /// Encodes the whole state, in at most 48 MiB.
+    /// Encodes the whole state, in less than 4 GiB.
     fn snapshot(&self) -> Bytes;
 
     /// Replaces the whole state with the result of [`StateMachine::snapshot`]. This happens at

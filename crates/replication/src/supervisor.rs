@@ -108,6 +108,12 @@ impl Replica {
                 {
                     tracing::debug!(%error, "cannot record the group's origin yet");
                 }
+                let applied_id = self.machine.outline.lock().last_id;
+                if let Some(id) = applied_id
+                    && let Err(error) = self.store.save_commit_hint(id).await
+                {
+                    tracing::debug!(%error, "cannot record the committed entry yet");
+                }
                 let open_index = self.store.archive.find_open_segment();
                 if open_segment.0 != open_index {
                     open_segment = (open_index, now);

@@ -175,6 +175,12 @@ impl Entry {
         self.kind == EntryKind::Blank && self.payload == LOST_PAYLOAD
     }
 
+    /// Returns an entry without effect that replaces one which no replica's state reflects. Unlike a
+    /// lost entry, it is replicated and applied.
+    pub fn from_skipped_id(id: LogId) -> Self {
+        Self { id, kind: EntryKind::Command, payload: Bytes::new() }
+    }
+
     pub fn from_membership(id: LogId, membership: &Membership) -> Self {
         let payload = postcard::to_stdvec(membership).expect("a membership is serializable");
         Self { id, kind: EntryKind::Membership, payload: payload.into() }

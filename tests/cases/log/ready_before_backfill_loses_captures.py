@@ -30,36 +30,53 @@ def count_missing_entries(cluster):
     return {name: groups[0]["missing_entry_count"] for name, groups in replicas.items()}
 
 
+def wait_until_ready(cluster, name):
+    wait_until(
+        lambda: cluster.run_command("ready", "log", "--name", name).returncode == 0,
+        f"{name} to be ready",
+    )
+
+
 def check_captures(cluster):
     proxy = LinkProxy(cluster)
     cluster.start_all()
     cluster.send_requests("old", 1500, rate=100, padding_bytes=50_000)
     cluster.wait_for_settlement()
+    # A busy machine may have dropped some.
+    for round_index in range(10):
+        if "retention has purged" in cluster.export_request_ids()[0].stderr:
+            break
+        cluster.send_requests(f"old{round_index}", 200, rate=100, padding_bytes=50_000)
+        cluster.wait_for_settlement()
     time.sleep(4)
+    # No further purge may remove the expected captures. Replicas cut their spans differently, so any
+    # node with the old limit could purge up to a span once it leads.
+    cluster.settings["storage.retention_bytes"] = '"128MiB"'
+    cluster.write_configuration()
+    for name in cluster.log_names:
+        cluster.stop_node(name)
+        cluster.start_node(name)
+        wait_until_ready(cluster, name)
     result, expected_ids = cluster.export_request_ids()
     if "retention has purged" not in result.stderr:
         raise HarnessError("retention has not purged anything")
-    # No further purge may remove the expected captures.
-    cluster.settings["storage.retention_bytes"] = '"128MiB"'
-    cluster.write_configuration()
     proxy.bytes_per_second = 5_000_000
     for name in cluster.log_names:
         cluster.stop_node(name)
         shutil.rmtree(cluster.get_node_directory(name))
         cluster.start_node(name)
-        wait_until(
-            lambda name=name: cluster.run_command("ready", "log", "--name", name).returncode == 0,
-            f"{name} to be ready",
-        )
+        wait_until_ready(cluster, name)
         if IS_CONTROL:
             wait_until(
                 lambda: not any(count_missing_entries(cluster).values()), "the backfill", 120
             )
         print_progress(f"{name} is ready; missing entries: {count_missing_entries(cluster)}")
     proxy.bytes_per_second = None
-    time.sleep(10)
+    # Cluster time may trail the wall clock.
     start_time = format_time()
+    time.sleep(10)
     cluster.send_requests("new", 100)
+    time.sleep(1)
     _, new_ids = cluster.export_request_ids("--from", start_time, timeout_seconds=20)
     result, actual_ids = cluster.export_request_ids(timeout_seconds=20)
     print(cluster.run_command("shard", "list").stdout, result.stderr)

@@ -32,6 +32,11 @@ impl State {
         self.policy_periods.last().is_some_and(|period| period.start.is_some())
     }
 
+    /// Whether the log has ever activated a fingerprint.
+    pub fn has_confirmed_policy(&self) -> bool {
+        self.policy_periods.iter().any(|period| period.start.is_some())
+    }
+
     /// Returns the version of the settings. `has_lost_fingerprint` says that the log no longer
     /// accepts the fingerprint of the current settings.
     pub(super) fn apply_settings(

@@ -91,7 +91,9 @@ impl LogClient {
         }
         let AppendResponse { reply, moved_drop_count, topology } = result?;
         let topology = topology.unwrap_or_default();
-        self.merge_topology(&topology).map_err(|error| Status::Rejected(error.to_string()))?;
+        // A response without a topology denies no split.
+        let result = self.merge_shard_topology(shard, &topology, &topology);
+        result.map_err(|error| Status::Rejected(error.to_string()))?;
         if reply.is_from_previous_log {
             self.reset_topology();
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{Dictionaries, FormatError, ShardId, Timestamp};
+use shadowtee_capture::{Dictionaries, FormatError, ShardId, Split, Timestamp};
 use shadowtee_config::Config;
 use shadowtee_replication::Member;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
@@ -64,6 +64,14 @@ pub enum LogError {
         /// The number of shards before the first split.
         stored: u16,
     },
+    /// The shard is new, and may be a second group beside the one that has the captures.
+    #[error("log shard {shard} is new, and is not used while {obstacle}")]
+    UnconfirmedShard {
+        /// The shard.
+        shard: ShardId,
+        /// What is known about the other log nodes.
+        obstacle: String,
+    },
     /// No shard has enough slots for a split.
     #[error("the log has {0} shards, and none has enough slots for another split")]
     TooManyShards(u16),
@@ -76,6 +84,7 @@ impl LogError {
     /// Whether the same request can succeed later. Every request is safe to repeat.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Call { error, .. } if error.is_transient())
+            || matches!(self, Self::UnconfirmedShard { .. })
     }
 }
 
@@ -91,6 +100,8 @@ pub struct LogClient {
 
 struct Shared {
     transport: Transport,
+    /// Locked before `topology`.
+    revoked_splits: parking_lot::Mutex<Vec<Split>>,
     /// Locked before `shards`.
     topology: RwLock<Arc<Topology>>,
     shards: RwLock<BTreeMap<ShardId, Arc<ShardClient>>>,
@@ -119,6 +130,7 @@ impl LogClient {
             shard_map.shards().map(|shard| (shard, ShardClient::new(create_client(shard))));
         let shared = Shared {
             transport: transport.clone(),
+            revoked_splits: Default::default(),
             topology: Arc::new(Topology { table: shard_map.into(), members: [].into() }).into(),
             shards: RwLock::new(shards.collect()),
             configured_nodes: list_nodes(config),
@@ -146,6 +158,7 @@ impl LogClient {
 
     /// Returns the health and ledger terms of `shard`. The read is linearizable.
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, LogError> {
+        let earlier = self.get_topology();
         match self.call(shard, protocol::GET_STATUS, ()).await {
             Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
                 match self.call(shard, protocol::GET_STATUS_2, ()).await {
@@ -157,7 +170,7 @@ impl LogClient {
             }
             result => {
                 let (status, activity, topology, tier) = result?;
-                self.merge_topology(&topology)?;
+                self.merge_shard_topology(shard, &earlier, &topology)?;
                 Ok(ShardStatus { activity, tier, ..status })
             }
         }

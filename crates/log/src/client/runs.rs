@@ -125,10 +125,12 @@ impl LogClient {
             return Err(LogError::InvalidSlots(slots));
         }
         for &shard in shards.iter().rev() {
-            if let Some(state) = self.call(shard, protocol::GET_PARTITION, partition).await? {
+            let state = self.call(shard, protocol::GET_PARTITION, partition).await?;
+            // Also for a partition that exists, so that no worker reads it by a revoked split.
+            self.fetch_splits(shard).await?;
+            if let Some(state) = state {
                 return Ok(Some((shard, state)));
             }
-            self.fetch_splits(shard).await?;
         }
         Ok(None)
     }

@@ -2,6 +2,9 @@
 //!
 //! A client starts with the table of its configuration. A shard refuses a request that an outdated
 //! table would answer incompletely, and the client then fetches that shard's table and repeats it.
+//!
+//! Restoring a backup can undo a split. A split is *revoked* once its parent has denied it, and is then
+//! not taken from any other source.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -63,11 +66,12 @@ impl LogClient {
 
     /// Returns the splits of `shard`. The read is linearizable.
     pub async fn fetch_splits(&self, shard: ShardId) -> Result<Vec<Split>, LogError> {
+        let earlier = self.get_topology();
         let topology = match self.call(shard, protocol::GET_TOPOLOGY, ()).await {
             Err(LogError::Call { error, .. }) if error.is_unknown_method() => Topology::default(),
             result => result?,
         };
-        self.merge_topology(&topology)?;
+        self.merge_shard_topology(shard, &earlier, &topology)?;
         Ok(topology.table.iter_splits(shard).copied().collect())
     }
 
@@ -109,6 +113,29 @@ impl LogClient {
         self.shared.topology.read().clone()
     }
 
+    /// Merges what `shard` has committed by some time after this client had the topology `earlier`.
+    pub(crate) fn merge_shard_topology(
+        &self,
+        shard: ShardId,
+        earlier: &Topology,
+        stated: &Topology,
+    ) -> Result<(), LogError> {
+        let is_stated = |split: &Split| stated.table.splits().contains(split);
+        {
+            let mut revoked_splits = self.shared.revoked_splits.lock();
+            revoked_splits.retain(|split| split.parent != shard || !is_stated(split));
+            if let Some(&split) = earlier.table.iter_splits(shard).find(|split| !is_stated(split))
+                && let mut topology = self.shared.topology.write()
+                && topology.table.splits().contains(&split)
+            {
+                tracing::warn!(%shard, child = %split.child, "the log was restored to before a split");
+                revoked_splits.push(split);
+                Arc::make_mut(&mut topology).remove_shards_from(split.child);
+            }
+        }
+        self.merge_topology(stated)
+    }
+
     pub(crate) fn merge_topology(&self, other: &Topology) -> Result<(), LogError> {
         let known = self.get_topology();
         let [configured, stored] =
@@ -116,10 +143,22 @@ impl LogClient {
         if stored != 0 && stored != configured {
             return Err(LogError::ShardCountChanged { configured, stored });
         }
-        if known.includes(other) {
+        let mut revoked_splits = self.shared.revoked_splits.lock();
+        if other.table.splits().iter().any(|split| revoked_splits.contains(split)) {
             return Ok(());
         }
         let mut topology = self.shared.topology.write();
+        let mut pairs = topology.table.splits().iter().zip(other.table.splits());
+        // Of two splits that add one shard, the later was made after a restore.
+        match pairs.find(|(own, new)| own.child == new.child && own != new) {
+            Some((own, new)) if own.after > new.after => return Ok(()),
+            Some((&own, _)) => {
+                revoked_splits.push(own);
+                Arc::make_mut(&mut topology).remove_shards_from(own.child);
+            }
+            None if topology.includes(other) => return Ok(()),
+            None => {}
+        }
         // A configuration from before the split may list none of the new shard's nodes.
         for (&shard, members) in
             other.members.iter().filter(|it| !topology.members.contains_key(it.0))
@@ -130,9 +169,11 @@ impl LogClient {
         Ok(())
     }
 
-    /// Forgets the splits of a log that was removed.
+    /// Revokes the splits of a log that was removed or restored.
     pub(super) fn reset_topology(&self) {
+        let mut revoked_splits = self.shared.revoked_splits.lock();
         let mut topology = self.shared.topology.write();
+        revoked_splits.extend(topology.table.splits());
         *topology =
             Topology { table: topology.table.initial_map().into(), members: [].into() }.into();
     }
@@ -150,15 +191,17 @@ impl LogClient {
         ShardClient::new(LeaderClient::new(&self.shared.transport, Role::Log, addresses))
     }
 
-    /// Returns each shard's result, by shard index. It includes the shards that the calls reveal.
+    /// Returns each shard's result, by shard index. It includes the shards that the calls reveal, and
+    /// none that they revoke.
     pub(super) async fn call_every_shard<T, F: Future<Output = T>>(
         &self,
         call: impl Fn(ShardId) -> F,
     ) -> Vec<T> {
         let mut results = Vec::new();
         loop {
-            let calls: Vec<_> =
-                self.get_slot_table().shards().skip(results.len()).map(&call).collect();
+            let table = self.get_slot_table();
+            results.truncate(table.shard_count().into());
+            let calls: Vec<_> = table.shards().skip(results.len()).map(&call).collect();
             if calls.is_empty() {
                 return results;
             }
@@ -166,7 +209,7 @@ impl LogClient {
         }
     }
 
-    /// Succeeds if the table is now newer than `used_table`, so that the request which failed with
+    /// Succeeds if the table now differs from `used_table`, so that the request which failed with
     /// `error` should be repeated. Otherwise it returns the error.
     pub(super) async fn recover_from(
         &self,
@@ -179,12 +222,16 @@ impl LogClient {
             {
                 self.fetch_splits(*shard).await?;
             }
-            // The slots may have moved from a shard that is down.
-            error if error.is_transient() => self.poll_topology().await,
+            // The slots may have moved from a shard that is down, or a restore has removed the shard.
+            LogError::Call { shard, .. } if error.is_transient() => {
+                self.poll_topology().await;
+                if let Some(split) = used_table.get_origin(*shard) {
+                    _ = self.with_timeout(POLL_TIMEOUT).fetch_splits(split.parent).await;
+                }
+            }
             _ => {}
         }
-        let is_newer = self.get_topology().table.shard_count() > used_table.shard_count();
-        if is_newer { Ok(()) } else { Err(error) }
+        if self.get_topology().table != *used_table { Ok(()) } else { Err(error) }
     }
 }
 

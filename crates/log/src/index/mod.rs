@@ -18,7 +18,7 @@ use shadowtee_capture::{RunId, Timestamp};
 
 pub(crate) use self::query::Selection;
 pub(crate) use self::row::{KeySet, Row};
-pub(crate) use self::span::{Extent, Span, get_bucket};
+pub(crate) use self::span::{Extent, Span, estimate_span_bytes, get_bucket};
 use crate::TimeRange;
 use crate::batch::decode_batch;
 use crate::command::{Command, DecodeError};
@@ -223,6 +223,13 @@ impl Index {
                 || *entry_bytes >= limits.entry_bytes
                 || closed.duration_since(first_closed) >= limits.duration
         })
+    }
+
+    /// Returns the disk space that the rows in memory will need.
+    pub fn estimate_unwritten_bytes(&self) -> u64 {
+        estimate_span_bytes(
+            self.tail.rows.len() + self.open_rows.values().map(Vec::len).sum::<usize>(),
+        )
     }
 
     /// Writes the tail to a file. Queries can continue until [`Index::replace_tail`].

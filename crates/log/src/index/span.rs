@@ -27,6 +27,12 @@ const KEY_SIZE: usize = 8;
 const CHECKSUM_SIZE: usize = 4;
 const MAX_CACHED_COUNT_COUNT: usize = 256;
 
+/// Returns about the size of a span file with `row_count` rows.
+pub(crate) fn estimate_span_bytes(row_count: usize) -> u64 {
+    // The header has up to 4 bytes for each slot that has a row.
+    (row_count * (ROW_SIZE + KEY_SIZE + 1) + 4 * row_count.min(SLOT_COUNT.into())) as u64
+}
+
 /// The part of the log that a span covers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Extent {

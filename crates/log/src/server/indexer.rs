@@ -48,6 +48,8 @@ impl Shard {
 
     /// Indexes the entries that are applied now, and follows the state's purges.
     async fn update_index(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+        // These appends are applied, so `index_allocation` covers them after this update.
+        let _allocations = std::mem::take(&mut *self.append_allocations.lock());
         let (end_index, log_start, first_retained_index) = self.group.read_state(|state| {
             (state.applied_index + 1, state.get_log_start(), state.first_retained_index)
         });
@@ -98,6 +100,7 @@ impl Shard {
                 let result = tokio::task::spawn_blocking(move || index.write_tail()).await?;
                 let mut index = self.index.write().await;
                 write_result = result.map(|span| index.replace_tail(span));
+                self.publish_progress(&index);
             }
         }
         Ok(write_result?)
@@ -114,6 +117,7 @@ impl Shard {
     fn publish_progress(&self, index: &Index) {
         let progress = IndexProgress { next_index: index.next_index(), closed: index.closed() };
         self.index_progress.send_replace(progress);
+        self.index_allocation.lock().resize(index.estimate_unwritten_bytes());
     }
 
     fn get_span_limits(&self) -> SpanLimits {

@@ -10,6 +10,7 @@ mod object_upkeep;
 mod objects;
 mod read;
 mod read_cache;
+mod readiness;
 mod retirement;
 mod shard;
 mod shard_set;
@@ -38,6 +39,7 @@ use tokio::task::JoinSet;
 
 use self::node_clock::NodeClock;
 use self::objects::NodeContext;
+use self::readiness::ShardDiscovery;
 use self::shard::Shard;
 use self::shard_set::{ShardSet, ShardStarter, load_topology};
 use crate::protocol::{self, AppendResponse, ShardMethod};
@@ -182,7 +184,12 @@ impl LogServer {
         tasks.spawn(shards.get_first_shard().run_retirement(client.clone()));
         tasks.spawn(clock.clone().synchronize(shards.clone(), client.clone(), peers));
 
+        let discovery = ShardDiscovery::new(&client, shards.clone());
+        tasks.spawn(discovery.clone().verify_splits());
+
         let mut router = build_router(&shards, &clock, client);
+        router
+            .add(protocol::CHECK_SHARDS, move |(), _| std::future::ready(discovery.list_groups()));
         node.add_methods(&mut router);
         Ok(Self { node, server: listener.serve(router), tasks })
     }

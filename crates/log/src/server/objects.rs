@@ -23,7 +23,7 @@ use super::shard::Shard;
 use crate::state::ShardState;
 use crate::tier::{
     Location, ObjectId, ObjectInfo, ObjectSource, Section, SectionCache, SectionKey, SpanStore,
-    TierError, get_prefix_path, get_shard_prefix,
+    TierError, get_prefix_path, get_shard_prefix, list_sections,
 };
 use crate::{LogClient, protocol};
 
@@ -156,8 +156,24 @@ impl ShardObjects {
             self.copies.lock().insert(object.id(), object.length);
             return Ok(());
         }
-        let bytes = self.read_from_peers(object.id(), 0..object.length, object.checksum).await?;
-        self.put_object(object, bytes).await
+        let bytes = match self.read_from_peers(object.id(), 0..object.length, object.checksum).await
+        {
+            Err(TierError::Damaged { .. }) => self.assemble_object(object).await,
+            result => result,
+        };
+        self.put_object(object, bytes?).await
+    }
+
+    /// Rebuilds `object` from whichever copy of each section is intact.
+    async fn assemble_object(&self, object: &ObjectInfo) -> Result<Bytes, TierError> {
+        let (footer, mut bytes) =
+            (self.read_from_location(object, object.footer).await?, Vec::new());
+        for section in list_sections(&footer)? {
+            bytes.extend_from_slice(&self.read_from_location(object, section).await?);
+        }
+        bytes.extend_from_slice(&footer);
+        bytes.extend(object.footer.length.to_le_bytes());
+        Ok(bytes.into())
     }
 
     /// Makes the repair replace this replica's copy of an object.

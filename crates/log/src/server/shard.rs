@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shadowtee_capture::{DictionaryId, ProducerId, RunId, ShardId, ShardMap, SlotRange};
 use shadowtee_config::{Config, StorageConfig};
-use shadowtee_replication::{Group, Leadership, ProposeError, RestoreError, StateMachine};
+use shadowtee_replication::{
+    Group, Leadership, ProposeError, RestoreError, SpaceAllocation, StateMachine,
+};
 use shadowtee_rpc::{PeerVersions, Status};
 use shadowtee_verdict::RunSummary;
 use tokio::sync::{Notify, RwLock, watch};
@@ -18,10 +20,11 @@ use super::objects::ShardObjects;
 use super::read_cache::ReadCache;
 use super::split::SplitObstacles;
 use super::tiering::TierProblems;
+use crate::batch::decode_batch;
 use crate::command::Command;
-use crate::index::Index;
+use crate::index::{Index, estimate_span_bytes};
 use crate::protocol::{EncodedCommit, Management};
-use crate::state::{Applied, ExpectedProducers, Screening, ShardState};
+use crate::state::{Applied, ExpectedProducers, NO_POLICY_REASON, Screening, ShardState};
 use crate::tier::TierReader;
 use crate::{AppendHeader, AppendReply, CommitOutcome, ExitReport, PartitionId, PartitionState};
 
@@ -39,6 +42,10 @@ pub(super) struct Shard {
     pub index_demand: Notify,
     /// Why the indexer's last pass failed.
     pub index_error: parking_lot::Mutex<Option<String>>,
+    /// The disk space for the index's rows in memory.
+    pub index_allocation: parking_lot::Mutex<SpaceAllocation>,
+    /// The same for the appends that this leader has applied and not indexed yet.
+    pub append_allocations: parking_lot::Mutex<Vec<SpaceAllocation>>,
     pub losses: parking_lot::Mutex<Losses>,
     pub read_cache: ReadCache,
     /// Locked before the state.
@@ -97,6 +104,8 @@ impl Shard {
             initial_map: config.cluster.shard_map(),
             storage: config.storage.clone(),
             leadership: group.watch_leadership(),
+            index_allocation: group.allocate_space(0).into(),
+            append_allocations: Default::default(),
             group,
             clock,
             peer_versions,
@@ -181,13 +190,19 @@ impl Shard {
         batch: Bytes,
     ) -> Result<AppendReply, Status> {
         self.check_leader_with_time()?;
+        // The agent would discard its queue for a group that may be a duplicate of the real one.
+        if self.group.read_state(|state| {
+            state.active_fingerprint.is_none() && state.is_successor_of(header.known_timeline)
+        }) {
+            return Err(Status::Unavailable(NO_POLICY_REASON.into()));
+        }
         // A retired producer has no record left, and can only repeat its final report.
         let is_final = header.report.as_ref().is_some_and(|report| report.is_final);
         if is_final && self.group.read_state(|state| state.is_retired(header.producer)) {
             return Ok(AppendReply { next_sequence: header.first_sequence, ..Default::default() });
         }
         let lost_dictionary_ids = self.find_lost_dictionaries(&batch).await?;
-        let mut screened = Cow::Borrowed(&batch[..]);
+        let (mut screened, mut allocation) = (Cow::Borrowed(&batch[..]), None);
         let last_split_time =
             self.group.read_state(|state| state.slot_table().get_last_split_time(self.id));
         if header.last_split_time != last_split_time {
@@ -197,14 +212,23 @@ impl Shard {
         } else if !batch.is_empty() {
             let screening =
                 self.build_screening(&header)?.with_lost_dictionaries(lost_dictionary_ids);
-            let has_space = self.group.can_store_command(batch.len());
+            let index_bytes = estimate_span_bytes(decode_batch(&batch).count());
+            let has_space = self.group.can_store_command(batch.len() + index_bytes as usize);
+            if !has_space && self.group.is_yielding_leadership() {
+                return Err(Status::Unavailable(
+                    "the leader is out of disk space, and hands over".into(),
+                ));
+            }
+            allocation = has_space.then(|| self.group.allocate_space(index_bytes));
             let screening = if has_space { screening } else { screening.with_full_disk() };
             screened = screening.screen(&batch).map_err(Status::Rejected)?;
         }
         // On a full disk the entry has only the report and the refusals.
         let header = AppendHeader { received_bytes: batch.len(), ..header };
         let entry = Command::Append(Box::new(header)).encode(&screened);
-        match self.group.propose_from_reserve(entry).await? {
+        let applied = self.group.propose_from_reserve(entry).await?;
+        self.append_allocations.lock().extend(allocation);
+        match applied {
             Applied::Append(reply) => Ok(reply),
             other => Err(reject(other)),
         }

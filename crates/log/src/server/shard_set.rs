@@ -150,7 +150,7 @@ impl ShardStarter {
             }
             self.log.poll_topology().await;
             let topology = self.log.get_topology();
-            if !saved.includes(&topology)
+            if !(saved.includes(&topology) && saved.table.splits() == topology.table.splits())
                 && checked_file::save(&path, TOPOLOGY_FILE_VERSION, &*topology).await.is_ok()
             {
                 saved = Topology::clone(&topology);

@@ -144,11 +144,16 @@ impl Shard {
         Ok((!is_finished).then(|| obstacle.unwrap_or_else(|| "waiting for its replicas".into())))
     }
 
-    /// Without a snapshot, only confirms that the shard has a leader and a quorum.
+    /// Without a snapshot, only confirms that the shard is unused, and has a leader and a quorum.
     pub async fn activate(self: Arc<Self>, snapshot: Option<Bytes>) -> Result<(), Status> {
         match snapshot {
             Some(snapshot) => self.propose_split_step(SplitStep::Activate(snapshot)).await,
-            None => self.read_latest(|_| ()).await,
+            None if self.read_latest(|state| state.timeline == 0).await? => Ok(()),
+            None => Err(Status::Rejected(
+                "it has the data of a split that its parent lacks; restore all log nodes from the \
+                 same backup"
+                    .into(),
+            )),
         }
     }
 

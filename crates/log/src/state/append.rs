@@ -20,6 +20,8 @@ pub(crate) const FUTURE_TOLERANCE: Duration = Duration::from_secs(1);
 /// An agent rebuilds a header after this long, so an age in it is at most this much too small.
 pub(super) const MAX_APPEND_DELAY: Duration = Duration::from_secs(3);
 
+pub(crate) const NO_POLICY_REASON: &str = "no masking policy is active; run `shadowtee apply`";
+
 /// The records of one entry that are on disk but not saved. This happens only to a retry, or when
 /// a tick or an activation is committed between the leader's screening and the append.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -131,7 +133,7 @@ impl ShardState {
         now: Timestamp,
     ) -> Result<Screening, &'static str> {
         if self.active_fingerprint.is_none() {
-            return Err("no masking policy is active; run `shadowtee apply`");
+            return Err(NO_POLICY_REASON);
         }
         if stamp.timeline > self.timeline || timeline != self.timeline {
             return Err("the shard is changing to a new timeline");
@@ -151,6 +153,11 @@ impl ShardState {
             return Some(DropReason::MaskingMismatch);
         }
         (stamp.timeline != self.timeline).then_some(DropReason::ClockUnsynced)
+    }
+
+    /// Whether this log was created after the one that told a producer of `known_timeline`.
+    pub fn is_successor_of(&self, known_timeline: Option<u64>) -> bool {
+        known_timeline.is_some() && known_timeline < self.first_timeline
     }
 
     fn get_late_through(&self) -> Timestamp {
@@ -174,9 +181,7 @@ impl ShardState {
         };
         let has_unknown_split = header.last_split_time > Timestamp(0)
             && splits.iter().all(|split| split.after != header.last_split_time);
-        if has_unknown_split
-            || (header.known_timeline.is_some() && header.known_timeline < self.first_timeline)
-        {
+        if has_unknown_split || self.is_successor_of(header.known_timeline) {
             self.exclusions.insert(self.applied_index, Exclusion::ALL);
             return AppendReply { is_from_previous_log: true, ..reply };
         }
@@ -220,6 +225,7 @@ impl ShardState {
         self.drop_history.counted_through.insert(header.producer, counted_through);
 
         let (mut exclusion, mut has_moved_drop) = (Exclusion::default(), false);
+        let mut oldest_saved = Timestamp::MAX;
         let mut has_untraced_drop = header.untraced_drop_count > producer.untraced_drop_count;
         has_untraced_drop |= header.first_sequence > producer.next_sequence;
         producer.next_sequence = producer.next_sequence.max(header.first_sequence);
@@ -241,6 +247,7 @@ impl ShardState {
                     exclusion.dropped_through = exclusion.dropped_through.max(timestamp);
                 } else if class != RecordClass::Gap {
                     self.newest = self.newest.max(timestamp);
+                    oldest_saved = oldest_saved.min(timestamp);
                 }
             }
             has_untraced_drop |=
@@ -274,6 +281,7 @@ impl ShardState {
         producer.complete_through = producer.complete_through.max(header.complete_through);
         producer.untraced_drop_count = producer.untraced_drop_count.max(header.untraced_drop_count);
         let next_sequence = producer.next_sequence;
+        self.end_earlier_periods(oldest_saved);
         if has_untraced_drop {
             self.add_untraced_gap(earliest_drop_at);
             has_moved_drop |= earliest_drop_at < last_split_time;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, DropReason, ProducerId, RunId, Timestamp};
+use shadowtee_capture::{DropReason, ProducerId, RunId, Timestamp};
 
 use super::ShardState;
-use crate::drops::{DropScope, DropSource, ScopedDrops, ShardDrops};
+use crate::drops::{DropScope, DropSource, ScopedDrops, ShardDrops, list_new_drops};
 use crate::{ProducerReport, TimeRange};
 
 const MAX_REQUEST_SAMPLE_COUNT: usize = 8192;
@@ -66,17 +66,10 @@ impl DropHistory {
         report: &ProducerReport,
         after: Timestamp,
     ) {
-        let mut add_difference = |scope: DropScope, previous: &DropCounts, drops: &DropCounts| {
-            for (reason, count) in drops.subtract(previous).iter() {
+        for (scope, drops) in list_new_drops(previous, report) {
+            for (reason, count) in drops.iter() {
                 self.add_sample((DropSource::Producer, scope.clone(), reason), count, after);
             }
-        };
-        add_difference(DropScope::Requests, &previous.dropped, &report.dropped);
-        add_difference(DropScope::Calls, &previous.calls_dropped, &report.calls_dropped);
-        let no_drops = DropCounts::default();
-        for (route, drops) in &report.masking_drops {
-            let previous = previous.masking_drops.get(route).unwrap_or(&no_drops);
-            add_difference(DropScope::Route(route.clone()), previous, drops);
         }
     }
 

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ProducerId, RunId, ShardId, Timestamp};
 
-pub(crate) use self::append::{Exclusion, FUTURE_TOLERANCE, Screening};
+pub(crate) use self::append::{Exclusion, FUTURE_TOLERANCE, NO_POLICY_REASON, Screening};
 use self::closing::ClosingWindow;
 pub(crate) use self::closing::ExpectedProducers;
 use self::drop_history::DropHistory;

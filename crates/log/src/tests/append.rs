@@ -227,3 +227,22 @@ fn a_shard_waits_for_a_producer_that_only_other_shards_have_heard_of() {
         assert!(expected.is_empty());
     }
 }
+
+#[test]
+fn the_period_of_a_fingerprint_ends_only_at_the_first_capture_of_the_next() {
+    let mut replica = Replica::new(ShardId(0));
+    replica.advance(5 * CLOSING_LAG);
+    let last_timestamp = replica.now;
+    replica.append(build_header(0, 1), &[build_record(0, last_timestamp, 1)]);
+    let stamp = Stamp { fingerprint: Fingerprint([2; 16]), ..STAMP };
+    replica.activate(2, stamp.fingerprint);
+    let get_end =
+        |replica: &Replica| replica.state.get_history().fingerprint_periods[0].range.through;
+    assert!(get_end(&replica) >= last_timestamp);
+
+    for (sequence, timestamp) in [(1, last_timestamp + TICK), (2, last_timestamp - TICK)] {
+        let header = AppendHeader { stamp, ..build_header(sequence, 1) };
+        replica.append(header, &[build_record(sequence, timestamp, 1)]);
+        assert_eq!(get_end(&replica).0, timestamp.0 - 1);
+    }
+}

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shadowtee_capture::{MonotonicTime, ShardId};
+use shadowtee_capture::{MonotonicTime, ShardId, Split};
 use shadowtee_config::Config;
 use shadowtee_rpc::{Role, Router, Status, Transport};
 
 use super::replica::START;
 use crate::clock::read_monotonic_clock;
+use crate::topology::Topology;
 use crate::{AppendHeader, AppendReply, ClockEstimate, LogClient, protocol};
 
 fn create_client(config: &str) -> LogClient {
@@ -71,4 +72,27 @@ async fn a_host_that_reaches_no_reference_measures_against_a_node_that_does() {
         log.measure_any_clock(None, Duration::ZERO).await.map_err(|error| error.to_string())
     });
     assert_eq!(measured.await.timeline(), 7);
+}
+
+#[test]
+fn a_split_that_a_restore_has_undone_is_forgotten_and_can_be_repeated() {
+    let log = create_client("cluster.shard_count = 1\nlog.log-1.address = '127.0.0.1:1'");
+    let unsplit = log.get_topology();
+    let [first, second] = [START, START + Duration::from_secs(1)].map(|after| {
+        let mut topology = Topology::clone(&unsplit);
+        topology.table.add_split(Split { after, ..unsplit.table.plan_split().unwrap() });
+        topology.members.insert(ShardId(1), Vec::new());
+        topology
+    });
+    let merge =
+        |topology: &Topology| log.merge_topology(topology).map(|()| log.get_topology()).unwrap();
+    assert_eq!(*merge(&first), first);
+    // A response that may precede the split denies nothing.
+    log.merge_shard_topology(ShardId(0), &unsplit, &unsplit).unwrap();
+    assert_eq!(*log.get_topology(), first);
+    log.merge_shard_topology(ShardId(0), &first, &unsplit).unwrap();
+    assert_eq!(merge(&first), unsplit);
+    log.merge_shard_topology(ShardId(0), &unsplit, &first).unwrap();
+    assert_eq!(*log.get_topology(), first);
+    assert_eq!([merge(&second), merge(&first)], [second.clone().into(), second.into()]);
 }

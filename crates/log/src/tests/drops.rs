@@ -151,3 +151,23 @@ fn a_silent_tee_has_an_estimate_until_its_successor_starts() {
     report_drops(&mut replica, ProducerId([8; 8]), 0, Duration::ZERO);
     assert_eq!(list_estimates(&replica), [0, 1950, 1500, 600, 0]);
 }
+
+#[test]
+fn the_drops_of_agents_that_reach_different_shards_are_added() {
+    let mut shards = [0, 1].map(|index| Replica::new(ShardId(index)));
+    let producers = [PRODUCER, ProducerId([8; 8])];
+    for (shard, reachable_producer) in shards.iter_mut().zip(producers) {
+        producers.iter().for_each(|&producer| report_drops(shard, producer, 0, Duration::ZERO));
+        shard.advance(Duration::from_secs(2));
+        report_drops(shard, reachable_producer, 100, Duration::ZERO);
+        shard.advance(Duration::from_secs(2));
+    }
+    let statuses = shards.each_ref().map(Replica::get_status);
+    for (range, expected_count) in [(build_range(1, 3), 200), (build_range(3, 4), 0)] {
+        let mut drops = get_drops(&shards, range);
+        drops.add_partial_reports(&statuses, 2, range);
+        for scope in [DropScope::Requests, DropScope::Route(ROUTE.into())] {
+            assert_eq!(drops.in_range.get(&scope).map_or(0, |it| it.total()), expected_count);
+        }
+    }
+}

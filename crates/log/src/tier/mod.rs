@@ -12,7 +12,7 @@ mod writer;
 
 pub(crate) use self::block::{Item, encode_items};
 pub(crate) use self::catalog::{Catalog, Location, ObjectId, ObjectInfo};
-pub(crate) use self::object::{Section, StoredCommit};
+pub(crate) use self::object::{Section, StoredCommit, list_sections};
 pub(crate) use self::reader::{ObjectSource, SectionCache, SectionKey, TierReader};
 pub use self::store::{SpanStore, StoreUse};
 pub(crate) use self::store::{get_prefix_path, get_shard_prefix};

@@ -62,6 +62,15 @@ impl Footer {
     }
 }
 
+/// Returns the sections before the encoded `footer`, in order.
+pub(crate) fn list_sections(footer: &[u8]) -> Result<Vec<Section>, TierError> {
+    let Footer { blocks, commit_blocks, key_buckets: mut sections, .. } = Footer::decode(footer)?;
+    sections.extend(blocks.iter().map(|(section, _)| section));
+    sections.extend(commit_blocks.iter().map(|block| block.section));
+    sections.sort_by_key(|section| section.offset);
+    Ok(sections)
+}
+
 /// A compressed list of [`StoredCommit`]s.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct CommitBlock {

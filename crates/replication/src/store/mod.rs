@@ -2,6 +2,7 @@
 
 mod archive;
 mod checkpoint;
+mod commit_hint;
 mod envelope;
 mod marker;
 mod origin;
@@ -22,6 +23,7 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use self::archive::Archive;
 pub(crate) use self::checkpoint::Checkpoint;
+use self::commit_hint::CommitHint;
 use self::origin::{Origin, OriginFiles};
 pub(crate) use self::segment::get_record_bytes;
 use self::tail::Tail;
@@ -45,12 +47,13 @@ pub(crate) struct Store {
     pub archive: Archive,
     pub tail: Mutex<Tail>,
     pub segment_bytes: u64,
-    pub space: DiskSpace,
+    pub space: Arc<DiskSpace>,
     /// The last ID of each term among the intact entries that a corrupt or missing one separates from
     /// the log. Until [`Store::discard_detached_entries`], the end of the log is undecided.
     pub detached_ids: watch::Sender<Vec<LogId>>,
     /// The lowest end that the log has had since the user last asked.
     pub truncation_index: AtomicU64,
+    pub commit_hint: CommitHint,
     node_id: u64,
     origin_files: OriginFiles,
     directory: Arc<dyn Directory>,
@@ -178,6 +181,15 @@ impl Store {
         self.run_job(move |store| store.origin_files.save(incarnation)).await
     }
 
+    /// Records that `id` is committed, unless the hint is already a later entry of this log.
+    pub async fn save_commit_hint(self: &Arc<Self>, id: LogId) -> io::Result<()> {
+        let is_in_log = |hint: LogId| self.tail.lock().outline.get_id(hint.index) == Some(hint);
+        if self.commit_hint.get_id().is_some_and(|hint| hint >= id && is_in_log(hint)) {
+            return Ok(());
+        }
+        self.run_job(move |store| store.commit_hint.save(id)).await
+    }
+
     /// Waits until everything submitted so far is durable.
     pub async fn flush(&self) {
         self.execute(Operation::Barrier).await;
@@ -292,10 +304,14 @@ impl Store {
     }
 
     pub async fn refresh_free_space(self: &Arc<Self>) {
+        // Read before and after, because a write may complete or be admitted during the measurement.
+        let get_unwritten_bytes =
+            || self.tail.lock().unwritten_bytes as u64 + self.space.get_allocated_bytes();
+        let earlier_bytes = get_unwritten_bytes();
         if let Ok((free_bytes, total_bytes)) =
             self.run_job(|store| store.directory.get_space()).await
         {
-            let unwritten_bytes = self.tail.lock().unwritten_bytes as u64;
+            let unwritten_bytes = get_unwritten_bytes().max(earlier_bytes);
             self.space.update(free_bytes.saturating_sub(unwritten_bytes), total_bytes);
         }
     }

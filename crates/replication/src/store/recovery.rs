@@ -13,6 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::archive::Archive;
+use super::commit_hint::CommitHint;
 use super::envelope::{Stored, read_value, write_value};
 use super::marker::{Marker, Position};
 use super::origin::OriginFiles;
@@ -109,6 +110,7 @@ pub(super) fn recover_store(
     let tail = Tail::new(vote, outline, checkpoint.outline.last_id, options.cache_bytes);
     let store = Arc::new(Store {
         disk,
+        commit_hint: CommitHint::open(directory.clone())?,
         directory,
         archive,
         tail: Mutex::new(tail),

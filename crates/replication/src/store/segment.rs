@@ -14,6 +14,7 @@
 //! | 25.. | payload |
 //!
 //! A blank entry with the payload `lost` replaces an entry whose loss an operator has accepted.
+//! An empty command does so where no checkpoint covers the entry.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;

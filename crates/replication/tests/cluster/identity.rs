@@ -148,3 +148,33 @@ async fn a_disk_from_before_the_growth_does_not_lead_alone() {
     cluster.write_commands(10).await;
     cluster.assert_complete(0).await;
 }
+
+#[tokio::test]
+async fn two_groups_of_one_name_exchange_no_entries() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(100).await;
+    cluster.assert_complete(0).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    let (all_members, own_commands) =
+        (cluster.options.initial_members.clone(), std::mem::take(&mut cluster.acknowledged));
+    (cluster.options.initial_members, cluster.directory_suffix) =
+        (all_members[1..].to_vec(), "-empty");
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    cluster.write_commands(10).await;
+
+    // Its marker vouches for it, so it campaigns at once, with the longer log.
+    (cluster.options.initial_members, cluster.directory_suffix) = (all_members, "");
+    cluster.start_node(0).await;
+    for index in [1, 2] {
+        cluster.stop_node(index).await;
+    }
+    (cluster.options.initial_members, cluster.directory_suffix) =
+        ((1..3).map(get_member).collect(), "-empty");
+    cluster.start_node(1).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.get_group(0).get_status().leadership.leader, None);
+    assert!(cluster.get_group(1).get_status().log_end_index < own_commands.len() as u64);
+}

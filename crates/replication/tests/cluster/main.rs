@@ -18,7 +18,7 @@ use shadowtee_rpc::{CallError, LeaderClient, RELEASE_VERSION, Role, Status};
 use shadowtee_testing::wait_until_ok;
 
 use crate::harness::{Cluster, get_member, wait_until};
-use crate::history::build_command;
+use crate::history::{LARGE_STATE_SERIAL, build_command};
 
 const CHILD_VARIABLE: &str = "SHADOWTEE_TEST_PANIC";
 
@@ -26,6 +26,14 @@ fn flip_byte(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 0x40;
     fs::write(path, bytes).unwrap();
+}
+
+fn corrupt_command(segment_path: &Path, serial: u64) {
+    // The kind of the record precedes its payload.
+    let pattern = [&[1], &build_command(serial)[..]].concat();
+    let offset =
+        fs::read(segment_path).unwrap().windows(pattern.len()).position(|it| it == pattern);
+    flip_byte(segment_path, offset.unwrap() + 1);
 }
 
 #[tokio::test]
@@ -202,6 +210,133 @@ async fn a_corrupt_entry_on_every_replica_loses_nothing() {
             cluster.assert_complete(index).await;
         }
     }
+}
+
+#[tokio::test]
+async fn an_entry_that_is_corrupt_on_every_replica_costs_no_later_one() {
+    let mut cluster = Cluster::new(3, 3);
+    (cluster.options.checkpoint_interval_bytes, cluster.options.segment_bytes) =
+        (u64::MAX, 1 << 20);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(100).await;
+    let (&lost_index, &lost_serial) = cluster.acknowledged.iter().nth(50).unwrap();
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+        let path = cluster.get_group_directory(index).join("committed");
+        // The term and the index follow a header of 12 bytes.
+        let read_hint =
+            || postcard::from_bytes::<(u64, u64)>(fs::read(&path).ok()?.get(12..)?).ok();
+        wait_until("the commit is recorded", async || read_hint().filter(|id| id.1 > lost_index))
+            .await;
+    }
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+        corrupt_command(&cluster.list_files(index, ".open")[0], lost_serial);
+    }
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    // Replicas that discarded the later entries would leave this phase.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.get_group(0).get_status().phase, ReplicaPhase::Consulting);
+
+    cluster.stop_node(0).await;
+    cluster.options.should_trust_disk = true;
+    cluster.start_node(0).await;
+    cluster.write_commands(10).await;
+    cluster.acknowledged.remove(&lost_index);
+    for index in 0..3 {
+        let group = cluster.get_group(index);
+        let has_every_command =
+            || group.read_state(|it| cluster.acknowledged.keys().all(|key| it.0.contains_key(key)));
+        wait_until("the commands are applied", async || has_every_command().then_some(())).await;
+        let entries = group.read_entries(lost_index..lost_index + 1, 0).await.unwrap();
+        assert!(entries[0].command.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_has_not_applied_an_entry_does_not_deny_it() {
+    let mut cluster = Cluster::new(3, 3);
+    (cluster.options.checkpoint_interval_bytes, cluster.options.cache_bytes) = (u64::MAX, 0);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(100).await;
+    let (&entry_index, &serial) = cluster.acknowledged.iter().nth(10).unwrap();
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+    }
+    cluster.stop_node(1).await;
+    cluster.stop_node(2).await;
+    corrupt_command(&cluster.list_files(0, ".segment")[0], serial);
+    // Each read that both peers answer before they have a leader is a chance to deny the entry.
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    let entries = loop {
+        match cluster.get_group(0).read_entries(entry_index..entry_index + 1, 0).await {
+            Ok(entries) => break entries,
+            Err(error) => assert_eq!(error, ReadError::Unavailable { index: entry_index }),
+        }
+    };
+    assert_eq!(entries[0].command, build_command(serial));
+}
+
+#[tokio::test]
+async fn an_empty_replica_receives_a_state_that_exceeds_one_request() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.stop_node(2).await;
+    cluster.next_serial = LARGE_STATE_SERIAL - 500;
+    cluster.write_commands(200).await;
+    let command = build_command(LARGE_STATE_SERIAL);
+    let entry_index = wait_until("the command is committed", async || {
+        cluster.get_group(cluster.wait_for_leader().await).propose(command.clone()).await.ok()
+    })
+    .await;
+    for index in 0..2 {
+        let group = cluster.get_group(index);
+        wait_until("the entries are purged", async || {
+            group.purge_before(u64::MAX);
+            (group.get_status().first_index > entry_index).then_some(())
+        })
+        .await;
+    }
+    cluster.start_node(2).await;
+    let has_command = || cluster.get_group(2).read_state(|it| it.0.contains_key(&entry_index));
+    wait_until("the snapshot is installed", async || has_command().then_some(())).await;
+    cluster.assert_complete(2).await;
+}
+
+#[tokio::test]
+async fn an_unused_group_forms_with_a_majority() {
+    let mut cluster = Cluster::new(3, 3);
+    for index in 0..2 {
+        cluster.start_node(index).await;
+        cluster.get_group(index).declare_unused();
+    }
+    cluster.write_commands(10).await;
+    cluster.start_node(2).await;
+    cluster.assert_complete(2).await;
+}
+
+#[tokio::test]
+async fn allocated_space_is_not_free_for_commands() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(10).await;
+    let leader = cluster.get_group(cluster.wait_for_leader().await).clone();
+    wait_until("the space is measured", async || {
+        (!leader.can_store_command(1 << 60)).then_some(())
+    })
+    .await;
+    let allocation = leader.allocate_space(1 << 60);
+    assert!(!leader.can_store_command(1));
+    wait_until("it hands over", async || (!leader.get_status().leadership.is_leader).then_some(()))
+        .await;
+    drop(allocation);
+    wait_until("the space is free", async || (!leader.get_status().is_disk_full).then_some(()))
+        .await;
 }
 
 #[tokio::test]

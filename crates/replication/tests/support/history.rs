@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use shadowtee_replication::{RestoreError, StateMachine};
 
+/// After this command, the snapshot exceeds the size limit of a request.
+pub const LARGE_STATE_SERIAL: u64 = 1 << 31;
+const PADDING_BYTES: usize = 65 << 20;
+
 /// The serial number of the command at each index.
 #[derive(Default)]
 pub struct History(pub BTreeMap<u64, u64>);
@@ -27,11 +31,15 @@ impl StateMachine for History {
     }
 
     fn snapshot(&self) -> Bytes {
-        postcard::to_stdvec(&self.0).unwrap().into()
+        let mut bytes = postcard::to_stdvec(&self.0).unwrap();
+        if self.0.values().next_back() == Some(&LARGE_STATE_SERIAL) {
+            bytes.splice(..0, vec![0; PADDING_BYTES]);
+        }
+        bytes.into()
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), RestoreError> {
-        self.0 = postcard::from_bytes(&snapshot)?;
+        self.0 = postcard::from_bytes(snapshot.get(PADDING_BYTES..).unwrap_or(&snapshot))?;
         Ok(())
     }
 

@@ -10,16 +10,11 @@ use shadowtee_logging::print_status;
 use shadowtee_masking::Key;
 
 const CONFIG_FILE_NAME: &str = "shadowtee.toml";
-const TEMPLATES: [(&str, &str); 3] = [
-    (CONFIG_FILE_NAME, include_str!("../../templates/shadowtee.toml")),
-    ("policy.toml", include_str!("../../templates/policy.toml")),
-    (".gitignore", "/masking.key\n/credentials/\n/data/\n"),
-];
 
 /// Writes a starter configuration, a masking policy, a masking key and the nodes' credentials.
 ///
 /// It never overwrites a file. With an existing shadowtee.toml, it writes what that file names and
-/// is missing.
+/// is missing, but no key or policy beside the credentials or the data of an existing cluster.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  shadowtee init shadow && cd shadow && shadowtee doctor")]
 pub struct Arguments {
@@ -32,7 +27,7 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let mut created_paths = Vec::new();
-    for (name, template) in TEMPLATES {
+    let mut write_template = |name: &str, template: &str| {
         let path = directory.join(name);
         if !path.exists() {
             std::fs::File::create_new(&path)
@@ -40,11 +35,27 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
                 .with_context(|| format!("cannot write {}", path.display()))?;
             created_paths.push(path);
         }
-    }
+        anyhow::Ok(())
+    };
+    write_template(CONFIG_FILE_NAME, include_str!("../../templates/shadowtee.toml"))?;
+    write_template(".gitignore", "/masking.key\n/credentials/\n/data/\n")?;
     let config = Config::load(&directory.join(CONFIG_FILE_NAME))?;
-    if !config.masking.key_file.exists() {
-        Key::generate().save(&config.masking.key_file)?;
-        created_paths.push(config.masking.key_file);
+    // `apply` with a second key or an empty policy would stop all capturing.
+    match find_cluster_directory(&config) {
+        Some(path) if !config.masking.key_file.exists() => print_status!(
+            "Wrote no masking key or policy, because {} belongs to an existing cluster. If this host \
+             needs the key, copy it to {}. `shadowtee key generate` creates a different one.",
+            path.display(),
+            config.masking.key_file.display()
+        ),
+        Some(_) => {}
+        None => {
+            write_template("policy.toml", include_str!("../../templates/policy.toml"))?;
+            if !config.masking.key_file.exists() {
+                Key::generate().save(&config.masking.key_file)?;
+                created_paths.push(config.masking.key_file);
+            }
+        }
     }
     if let Some(path) = config.cluster.credentials_directory {
         if !path.exists() {
@@ -62,4 +73,11 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
         "Next: edit {CONFIG_FILE_NAME}, then use `shadowtee doctor`, `shadowtee setup` and `shadowtee up`."
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the directory of the credentials or of the data, if it has files.
+fn find_cluster_directory(config: &Config) -> Option<&PathBuf> {
+    let mut paths =
+        config.cluster.credentials_directory.iter().chain([&config.cluster.data_directory]);
+    paths.find(|path| path.read_dir().is_ok_and(|mut files| files.next().is_some()))
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use shadowtee_cluster::{Replica, list_controllers, list_log_nodes};
+use shadowtee_log::CHECK_SHARDS;
 use shadowtee_logging::print_status;
 use shadowtee_replication::{GroupStatus, ReplicaPhase, admin};
 use shadowtee_rpc::{Role, Transport};
@@ -47,13 +48,23 @@ pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<
     let node = node.with_context(|| format!("the configuration has no [{role}.{name}] section"))?;
     let transport = Transport::new(role, config.cluster.credentials_directory.as_deref())?;
     let client = transport.get_client(role, &node.address);
+    // First, so that the list has every shard. A controller or an earlier release lacks the method.
+    let groups = client.call(CHECK_SHARDS, &(), STATUS_TIMEOUT).await;
+    let is_used = |status: &&GroupStatus| groups.iter().all(|it| it.contains(&status.group));
     let obstacle = match client.call(admin::LIST_GROUPS, &(), STATUS_TIMEOUT).await {
-        Ok(statuses) => statuses.iter().find(|status| !is_ready(status)).map(|status| {
-            let state = Replica { node_name: &name, status }.describe_state();
-            format!("{}: {state}, {} entries to backfill", status.group, status.missing_entry_count)
-        }),
+        Ok(statuses) => {
+            statuses.iter().filter(is_used).find(|status| !is_ready(status)).map(|status| {
+                let state = Replica { node_name: &name, status }.describe_state();
+                format!(
+                    "{}: {state}, {} entries to backfill",
+                    status.group, status.missing_entry_count
+                )
+            })
+        }
         Err(error) => Some(error.to_string()),
     };
+    let shard_error = groups.err().filter(|error| !error.is_unknown_method());
+    let obstacle = obstacle.or(shard_error.map(|error| error.to_string()));
     let Some(obstacle) = obstacle else { return Ok(ExitCode::SUCCESS) };
     print_status!("{role} {name} is not ready: {obstacle}");
     Ok(ExitCode::FAILURE)
@@ -63,9 +74,7 @@ fn is_ready(status: &GroupStatus) -> bool {
     match status.phase {
         ReplicaPhase::Idle => true,
         ReplicaPhase::Active => {
-            status.leadership.leader.is_some()
-                && !status.is_disk_full
-                && status.missing_entry_count == 0
+            status.leadership.leader.is_some() && status.missing_entry_count == 0
         }
         ReplicaPhase::Consulting | ReplicaPhase::CatchingUp => false,
     }
@@ -82,6 +91,7 @@ mod tests {
         let leadership = Leadership { term: 1, leader: Some(Member::default()), is_leader: false };
         let status = GroupStatus { phase: ReplicaPhase::Active, leadership, ..Default::default() };
         assert!(is_ready(&status));
+        assert!(is_ready(&GroupStatus { is_disk_full: true, ..status.clone() }));
         assert!(!is_ready(&GroupStatus { missing_entry_count: 1, ..status }));
     }
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use shadowtee_audit::{
 use shadowtee_config::Config;
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Direction, Policy};
+use tempfile::NamedTempFile;
 
 use super::options::ConfigOption;
 use super::sampling::{bind_sampler, record_samples};
@@ -133,8 +135,20 @@ pub fn write_proposal(path: &Path, text: &str) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", proposal_path.display()))
 }
 
+/// Replaces the file atomically. An existing one keeps its mode, its owner and the links to its path.
 fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
-    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    let write = || {
+        File::options().append(true).create(true).open(path)?;
+        let (target_path, metadata) = (path.canonicalize()?, path.metadata()?);
+        let mut file = NamedTempFile::new_in(target_path.parent().unwrap_or(&target_path))?;
+        // Only root may do this for another user's file.
+        let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+        file.as_file().set_permissions(metadata.permissions())?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(file.persist(target_path)?)
+    };
+    write().map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]
@@ -142,6 +156,20 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn a_file_is_replaced_and_never_truncated() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link_path] = ["shadowtee.toml", "link.toml"].map(|it| directory.path().join(it));
+        write_file(&path, "old").unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        std::os::unix::fs::symlink(&path, &link_path).unwrap();
+        let original = File::open(&path).unwrap();
+        write_file(&link_path, "new").unwrap();
+        assert_eq!(std::io::read_to_string(original).unwrap(), "old");
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), "new");
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    }
 
     #[test]
     fn a_proposal_has_the_mode_of_its_original() {

@@ -56,6 +56,12 @@ fn starter_configuration_passes_doctor_and_is_never_overwritten() {
     assert_contains(&run(0, &["doctor"]), "set capture.session_key");
     fs::remove_file(directory.path().join("masking.key")).unwrap();
     assert_contains(&run(1, &["doctor"]), "FAILED   masking key");
+
+    for name in ["shadowtee.toml", "policy.toml"] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    assert_contains(&run(0, &["init"]), "belongs to an existing cluster");
+    assert!(["masking.key", "policy.toml"].iter().all(|it| !directory.path().join(it).exists()));
 }
 
 #[test]

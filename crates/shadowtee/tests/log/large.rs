@@ -2,10 +2,11 @@
 
 use rustix::process::Signal;
 use shadowtee_capture::DropReason;
-use shadowtee_tee::Direction;
+use shadowtee_tee::{Direction, Tee, TeeOptions};
 use shadowtee_testing::wait_until_ok;
 
 use crate::cluster::Cluster;
+use crate::fault_costs::LONG_DELAYS;
 use crate::traffic::*;
 
 /// Builds a JSON body of nearly `max_body_bytes`, in which no word repeats.
@@ -24,6 +25,20 @@ async fn saves_an_exchange_with_the_largest_bodies() {
     copy_exchange(&tee, &body, &body);
     let captures = assert_all_saved(&cluster, 1).await;
     assert_eq!(captures[0].exchange.outcome.response().unwrap().body.len(), body.len());
+}
+
+#[tokio::test]
+async fn a_record_may_exceed_an_even_share_of_the_host_queue_memory() {
+    let mut cluster = start_cluster("").await;
+    let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));
+    let socket_path = cluster.config.get_agent_socket("agent-1");
+    let start_tee =
+        |index| Tee::start(TeeOptions::new(format!("idle-{index}"), &socket_path)).unwrap();
+    let _idle_tees = Vec::from_iter((0..11).map(start_tee));
+    cluster.wait_for_ledger(|ledger| ledger.producers.len() == 12).await;
+    copy_exchange(&tee, &body, &body);
+    let ledger = cluster.wait_for_requests(1).await.cluster;
+    assert_eq!(ledger.saved, 1, "{ledger:?}");
 }
 
 #[tokio::test]
@@ -57,7 +72,7 @@ async fn a_small_exchange_that_expands_is_masked_within_the_limits_or_counted() 
 
 #[tokio::test]
 async fn large_exchanges_cost_no_small_one() {
-    let mut cluster = start_cluster("").await;
+    let mut cluster = start_cluster(&format!("[storage]\n{LONG_DELAYS}")).await;
     let (tee, body) = (cluster.start_host("agent-1").await, build_largest_body(&cluster));
     let traffic = Traffic::start(std::slice::from_ref(&tee), 10);
     for _ in 0..3 {
@@ -67,8 +82,7 @@ async fn large_exchanges_cost_no_small_one() {
     traffic.send_more(3000).await;
     let small_count = traffic.stop();
     let ledger = cluster.wait_for_requests(small_count + 3).await.cluster;
-    // On a busy machine, the last large exchange may miss the closing lag.
-    assert_eq!(ledger.dropped.total(), ledger.dropped.get(DropReason::Late), "{ledger:?}");
+    assert_eq!(ledger.dropped.total(), 0, "{ledger:?}");
     let mut captures = read_captures(&cluster).await;
     captures.retain(|capture| capture.exchange.request.body.len() < body.len());
     assert!(get_request_numbers(&captures).into_iter().eq(0..small_count), "{ledger:?}");

@@ -103,3 +103,32 @@ async fn an_added_shard_restarts_and_saves_on_new_nodes_without_its_parent() {
     LOG_NODES.iter().for_each(|name| cluster.spawn(name));
     assert_all_saved(&cluster, traffic.stop()).await;
 }
+
+#[tokio::test]
+async fn an_emptied_node_is_not_ready_until_it_runs_every_shard() {
+    let mut cluster = start_cluster("shard_count = 1").await;
+    let new_nodes = ["log-4", "log-5", "log-6"];
+    let keys = new_nodes.map(|name| format!("log.{name}.address = '{}'\n", allocate_address()));
+    cluster.edit_config(|text| keys.concat() + &text);
+    new_nodes.iter().for_each(|name| cluster.spawn(name));
+    wait_until_ok(async || split_shards(&cluster, "2").await).await;
+    cluster.stop("log-4", Signal::KILL);
+    let directory = cluster.config.get_node_directory("log", "log-4");
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+    // The file keeps the node from starting the replica, as if it had not learned of the split yet.
+    std::fs::write(directory.join("shard-1"), "").unwrap();
+    cluster.spawn("log-4");
+    let wait_for_readiness = async |cluster: &Cluster, expected: &str| {
+        wait_until_ok(async || {
+            let output = cluster.run(&["ready", "log", "--name", "log-4"]).await;
+            let text = format!("{:?} {output:?}", output.status.code());
+            text.contains(expected).then_some(()).ok_or(text)
+        })
+        .await
+    };
+    wait_for_readiness(&cluster, "the replica of shard 1 has not started").await;
+    std::fs::remove_file(directory.join("shard-1")).unwrap();
+    wait_for_readiness(&cluster, "Some(0)").await;
+    assert!(directory.join("shard-1/vote").exists());
+}

@@ -286,6 +286,31 @@ async fn retention_by_bytes_counts_both_tiers_and_expires_pending_captures() {
 }
 
 #[tokio::test]
+async fn an_object_with_different_damage_on_each_replica_is_repaired() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    let tee = cluster.start_host("agent-1").await;
+    (0..500).for_each(|number| copy_request(&tee, number, 0));
+    assert_all_saved(&cluster, 500).await;
+    let through = wait_until_tiered(&cluster).await.tier.through;
+    LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    let copies = read_copies_before(&cluster, LOG_NODES[0], through);
+    let (file_name, bytes) = copies.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let paths = LOG_NODES.map(|name| get_object_directory(&cluster, name).join(&file_name));
+    // The first block, the footer, and the footer's length.
+    for (path, offset) in paths.iter().zip([0, bytes.len() - 5, bytes.len() - 1]) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1;
+        std::fs::write(path, damaged).unwrap();
+    }
+    LOG_NODES.iter().for_each(|name| cluster.spawn(name));
+    wait_until_ok(async || {
+        let is_repaired = paths.iter().all(|path| std::fs::read(path).unwrap() == bytes);
+        is_repaired.then_some(()).ok_or("a copy is damaged".into())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn objects_that_are_damaged_on_every_replica_expire_and_the_ledger_balances() {
     let mut cluster = start_cluster(SETTINGS).await;
     let (tee, run) = (cluster.start_host("agent-1").await, RunId(1000));
