@@ -15,6 +15,11 @@ from .cluster import StoredCluster
 from .writer import STATE_NAMES, write_fixture
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+# What `apply` makes of the key and policy of each fixture with an earlier masking algorithm.
+UPGRADED_FINGERPRINTS = {
+    "042a1236c50d4e4fa7166398709c4c55": "10478cd1fcff0f2152129557daef5c6c",
+    "cd051a32c7746584577ef30528955a49": "621f3f6760df6f937489cc6337a6b91f",
+}
 
 
 def find_loss(expected: Any, actual: Any, path: str) -> str | None:
@@ -41,7 +46,12 @@ def check_fixture(program: Path, scratch_directory: Path, archive: Path) -> None
                 cluster.run_command("shard split --shard-count 4")
                 loss = find_loss(expected, cluster.read_contents(), f"{name} after a split")
             cluster.check_fingerprint(expected["fingerprint"])
-            cluster.run_command("apply")
+            if not loss:
+                # The stored ranges must outlast the activation of this build's algorithm.
+                cluster.run_command("apply")
+                stored = expected["fingerprint"]
+                expected["fingerprint"] = UPGRADED_FINGERPRINTS.get(stored, stored)
+                loss = find_loss(expected, cluster.read_contents(), f"{name} after `apply`")
         if loss:
             sys.exit(loss)
         print(f"{archive.name} {name}: {len(expected['captures'])} captures are unchanged")
