@@ -71,6 +71,8 @@ pub(crate) struct Lane {
     advanced_at: Instant,
     /// Whether the last request had no state only because the change log, which has not ended, was behind.
     is_stalled: bool,
+    /// Whether it has sent a request since it last applied production's changes.
+    has_sent_request: bool,
     /// Indexed by side.
     states: [State; 2],
     input_id: u64,
@@ -98,6 +100,7 @@ impl Lane {
             window: ChangeWindow::new(generation.timestamp),
             advanced_at: Instant::now(),
             is_stalled: false,
+            has_sent_request: false,
             states: [0; 2],
             input_id: 0,
             next_stale_search_at: Instant::now(),
@@ -112,6 +115,11 @@ impl Lane {
 
     fn get_change_log(&self) -> Option<&ChangeLogDescription> {
         self.executor.sides[0].instance.stores.find_followed_database()?.change_log()
+    }
+
+    /// After an error, whether a request may have caused it.
+    pub fn has_sent_request(&self) -> bool {
+        self.has_sent_request
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -289,6 +297,7 @@ impl Lane {
 
     async fn move_to_state(&mut self, target: State) -> Result<(), ReplayError> {
         let has_jobs = !self.context.routes.borrow().background_jobs.is_empty();
+        self.has_sent_request = false;
         let window = &self.window;
         let moves =
             self.executor.sides.iter_mut().zip(&mut self.states).map(async |(side, state)| {
@@ -352,6 +361,7 @@ impl Lane {
             min_wait: min_wait.max(subject.next_wait.take()).max(subject.min_wait.get()),
             awaits_late_calls: false,
         };
+        self.has_sent_request = true;
         let execution =
             self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;
         if let Some(execution) = &execution {

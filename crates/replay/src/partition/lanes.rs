@@ -4,7 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shadowtee_capture::{GenerationId, Timestamp};
@@ -22,15 +22,30 @@ use crate::generations::select_generation;
 
 /// This many lanes start whatever the host's load, because one may be waiting for a restart.
 const MIN_LANE_COUNT: usize = 2;
-/// After this many failures in a row, a generation gets no further lane.
+/// After this many failures in a row, a generation gets no lane for `RETRY_DELAY`.
 const MAX_FAILURE_COUNT: u32 = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// The failures of a generation's lanes that no request caused, since its last success.
+struct LaneFailures {
+    count: u32,
+    failed_at: Instant,
+    /// Whether the last lane did not start. Otherwise production's changes may not fit a side's schema.
+    is_startup_failure: bool,
+}
+
+impl LaneFailures {
+    fn is_blocking(&self) -> bool {
+        self.count >= MAX_FAILURE_COUNT && self.failed_at.elapsed() < RETRY_DELAY
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Lanes {
     /// A session's patches need its requests in order, so one lane has it at a time.
     queue: RefCell<SessionQueue<Box<Suspect>>>,
     runners: RunnerPool,
-    failure_counts: RefCell<HashMap<GenerationId, u32>>,
+    failures: RefCell<HashMap<GenerationId, LaneFailures>>,
     /// The generation on which a lane has exceeded the overlay quota.
     pub over_quota_generation: Cell<Option<GenerationId>>,
 }
@@ -92,6 +107,14 @@ impl Partition {
         let subject = Subject::load(context, &self.log, &screened.request).await?;
         let generation =
             subject.as_ref().and_then(|subject| self.select_lane_generation(subject.get_start()));
+        let blocking_failure = generation.as_ref().and_then(|generation| {
+            let failures = self.lanes.failures.borrow();
+            failures
+                .get(&generation.id)
+                .filter(|it| it.is_blocking())
+                .map(|it| it.is_startup_failure)
+        });
+        let generation = generation.filter(|_| blocking_failure.is_none());
         let is_allowed = (context.routes.borrow_mut().get_mut(screened.route))
             .try_acquire_lane(screened.request.timestamp(), need == Need::Verification);
         let mut result = None;
@@ -145,7 +168,7 @@ impl Partition {
             if let Some(was_useful) = was_useful {
                 context.routes.borrow_mut().get_mut(screened.route).record_lane_attempt(was_useful);
             }
-            let mut failure_counts = self.lanes.failure_counts.borrow_mut();
+            let mut failures = self.lanes.failures.borrow_mut();
             match execution {
                 Ok(Some(found))
                     if !suspect.has_failed_lane
@@ -157,11 +180,18 @@ impl Partition {
                 }
                 Ok(found) => {
                     result = found;
-                    failure_counts.remove(&generation.id);
+                    failures.remove(&generation.id);
                 }
                 Err(error) if error.is_sandbox_failure() => {
                     tracing::warn!("a lane failed: {}", format_error_chain(&error));
-                    *failure_counts.entry(generation.id).or_default() += 1;
+                    if !lane.as_ref().is_some_and(Lane::has_sent_request) {
+                        let count = failures.get(&generation.id).map_or(0, |it| it.count) + 1;
+                        let (failed_at, is_startup_failure) = (Instant::now(), lane.is_none());
+                        failures.insert(
+                            generation.id,
+                            LaneFailures { count, failed_at, is_startup_failure },
+                        );
+                    }
                     *lane = None;
                     suspect.has_unfinished_deviation |= subject.has_deviated.get();
                     if !std::mem::replace(&mut suspect.has_failed_lane, true) {
@@ -230,8 +260,12 @@ impl Partition {
                 );
                 screened.record_missing_patches();
                 let is_stalled = is_allowed && lane.as_ref().is_some_and(Lane::is_stalled);
-                if need == Need::Verification && is_stalled {
-                    self.settle_screened(*suspect, Some(InconclusiveReason::State));
+                let reason = match blocking_failure {
+                    Some(true) => Some(InconclusiveReason::SandboxFailed),
+                    _ => is_stalled.then_some(InconclusiveReason::State),
+                };
+                if need == Need::Verification && reason.is_some() {
+                    self.settle_screened(*suspect, reason);
                     return Ok(());
                 }
                 if need == Need::Verification {
@@ -248,11 +282,10 @@ impl Partition {
         Ok(())
     }
 
-    /// Returns the newest generation that precedes `timestamp`, unless its lanes keep failing.
+    /// Returns the newest generation that precedes `timestamp`.
     fn select_lane_generation(&self, timestamp: Timestamp) -> Option<Generation> {
-        let (plan, failure_counts) = (self.plan.borrow(), self.lanes.failure_counts.borrow());
+        let plan = self.plan.borrow();
         let available = plan.generations.iter().filter(|generation| self.is_available(generation));
-        let generation = select_generation(available, timestamp)?;
-        (failure_counts.get(&generation.id) < Some(&MAX_FAILURE_COUNT)).then(|| generation.clone())
+        select_generation(available, timestamp).cloned()
     }
 }
