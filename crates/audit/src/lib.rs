@@ -15,6 +15,7 @@ mod sample;
 mod scan;
 mod setup;
 mod snapshots;
+mod subject;
 mod suggest;
 
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use shadowtee_masking::{SafeKind, Sensitivity, identifies_person, split_name_wor
 /// The first words of the times that a framework writes in every table.
 const BOOKKEEPING_WORDS: &[&str] = &["created", "deleted", "inserted", "modified", "updated"];
 /// Words of the amounts of a purchase, which say nothing about a credential or an address.
-const PURCHASE_WORDS: &[&str] =
+pub const PURCHASE_WORDS: &[&str] =
     &["fee", "price", "qty", "quantity", "shipping", "subtotal", "total"];
 /// A longer number can be one that an authority issued.
 const MAX_SERIAL_DIGIT_COUNT: usize = 7;
@@ -13,6 +13,12 @@ const MAX_SERIAL_DIGIT_COUNT: usize = 7;
 /// Whether `value` is a small integer, as the keys that a database generates are.
 pub fn is_serial(value: &str) -> bool {
     value.len() <= MAX_SERIAL_DIGIT_COUNT && value.parse::<u32>().is_ok()
+}
+
+/// Whether the time called `name` is like `created_at`.
+pub fn is_bookkeeping_time(name: &str) -> bool {
+    let first_word = split_name_words(name).next().unwrap_or_default();
+    BOOKKEEPING_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first_word))
 }
 
 /// Whether the field at `keys`, which is of `kind`, may be kept in a route or table of `owner`.
@@ -30,11 +36,7 @@ pub fn is_safe_in_owner(
     let is_own_key = keys.len() == 1 && words.len() == 1;
     match (kind, owner) {
         (_, Sensitivity::Unknown | Sensitivity::Doubtful) => true,
-        (SafeKind::Time, _)
-            if words.first().is_some_and(|it| BOOKKEEPING_WORDS.contains(&&**it)) =>
-        {
-            true
-        }
+        (SafeKind::Time, _) if keys.last().is_some_and(|name| is_bookkeeping_time(name)) => true,
         (SafeKind::Time, Sensitivity::Personal) => true,
         // A session must expire. A bare `date` can be a date of birth.
         (SafeKind::Time, Sensitivity::Identity) => {

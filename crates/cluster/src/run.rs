@@ -1,5 +1,7 @@
 //! Runs and their partitions.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, RunId, SlotRange, Timestamp};
 use shadowtee_config::{
@@ -48,6 +50,15 @@ pub struct RunSpec {
     pub database: Option<DatabaseConfig>,
     /// `[compare]`
     pub compare: CompareConfig,
+}
+
+impl RunSpec {
+    /// Iterates over the `environment` of each service, those of `[egress]` included.
+    pub fn iter_environments_mut(&mut self) -> impl Iterator<Item = &mut BTreeMap<String, String>> {
+        let sides = [&mut self.candidate].into_iter().chain(&mut self.control);
+        let services = sides.map(|side| &mut side.config).chain(self.egress.services.values_mut());
+        services.map(|service| &mut service.environment)
+    }
 }
 
 /// A request to start a run.

@@ -25,6 +25,15 @@ pub trait TextMasker: Send + Sync {
     fn is_redacted(&self, text: &str) -> bool;
     /// Whether the policy keeps the field at `keys` of an exchange that starts with `request`.
     fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool;
+    /// Whether masking makes the true `value` at `keys` false. A column has no `exchange`.
+    fn clears_boolean(
+        &self,
+        _exchange: Option<(Direction, &Request)>,
+        _keys: &[&str],
+        _value: &str,
+    ) -> bool {
+        false
+    }
 }
 
 impl TextMasker for Masker {
@@ -46,6 +55,15 @@ impl TextMasker for Masker {
 
     fn is_kept(&self, direction: Direction, request: &Request, keys: &[&str]) -> bool {
         self.policy().is_kept(direction, request, keys)
+    }
+
+    fn clears_boolean(
+        &self,
+        exchange: Option<(Direction, &Request)>,
+        keys: &[&str],
+        value: &str,
+    ) -> bool {
+        self.policy().clears_boolean(exchange, keys, value)
     }
 }
 

@@ -22,7 +22,7 @@ use crate::identifier::{
 use crate::input::Production;
 use crate::profile::Noise;
 use crate::scope::{Scope, insert_field};
-use crate::selector::is_field_kept;
+use crate::selector::{is_cleared_boolean, is_field_kept};
 use crate::text::{Term, align_terms, is_separator, join_pieces};
 use crate::timestamp::{Time, parse_unix_time};
 use crate::value::Decimal;
@@ -219,6 +219,13 @@ impl<'a> Pair<'a> {
     /// Returns whether `delta` is a deviation.
     pub(crate) fn add_delta(&mut self, channel: Channel, delta: &Delta) -> bool {
         if !self.is_comparable(delta) {
+            return false;
+        }
+        // Production's value is unknown, so only the control's is a reference for the candidate.
+        if let Relation::Production(production, _) = self.relation
+            && is_cleared_boolean(self.scope.masker(), production, channel, delta)
+        {
+            self.add_generated_field(channel, &delta.field);
             return false;
         }
         let mut terms = Vec::new();

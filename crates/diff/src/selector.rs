@@ -1,12 +1,14 @@
 //! Relates a compared field to the selector by which the masking policy names it.
 
-use shadowtee_capture::Headers;
+use shadowtee_capture::{Headers, Request};
 use shadowtee_masking::Direction;
 use shadowtee_verdict::Channel;
 
 use crate::body::{Format, get_message_format};
 use crate::channel::format_label;
 use crate::input::{Production, TextMasker};
+use crate::value::Value;
+use crate::walk::Delta;
 
 /// Whether the policy keeps `field` of `production`, so that its recorded value is no token.
 pub(crate) fn is_field_kept(
@@ -19,24 +21,62 @@ pub(crate) fn is_field_kept(
     if !channel.is_captured() {
         return false;
     }
+    test_captured_field(production, channel, field, |direction, request, keys| {
+        // No policy tokenizes this cookie attribute.
+        matches!(keys, ["cookie", _, "max-age"]) || masker.is_kept(direction, request, keys)
+    })
+}
+
+/// Whether `delta` is from production's false to a side's true, in a field whose booleans masking clears.
+pub(crate) fn is_cleared_boolean(
+    masker: &dyn TextMasker,
+    production: &Production,
+    channel: Channel,
+    delta: &Delta,
+) -> bool {
+    let is_any =
+        |text: &str, words: [&str; 3]| words.iter().any(|it| it.eq_ignore_ascii_case(text));
+    let value = match (delta.reference.as_deref(), delta.actual.as_deref(), delta.as_texts()) {
+        (Some(Value::Bool(false)), Some(Value::Bool(true)), _) => "true",
+        (.., Some((reference, actual)))
+            if is_any(reference, ["false", "f", "0"]) && is_any(actual, ["true", "t", "1"]) =>
+        {
+            actual
+        }
+        _ => return false,
+    };
+    if !channel.is_captured() {
+        let keys = Vec::from_iter(delta.field.split(['.', '[', ']']).skip(1));
+        return masker.clears_boolean(None, &keys, value);
+    }
+    test_captured_field(production, channel, &delta.field, |direction, request, keys| {
+        masker.clears_boolean(Some((direction, request)), keys, value)
+    })
+}
+
+/// Applies `test` to the exchange of `production` that has `field`, and to the keys of its selector.
+fn test_captured_field(
+    production: &Production,
+    channel: Channel,
+    field: &str,
+    test: impl Fn(Direction, &Request, &[&str]) -> bool,
+) -> bool {
     if channel == Channel::Response {
         let exchange = &production.capture.exchange;
         let Some(response) = exchange.outcome.response() else { return false };
         let keys = list_selector_keys(field, "response", &response.headers, &response.body);
-        // No policy tokenizes this cookie attribute.
-        return matches!(keys[..], ["cookie", _, "max-age"])
-            || masker.is_kept(Direction::Inbound, &exchange.request, &keys);
+        return test(Direction::Inbound, &exchange.request, &keys);
     }
     production.calls.iter().any(|call| {
         let request = &call.exchange.request;
-        let is_kept = |keys: &[&str]| masker.is_kept(Direction::Outbound, request, keys);
+        let test_keys = |keys: &[&str]| test(Direction::Outbound, request, keys);
         let label = format_label(request, &call.route);
         match field.strip_prefix(&label).and_then(|part| part.strip_prefix(' ')) {
             None => false,
             Some("path") => (call.route.split(['{', '}']).skip(1).step_by(2))
-                .all(|parameter| is_kept(&["path", parameter.trim_start_matches('*')])),
+                .all(|parameter| test_keys(&["path", parameter.trim_start_matches('*')])),
             Some(part) => {
-                is_kept(&list_selector_keys(part, "request", &request.headers, &request.body))
+                test_keys(&list_selector_keys(part, "request", &request.headers, &request.body))
             }
         }
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::error::Result;
 use crate::fields::KEY_SEPARATOR;
-use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step};
+use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step, Version};
 use crate::token::WordCache;
 use crate::walker::{Walker, get_constant};
 use crate::{Action, MaskError, Masker, REDACTED_TEXT};
@@ -88,14 +88,12 @@ impl ColumnMasker {
             policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton).clone()
         });
         let root = Cursor::new(&automata[0], &automata[1]);
-        let step = root.compute_step(column);
+        let step = root.compute_step(column).with_stored_name(column);
         let cursor = root.apply_step(step);
         let decision = cursor.get_decision();
         let action = match decision {
             _ if column_type != ColumnType::Boolean => cursor.get_action(),
-            _ if cursor.is_special_category() && cursor.get_action() != Action::Keep => {
-                Action::Redact
-            }
+            _ if cursor.clears_booleans() => Action::Redact,
             None => Action::Tokenize,
             _ => cursor.get_action(),
         };
@@ -282,9 +280,16 @@ impl<'a> Column<'a> {
         value: &str,
         output: &mut String,
     ) -> Result<()> {
+        let is_current = walker.tokenizer.version >= Version::V5;
         match type_name {
-            // A duration identifies nobody, and its units are syntax.
+            "interval" if is_current => {
+                let result = walker.tokenizer.write_interval(value, output);
+                result.ok_or_else(|| MaskError::undecodable("a value is not an interval"))?
+            }
             "interval" => output.push_str(value),
+            "hstore" | "ltree" | "macaddr" | "macaddr8" if is_current => {
+                walker.write_text(value, false, output)?
+            }
             "hstore" | "ltree" | "macaddr" | "macaddr8" => {
                 walker.tokenizer.write_words(value, output)
             }

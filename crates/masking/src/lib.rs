@@ -8,8 +8,10 @@ mod cache;
 mod column;
 mod declared_hosts;
 mod detect;
+mod environment;
 mod error;
 mod fields;
+mod flags;
 mod format;
 mod generalize;
 mod inspect;
@@ -32,6 +34,7 @@ pub use budget::CaptureLimits;
 pub use column::{ColumnMasker, ColumnType, format_table_name, qualify_schema};
 pub use declared_hosts::DeclaredHosts;
 pub use detect::has_sensitive_value;
+pub use environment::hide_environment;
 pub use error::MaskError;
 pub use fields::{FieldSample, SampledFields, UnclassifiedField, scrub_key};
 pub use format::coding::{MAX_BODY_BYTES, decode_content};
@@ -40,7 +43,10 @@ pub use generalize::exceeds_degrees;
 pub use inspect::{RuleUsage, UnusedRule, find_unmasked_values};
 pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
-pub use names::{is_common_name, is_plain_name, is_secret_name, names_people};
+pub use names::{
+    has_only_state_words, is_common_name, is_dictionary_name, is_plain_name, is_secret_name,
+    names_people,
+};
 pub use owners::{classify_route, classify_section, classify_table};
 pub use policy::version::ALGORITHM_VERSION;
 pub use policy::{Action, Direction, Policy, format_selector};

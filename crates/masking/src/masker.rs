@@ -19,7 +19,7 @@ use crate::format::body::find_complete_prefix;
 use crate::format::coding::decode_content;
 use crate::format::header::Message;
 use crate::format::rpc::restore_method_name;
-use crate::policy::{Route, get_template};
+use crate::policy::{Route, Version, get_template};
 use crate::token::Tokenizer;
 use crate::walker::Walker;
 use crate::{
@@ -98,12 +98,15 @@ impl Clone for Masker {
 impl Masker {
     /// Derives the ciphers from `key`.
     pub fn new(key: &Key, policy: &Policy) -> Self {
-        let tokenizer = Tokenizer::new(key);
+        let version = policy.get_algorithm_version();
+        let tokenizer = Tokenizer::new(key, version);
         // The alphabets of non-ASCII tokens come from the standard library's Unicode tables.
         let (major, minor, _) = char::UNICODE_VERSION;
         let rules = policy.describe_rules().join("\n");
-        let version = policy.get_algorithm_version();
-        let description = format!("fingerprint {version} {major}.{minor}\n{rules}");
+        let mut description = format!("fingerprint {} {major}.{minor}\n{rules}", version as u32);
+        if version >= Version::V5 && policy.0.has_operation_routes {
+            description += "\noperation routes";
+        }
         let fingerprint = Fingerprint(tokenizer.compute_hash(description.as_bytes()));
         Self {
             tokenizer,
@@ -268,7 +271,7 @@ impl Masker {
     }
 
     /// Like [`Masker::scrub_text`], but leaves the tokens that occur in `masked_texts`, which must be
-    /// parts of saved captures.
+    /// parts of saved captures, and the tokens of cards.
     pub fn scrub_new_text(&self, text: &str, masked_texts: &[&[u8]]) -> String {
         self.write_string(|walker, output| {
             walker.masked_texts = masked_texts;

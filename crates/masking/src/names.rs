@@ -2,8 +2,11 @@
 
 use crate::detect::decode_word;
 use crate::letter_model::is_likelier_random;
+use crate::sensitivity::{MAX_WORD_COUNT, split_compound};
+use crate::token::is_hex_word;
 use crate::vocabulary::{
-    IDENTITY, NEUTRAL, PEOPLE, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
+    ENGLISH, IDENTITY, NEUTRAL, PEOPLE, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, STATES, TECHNICAL,
+    split_name_words,
 };
 
 /// Endings of names of secrets, in lower case and without punctuation.
@@ -88,6 +91,8 @@ const MAX_WORD_LENGTH: usize = 24;
 const MIN_RANDOM_LENGTH: usize = 8;
 /// A shorter run can be a few abbreviations.
 const MIN_UNPRONOUNCEABLE_LENGTH: usize = 10;
+/// A shorter word is more often an abbreviation than a person's name.
+const MIN_PROPER_NAME_LENGTH: usize = 4;
 /// Only this many bytes at the end of a name are examined.
 const MAX_ENDING_LENGTH: usize = 32;
 /// A phone number, a date or a national ID has at least this many digits.
@@ -177,6 +182,39 @@ pub fn is_common_name(name: &str) -> bool {
     words.peek().is_some()
         && words.all(|word| is_common_word(word) || (word.len() == 1 && word.is_ascii()))
         && is_plain_name(name)
+}
+
+/// Whether each word of `text` is one that programs use or that describes a record's state, as in
+/// `is_paid` or `out_for_delivery`. Any other word can be a fact about a person.
+pub fn has_only_state_words(text: &str) -> bool {
+    let is_known = |word: &str| {
+        word.len() == 1 || is_common_word(word) || STATES.contains(word) || PEOPLE.contains(word)
+    };
+    split_name_words(text).all(|word| {
+        is_known(word)
+            || split_compound(word, MAX_WORD_COUNT).is_some_and(|it| it.into_iter().all(is_known))
+    })
+}
+
+/// Whether each word of `name` is short or in a dictionary without proper names, unlike `margaret`.
+pub fn is_dictionary_name(name: &str) -> bool {
+    split_name_words(name).all(|word| {
+        word.len() < MIN_PROPER_NAME_LENGTH
+            || split_compound(word, MAX_WORD_COUNT).is_some()
+            || [&STATES, &TECHNICAL, &ENGLISH].iter().any(|list| list.contains(word))
+    })
+}
+
+/// Whether the plain `key` can be a person's name, as `margaret_lee` can and `klarna_fee` cannot.
+pub fn may_be_proper_name(key: &str) -> bool {
+    !split_name_words(key).any(|word| word.len() > 1 && is_common_word(word))
+        && !is_dictionary_name(key)
+}
+
+/// Whether the ASCII `identifier` has a word that is neither random nor in a dictionary.
+pub fn has_proper_name(identifier: &str) -> bool {
+    let mut runs = identifier.split(|symbol: char| !symbol.is_alphanumeric());
+    runs.any(|run| !is_hex_word(run) && !is_random(run) && !is_dictionary_name(run))
 }
 
 /// Whether `key` is like an identifier in a program. Any other key is more likely a value: a name,

@@ -68,8 +68,12 @@ impl Masker {
         let may_have_user_names = section.is_none() || name.split(':').any(is_keyed_by_people);
         let root = if may_have_user_names { root.require_key_list() } else { root };
         let value_name = section.map_or(name, |(template, _)| &template.literal_text);
-        let enter_value =
-            |name: &str| root.apply_step(root.compute_named_step("value", name).into_root("value"));
+        // The unknown words of an undeclared key's name are tokenized.
+        let stored_name = if section.is_some() { value_name } else { "" };
+        let enter_value = |name: &str| {
+            let step = root.compute_named_step("value", name).with_stored_name(stored_name);
+            root.apply_step(step.into_root("value"))
+        };
         let is_counter = is_secret_name(value_name)
             && split_name_words(value_name).any(|word| is_listed(COUNTER_WORDS, word));
         Ok(RedisKeyMasker {

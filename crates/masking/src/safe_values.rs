@@ -1,8 +1,9 @@
 //! Tests whether a value is what the name of its field promises.
 
 use crate::names::names_people;
+use crate::policy::Version;
 use crate::sensitivity::{MONEY_WORDS, SafeKind, is_label, is_listed};
-use crate::token::{SpanKind, split_spans};
+use crate::token::{SpanKind, split_spans, split_versioned_spans};
 use crate::vocabulary::split_name_words;
 
 /// A number with more decimals can be a coordinate that identifies a building.
@@ -64,8 +65,9 @@ pub fn is_time(value: &str) -> bool {
             || (number > 0.0 && number % 600.0 == 0.0)
             || (value.starts_with("20") && is_compact_date());
     }
+    // Version 4 has a span for each integer of a date in a local notation.
     let (mut has_time, mut has_year, mut part_count) = (false, false, 0);
-    for (range, kind) in split_spans(value) {
+    for (range, kind) in split_versioned_spans(value, Version::V4) {
         let (part, rest) = (&value[range.clone()], &value[range.end..]);
         match kind {
             SpanKind::DateTime => has_time = true,

@@ -9,6 +9,8 @@ use crate::vocabulary::{
     IDENTITY, NEUTRAL, PEOPLE, PERSONAL, PROTOCOL, SPECIAL_CATEGORY, split_name_words,
 };
 
+/// The most words that a compound such as `medicalrecord` joins.
+pub(crate) const MAX_WORD_COUNT: usize = 4;
 /// Objects whose fields are all about a person's whereabouts or means of contact.
 const CONTACT_WORDS: &str = "address contact coordinate geo geolocation";
 /// Pairs of ordinary words that name an identity number or a credential together.
@@ -97,7 +99,7 @@ pub(crate) fn is_listed(list: &str, word: &str) -> bool {
 }
 
 /// Returns the known words of which `word` consists, as in Django's `medicalrecord`.
-fn split_compound(word: &str, max_word_count: usize) -> Option<Vec<&str>> {
+pub(crate) fn split_compound(word: &str, max_word_count: usize) -> Option<Vec<&str>> {
     const MIN_WORD_LENGTH: usize = 3;
     const MAX_COMPOUND_LENGTH: usize = 64;
     let lists = [&NEUTRAL, &PERSONAL, &IDENTITY, &SPECIAL_CATEGORY, &PEOPLE, &PROTOCOL];
@@ -114,7 +116,6 @@ fn split_compound(word: &str, max_word_count: usize) -> Option<Vec<&str>> {
 }
 
 fn classify_key(key: &str, previous_word: &str) -> Sensitivity {
-    const MAX_WORD_COUNT: usize = 4;
     let own_words = split_name_words(key)
         .flat_map(|word| split_compound(word, MAX_WORD_COUNT).unwrap_or(vec![word]));
     let words: Vec<_> = std::iter::once(previous_word).chain(own_words).collect();

@@ -16,14 +16,17 @@ macro_rules! include_word_list {
     };
 }
 
+pub static ENGLISH: WordList = include_word_list!("english.txt");
 pub static IDENTITY: WordList = include_word_list!("identity.txt");
 pub static NEUTRAL: WordList = include_word_list!("neutral.txt");
 pub static PEOPLE: WordList = include_word_list!("people.txt");
 pub static PERSONAL: WordList = include_word_list!("personal.txt");
 pub static PROTOCOL: WordList = include_word_list!("protocol.txt");
 pub static SPECIAL_CATEGORY: WordList = include_word_list!("special_category.txt");
+pub static STATES: WordList = include_word_list!("states.txt");
+pub static TECHNICAL: WordList = include_word_list!("technical.txt");
 
-fn parse_words(text: &'static str) -> FxHashSet<&'static [u8]> {
+pub fn parse_words(text: &'static str) -> FxHashSet<&'static [u8]> {
     let lines = text.lines().filter(|line| !line.starts_with('#'));
     lines.flat_map(str::split_ascii_whitespace).map(str::as_bytes).collect()
 }

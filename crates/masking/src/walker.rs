@@ -12,8 +12,10 @@ use crate::detect::{
 };
 use crate::error::Result;
 use crate::fields::{DATA_KEY_MARKER, FieldLog, KEY_SEPARATOR};
+use crate::flags::{clear_booleans, is_boolean_text};
+use crate::format::misdecoded;
 use crate::format::percent::{self, Dialect};
-use crate::policy::{Cursor, KeyKind, Step};
+use crate::policy::{Cursor, KeyKind, Step, Version};
 use crate::token::{
     MIN_CARD_LENGTH, SpanKind, TokenBatch, Tokenizer, WordKey, split_email, split_plain_words,
     split_spans,
@@ -244,7 +246,11 @@ impl<'a> Walker<'a> {
                 Ok(true)
             }
             Action::MaskAsUrl => self.write_nested_url(text, output).map(|()| true),
-            _ if cursor.is_special_category() => {
+            _ if cursor.clears_number(text) => {
+                output.push('0');
+                Ok(true)
+            }
+            _ if has_cleared_boolean(cursor, text) => {
                 self.write_text(&clear_booleans(text), false, output).map(|()| true)
             }
             _ => self.mask_text(text, false, output),
@@ -262,7 +268,9 @@ impl<'a> Walker<'a> {
         output: &mut String,
     ) -> Result<Option<bool>> {
         if cursor.get_action() != Action::Tokenize
-            || cursor.is_special_category()
+            || cursor.clears_number(text)
+            || has_cleared_boolean(cursor, text)
+            || self.is_misdecoded(text)
             || may_be_json(text)
             || text.as_bytes().contains(&b'%')
         {
@@ -305,6 +313,7 @@ impl<'a> Walker<'a> {
                     "0"
                 });
             }
+            _ if cursor.clears_number(literal) => output.push('0'),
             _ => self.tokenizer.write_number(literal, output),
         }
         true
@@ -333,6 +342,12 @@ impl<'a> Walker<'a> {
             || self.caches.as_ref().is_some_and(|all| all.clean_texts.contains(text))
     }
 
+    /// Whether `text` is masked as the UTF-8 that a program misread it from.
+    #[inline]
+    pub fn is_misdecoded(&self, text: &str) -> bool {
+        misdecoded::is_misdecoded(text) && self.tokenizer.version >= Version::V5
+    }
+
     fn mask_suspect_text(
         &mut self,
         text: &str,
@@ -351,6 +366,15 @@ impl<'a> Walker<'a> {
         {
             return Ok(true);
         }
+        if self.is_misdecoded(text) {
+            return self.descend(|walker| {
+                walker.count_nested_bytes(text.len())?;
+                let (original, mut masked) = (misdecoded::restore_original(text), String::new());
+                let is_replaced = walker.mask_text(&original, is_kept, &mut masked)?;
+                misdecoded::write_misdecoded(&masked, text, output);
+                Ok(is_replaced)
+            });
+        }
         if !is_kept && !has_escapes {
             let mut batch = TokenBatch::default();
             let is_replaced = self.queue_text(text, &mut batch, output)?;
@@ -359,8 +383,14 @@ impl<'a> Walker<'a> {
         }
         let decoded = decode_character_escapes(text).filter(|text| has_sensitive_value(text));
         let text = decoded.as_deref().unwrap_or(text);
-        let masked_texts = self.masked_texts;
-        let spans = find_sensitive_spans(text).filter(|(range, _)| {
+        let (masked_texts, tokenizer) = (self.masked_texts, self.tokenizer);
+        let spans = find_sensitive_spans(text, self.tokenizer.version).filter(|(range, kind)| {
+            if *kind == SpanKind::Card && !masked_texts.is_empty() {
+                let digits = text[range.clone()].replace(|it: char| !it.is_ascii_digit(), "");
+                if tokenizer.is_card_token(&digits) {
+                    return false;
+                }
+            }
             let span = text[range.clone()].as_bytes();
             let has_span = |masked: &&[u8]| memchr::memmem::find(masked, span).is_some();
             span.len() < MIN_KNOWN_SPAN_BYTES || !masked_texts.iter().any(has_span)
@@ -399,7 +429,7 @@ impl<'a> Walker<'a> {
         batch: &mut TokenBatch,
         output: &mut String,
     ) -> Result<bool> {
-        let (mut spans, mut copied_length) = (split_spans(text), 0);
+        let (mut spans, mut copied_length) = (self.tokenizer.split_spans(text), 0);
         loop {
             if let (Some(caches), false) = (&mut self.caches, spans.has_at_sign)
                 && caches.words.is_active()
@@ -436,7 +466,7 @@ impl<'a> Walker<'a> {
                 self.queue_span(word, kind, batch, output);
                 output.push_str(separator);
             }
-            output.push_str(top_level_domain);
+            self.tokenizer.write_top_level_domain(top_level_domain, output);
         } else if kind != SpanKind::Jwt || !self.mask_jwt(span, output)? {
             self.queue_span(span, kind, batch, output);
         }
@@ -465,7 +495,7 @@ impl<'a> Walker<'a> {
             self.flush_batch(batch, output);
         }
         let is_frequent = span.len() <= MAX_FREQUENT_SPAN_LENGTH && key == WordKey::default();
-        if !is_frequent && batch.try_push(span, kind, key, output) {
+        if !is_frequent && batch.try_push(self.tokenizer.version, span, kind, key, output) {
             return;
         }
         match &mut self.caches {
@@ -490,10 +520,10 @@ fn write_rest(text: &str, copied_length: usize, output: &mut String) -> bool {
     copied_length > 0
 }
 
-/// Returns `text` with `false` for each word `true`, which is its own token.
-fn clear_booleans(text: &str) -> String {
-    let clear_word = |word| if str::eq_ignore_ascii_case(word, "true") { "false" } else { word };
-    split_plain_words(text).flat_map(|(word, _, separator)| [clear_word(word), separator]).collect()
+/// Whether the tokenized `text` at `cursor` may have a word `true` that must be cleared.
+#[inline(always)]
+fn has_cleared_boolean(cursor: Cursor, text: &str) -> bool {
+    cursor.is_special_category() || (cursor.clears_booleans() && is_boolean_text(text))
 }
 
 /// Whether `text` starts like a JSON object or array.

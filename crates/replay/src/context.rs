@@ -9,9 +9,10 @@ use shadowtee_capture::{
     Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run};
+use shadowtee_config::ServiceConfig;
 use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
-use shadowtee_masking::{DeclaredHosts, Masker, Policy};
+use shadowtee_masking::{DeclaredHosts, Masker, Policy, hide_environment};
 use shadowtee_verdict::{RunSummary, Side};
 use tokio::sync::Notify;
 
@@ -60,7 +61,7 @@ impl RunContext {
     /// Fails if the host's key is not the one that masked the run's captures.
     pub fn create(
         host: Arc<Host>,
-        run: Run,
+        mut run: Run,
         name: &str,
         keeps_all_evidence: bool,
     ) -> Result<Rc<Self>, ReplayError> {
@@ -71,6 +72,11 @@ impl RunContext {
                 actual: masker.fingerprint(),
                 expected: run.policy.fingerprint,
             });
+        }
+        for environment in run.spec.iter_environments_mut() {
+            host.key.decrypt_environment(environment).map_err(|variable| {
+                ReplayError::EnvironmentKey { key_file: host.key_file.clone(), variable }
+            })?;
         }
         let signer = TokenSigner::create(&run.spec.replay.jwt, masker.policy())?;
         let traits = RunTraits {
@@ -112,6 +118,15 @@ impl RunContext {
             Side::Candidate => Some(&self.run.spec.candidate),
             Side::Control => self.run.spec.control.as_ref(),
         }
+    }
+
+    /// Returns `text` from the sandbox of `side`, without sensitive values or those of its `environment`.
+    pub fn scrub_output(&self, side: Side, text: &str) -> String {
+        let service = self.get_service(side).map(|service| &service.config);
+        let services = service.into_iter().chain(self.run.spec.egress.services.values());
+        let hide =
+            |text: String, service: &ServiceConfig| hide_environment(&text, &service.environment);
+        self.scrub_text(&services.fold(text.into(), hide))
     }
 
     pub fn decode_record(&self, record: &Record) -> Result<Capture, FormatError> {

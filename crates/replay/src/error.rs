@@ -47,6 +47,18 @@ pub enum ReplayError {
         /// The run's fingerprint.
         expected: Fingerprint,
     },
+    /// `run start` had another key than the worker.
+    #[error(
+        "the key in {} does not decrypt the run's environment variable {variable}; \
+         start the run on a host that has the cluster's key file",
+        key_file.display()
+    )]
+    EnvironmentKey {
+        /// The worker's key file.
+        key_file: PathBuf,
+        /// The name of the variable.
+        variable: String,
+    },
     /// The keys for JSON Web Tokens cannot be generated.
     #[error(transparent)]
     SigningKeys(#[from] KeyGenerationError),

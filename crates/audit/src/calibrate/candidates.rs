@@ -8,12 +8,13 @@ use shadowtee_capture::{Capture, CaptureKind};
 use shadowtee_masking::{
     Action, Direction, FieldSample, Masker, SafeKind, Sensitivity, classify_path, classify_section,
     find_safe_kind, fits_kind, format_selector, has_precise_number, has_sensitive_value,
-    is_common_name, is_label, names_people,
+    is_common_name, is_label, is_time, names_people,
 };
 use shadowtee_snapshot::ConstraintKind;
 
 use crate::DatabaseSample;
 use crate::database::list_fields;
+use crate::subject::{Subject, is_state_label};
 use crate::suggest::build_field;
 
 /// Text with more distinct values than this is data, on which a service does not branch.
@@ -98,6 +99,13 @@ impl Inputs {
         let (kind, name) = (find_safe_kind(keys, |_| false), &keys[keys.len() - 1]);
         input.is_known_safe &=
             kind.zip(value).is_some_and(|(kind, it)| it.is_empty() || fits_kind(kind, name, it));
+        let own_keys = &keys[usize::from(!section.starts_with("table"))..];
+        let subject = Subject::from_section(section, std::iter::empty());
+        input.is_known_safe &=
+            match value.filter(|it| it.contains(char::is_alphabetic) && !is_time(it)) {
+                Some(label) => !subject.requires_state_labels(own_keys) || is_state_label(label),
+                None => !subject.may_describe_person(own_keys),
+            };
         // A boolean and an empty text are their own tokens.
         input.tokens.extend((value != Some(&token)).then_some(token));
         input

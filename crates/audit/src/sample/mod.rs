@@ -5,7 +5,7 @@ mod openapi;
 
 pub use har::read_har;
 pub use openapi::read_openapi;
-pub(crate) use openapi::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
+pub(crate) use openapi::{ENUM_PLACEHOLDERS, TEXT_PLACEHOLDER};
 use shadowtee_capture::{Exchange, RawCapture, RawOrigin};
 use shadowtee_masking::Direction;
 

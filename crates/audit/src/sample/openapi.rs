@@ -8,10 +8,12 @@ use serde_json::{Map, Value, json};
 use shadowtee_capture::{Exchange, Headers, Outcome, Request, Response};
 use shadowtee_masking::Direction;
 
+use crate::subject::is_state_label;
 use crate::{AuditError, Sample, read_text};
 
-/// The placeholder of a string that the description limits to an enumeration.
-pub const ENUM_PLACEHOLDER: &str = "enumerated";
+/// The placeholders of a string that the description limits to an enumeration: of any labels, and of
+/// only states.
+pub const ENUM_PLACEHOLDERS: [&str; 2] = ["enumerated", "known_state"];
 /// The placeholder of any other string.
 pub const TEXT_PLACEHOLDER: &str = "text";
 const TIME_PLACEHOLDER: &str = "2001-02-03T04:05:06Z";
@@ -195,7 +197,11 @@ impl<'a> Description<'a> {
                 parts.into()
             }
             (_, _, false) | (Some("object"), ..) => fields.into(),
-            _ if schema["enum"].is_array() => ENUM_PLACEHOLDER.into(),
+            _ if schema["enum"].is_array() => {
+                let labels = schema["enum"].as_array().into_iter().flatten();
+                let are_states = labels.filter_map(Value::as_str).all(is_state_label);
+                ENUM_PLACEHOLDERS[usize::from(are_states)].into()
+            }
             (Some("integer" | "number"), ..) => json!(1),
             (Some("boolean"), ..) => json!(true),
             _ if schema["format"] == "email" => "user@example.test".into(),

@@ -42,9 +42,9 @@ pub fn complete_config(
     let is_new = |url: &String| Origin::parse(url).is_some_and(|it| !declared.contains(&it));
     let tenant_hosts = TenantHosts::collect(samples);
     notes.extend(tenant_hosts.list_patterns().map(|pattern| {
-        format!("The hosts {pattern} look like customers', so egress.origins lacks them. Add each that is a provider's")
+        format!("The hosts {pattern} look like customers', so egress.origins has only those that a service's environment names. Add each that is a provider's")
     }));
-    for url in list_origins(samples, &tenant_hosts).into_iter().filter(is_new) {
+    for url in list_origins(config, samples, &tenant_hosts).into_iter().filter(is_new) {
         append_to_list(get_table(document, &["egress"]), "origins", &url, "");
         notes.push(format!("egress.origins has {url}"));
     }
@@ -58,15 +58,24 @@ pub fn complete_config(
     notes
 }
 
-fn list_origins(samples: &[Sample], tenant_hosts: &TenantHosts) -> BTreeSet<String> {
+fn list_origins(
+    config: &Config,
+    samples: &[Sample],
+    tenant_hosts: &TenantHosts,
+) -> BTreeSet<String> {
     let calls = samples.iter().filter(|sample| sample.direction == Direction::Outbound);
     let format_origin = |sample: &Sample| {
         let request = &sample.exchange.request;
         let scheme = if request.scheme == Scheme::Https { "https" } else { "http" };
         format!("{scheme}://{}", request.authority.to_ascii_lowercase())
     };
-    let is_provider =
-        |sample: &&Sample| tenant_hosts.find_pattern(&sample.exchange.request.authority).is_none();
+    // A service has a provider's host from its settings, and a customer's from its data.
+    let is_provider = |sample: &&Sample| {
+        let authority = &sample.exchange.request.authority;
+        let mut settings =
+            config.services.values().flat_map(|service| service.environment.values());
+        tenant_hosts.find_pattern(authority).is_none() || settings.any(|it| it.contains(authority))
+    };
     calls.filter(is_provider).map(format_origin).collect()
 }
 

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use heck::ToSnakeCase;
 use shadowtee_masking::{
     Action, SafeKind, Sensitivity, classify_path, exceeds_degrees, find_safe_kind, fits_kind,
-    has_precise_number, has_sensitive_value, identifies_person, is_common_name, is_label,
-    is_plain_name, is_secret_name, is_uuid, split_name_words,
+    has_only_state_words, has_precise_number, has_sensitive_value, identifies_person,
+    is_common_name, is_label, is_plain_name, is_secret_name, is_uuid, split_name_words,
 };
 
 use crate::owners::{is_safe_in_owner, is_serial};
-use crate::sample::{ENUM_PLACEHOLDER, TEXT_PLACEHOLDER};
+use crate::sample::{ENUM_PLACEHOLDERS, TEXT_PLACEHOLDER};
+use crate::subject::{Subject, is_state_label};
 
 const COORDINATE_WORDS: &[&str] =
     &["coordinates", "coords", "lat", "latitude", "latlng", "lng", "lon", "longitude"];
@@ -50,6 +51,10 @@ pub const REFERENCE: Suggestion =
 pub const USER_NAME: Suggestion = Suggestion(Action::Tokenize, "its values are like user names");
 pub const AMOUNT: Suggestion = Suggestion(Action::Keep, "amount");
 pub const MISFIT: Suggestion = Suggestion(Action::Tokenize, "its values do not fit its name");
+const UNKNOWN_SUBJECT: Suggestion = Suggestion(
+    Action::Tokenize,
+    "its subject is unknown: keep it if it says nothing about a person",
+);
 const SPECIAL_BOOLEAN: Suggestion = Suggestion(Action::Redact, "special-category data");
 const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 
@@ -91,6 +96,9 @@ pub struct ValueSummary {
     name_count: usize,
     /// Whether a schema lists its values.
     pub has_enumeration: bool,
+    /// Whether some value or declared label is a state, and whether some is none.
+    has_state_label: bool,
+    has_other_label: bool,
     has_sensitive_value: bool,
     has_non_label: bool,
     /// Whether some value is more than words and numbers that punctuation joins.
@@ -130,7 +138,8 @@ impl ValueSummary {
         self.number_count += usize::from(value.parse::<f64>().is_ok());
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
         self.generated_key_count += usize::from(is_serial(value) || is_uuid(value));
-        self.has_enumeration |= value == ENUM_PLACEHOLDER;
+        self.has_enumeration |= ENUM_PLACEHOLDERS.contains(&value);
+        self.add_label(value);
         self.has_sensitive_value |= has_sensitive_value(value);
         self.name_count += usize::from(has_unknown_word(value));
         self.has_non_label |= !is_label(value);
@@ -138,6 +147,15 @@ impl ValueSummary {
         let is_free_text = value.len() > 64 || value.trim().contains(' ') || !value.is_ascii();
         self.has_free_text |= is_free_text;
         self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
+    }
+
+    /// Records a value, or a label that the schema allows.
+    pub fn add_label(&mut self, label: &str) {
+        if label != TEXT_PLACEHOLDER {
+            let is_state = is_state_label(label);
+            self.has_state_label |= is_state;
+            self.has_other_label |= !is_state;
+        }
     }
 
     pub fn count_distinct_values(&self) -> usize {
@@ -164,7 +182,8 @@ impl ValueSummary {
         let is_label = |value: &&String| {
             self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT
                 && value.starts_with(|first: char| first.is_alphabetic() || first == '_')
-                && !["true", "false", TEXT_PLACEHOLDER, ENUM_PLACEHOLDER].contains(&value.as_str())
+                && !["true", "false", TEXT_PLACEHOLDER].contains(&value.as_str())
+                && !ENUM_PLACEHOLDERS.contains(&value.as_str())
         };
         self.distinct_values.iter().filter(is_label).cloned().collect()
     }
@@ -216,12 +235,40 @@ pub fn restrict_by_owner(
     }
 }
 
+/// Keeps less in a route or table whose `subject` can be a person's health or the like. `keys` has no root.
+pub fn restrict_by_subject(
+    subject: Subject,
+    keys: &[String],
+    values: &ValueSummary,
+    suggestion: Suggestion,
+) -> Suggestion {
+    use SafeKind::{AmountOrEnum, Enum, EnumOrText};
+    // A field that is `NEUTRAL` is kept later if it is like an enum elsewhere.
+    let is_label = suggestion.is_enum()
+        || (suggestion == NEUTRAL
+            && matches!(values.promise, Some((Enum | EnumOrText | AmountOrEnum, _))));
+    let has_generated_keys =
+        values.generated_key_count + values.placeholder_count == values.value_count;
+    let is_restricted = match suggestion {
+        _ if is_label => {
+            subject.requires_state_labels(keys)
+                && (values.has_other_label || !values.has_state_label)
+        }
+        IDENTIFIER => {
+            subject.may_describe_person(keys) && !has_generated_keys && !identifies_person(keys)
+        }
+        AMOUNT | TIMESTAMP => subject.may_describe_person(keys),
+        _ => false,
+    };
+    if is_restricted { UNKNOWN_SUBJECT } else { suggestion }
+}
+
 /// Whether `value` has a word that is neither a program's, nor random, nor a prefix as in `cus_7`.
 fn has_unknown_word(value: &str) -> bool {
     let pieces = value.split(|symbol: char| !symbol.is_alphanumeric());
     let mut words = pieces.filter(|piece| is_plain_name(piece)).flat_map(split_name_words);
     value != TEXT_PLACEHOLDER
-        && value != ENUM_PLACEHOLDER
+        && !ENUM_PLACEHOLDERS.contains(&value)
         && words.any(|word| word.len() >= MIN_NAME_LENGTH && !is_common_name(word))
 }
 
@@ -235,10 +282,14 @@ fn is_code(value: &str) -> bool {
         || (is_label(value) && value.starts_with(char::is_numeric) && value.contains(':'))
 }
 
-/// Suggests the action on a boolean at `keys`. It has no token, so only `redact` hides it.
+/// Suggests the action on a boolean at `keys`. It has no token, so it stays or becomes false.
 pub fn classify_boolean(keys: &[String]) -> Suggestion {
     match classify_path(keys) {
         Sensitivity::SpecialCategory => SPECIAL_BOOLEAN,
+        _ if !keys.iter().all(|key| has_only_state_words(key)) => Suggestion(
+            Action::Tokenize,
+            "a boolean, which becomes false: keep it if it is not personal",
+        ),
         _ if find_safe_kind(keys, |_| false).is_some() => Suggestion(Action::Keep, "boolean"),
         _ => Suggestion(
             Action::Tokenize,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shadowtee_capture::Request;
-use shadowtee_masking::{Direction, Policy, is_common_name};
+use shadowtee_masking::{Direction, Policy, is_common_name, is_dictionary_name};
 
 use super::keys::PersonalWords;
 use crate::Sample;
@@ -11,7 +11,7 @@ use crate::Sample;
 /// A domain with a smaller share of the samples can be a customer's own.
 const MIN_DOMAIN_RATIO: f64 = 0.05;
 
-/// This many called hosts with unknown names under one domain are those of customers.
+/// This many called hosts under one domain are those of customers, even if their names are in a dictionary.
 const MIN_TENANT_COUNT: usize = 3;
 /// A shorter label, such as `sqs`, is a provider's abbreviation.
 const MIN_TENANT_LABEL_LENGTH: usize = 4;
@@ -35,7 +35,9 @@ impl TenantHosts {
         {
             labels.entry(pattern).or_default().insert(label);
         }
-        labels.retain(|_, labels| labels.len() >= MIN_TENANT_COUNT);
+        labels.retain(|_, labels| {
+            labels.len() >= MIN_TENANT_COUNT || !labels.iter().copied().all(is_dictionary_name)
+        });
         Self(labels.into_keys().collect())
     }
 

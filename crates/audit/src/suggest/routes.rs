@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shadowtee_masking::{Action, Direction, Key, Masker, Policy, SampledFields, classify_section};
 
-use super::classify::{PERSONAL, Suggestion, ValueSummary, classify_field, restrict_by_owner};
+use super::classify::{
+    PERSONAL, Suggestion, ValueSummary, classify_field, restrict_by_owner, restrict_by_subject,
+};
 use super::draft::{Draft, Field, PRESET_REASON};
 use super::hosts::{Provider, TenantHosts, list_known_hosts};
 use super::keys::{KeyCounts, PersonalWords};
@@ -12,6 +14,7 @@ use super::links::find_link_target;
 use super::render::{format_presets, quote_string};
 use super::templates::infer_templates;
 use crate::Sample;
+use crate::subject::Subject;
 
 /// A shorter secret, such as a CVC, equals other values by chance.
 const MIN_SECRET_LENGTH: usize = 6;
@@ -109,6 +112,10 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
         let suggestion = classify_field(&field.keys, &values, &draft.nouns);
         let owner = classify_section(&field.section);
         let suggestion = restrict_by_owner(owner, &field.keys[1..], &values, suggestion);
+        let names =
+            draft.sections.get(&field.section).into_iter().flat_map(|section| &section.keys);
+        let subject = Subject::from_section(&field.section, names.map(String::as_str));
+        let suggestion = restrict_by_subject(subject, &field.keys[1..], &values, suggestion);
         // A cookie that holds an ID or a time is often a credential.
         let is_credential =
             field.keys[0] == "cookie" && suggestion.0 == Action::Keep && !suggestion.is_enum();

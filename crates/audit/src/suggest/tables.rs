@@ -13,7 +13,7 @@ use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 use super::classify::{
     AMOUNT, API_KEY, COORDINATE, IDENTIFIER, MISFIT, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE,
     Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, ValueSummary, classify_boolean, classify_field,
-    restrict_by_owner,
+    restrict_by_owner, restrict_by_subject,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
@@ -24,6 +24,7 @@ use crate::check::{is_credential_reference, is_enum_check};
 use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
 use crate::migration_history::is_migration_history;
 use crate::reference_tables::list_reference_tables;
+use crate::subject::Subject;
 
 /// Parts of the names of tables whose codes are credentials.
 const REDEEMABLE_WORDS: &[&str] =
@@ -126,14 +127,19 @@ fn draft_column(
         || (column.name == "code"
             && owner == Sensitivity::Unknown
             && find_safe_kind(&[format!("{}_code", table.name.name)], |_| false).is_some());
+    let subject = Subject::from_section(
+        &whole_column.section,
+        table.columns.iter().map(|it| it.name.as_str()),
+    );
     for (field, values) in fields {
         draft.add_labels(&field, &values);
         let is_reference_data = is_reference && is_reference_data(sample, column, &field, &values);
         let suggestion = match field == whole_column {
-            true => classify_column(table, owner, column, values, draft),
+            true => classify_column(table, owner, subject, column, values, draft),
             false => {
                 let suggestion = classify_field(&field.keys, &values, &draft.nouns);
-                restrict_by_owner(owner, &field.keys, &values, suggestion)
+                let suggestion = restrict_by_owner(owner, &field.keys, &values, suggestion);
+                restrict_by_subject(subject, &field.keys, &values, suggestion)
             }
         };
         let is_kept = is_reference_data && suggestion.0 == Action::Tokenize;
@@ -204,6 +210,7 @@ pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
 fn classify_column(
     table: &Table,
     owner: Sensitivity,
+    subject: Subject,
     column: &Column,
     mut values: ValueSummary,
     draft: &Draft,
@@ -217,6 +224,16 @@ fn classify_column(
         (std::slice::from_ref(&column.name), get_scalar_type(&column.value_type));
     values.has_enumeration = matches!(column_type, ColumnType::Enum(_))
         || table.constraints.iter().any(|it| it.columns == keys && is_enum_check(&it.kind));
+    if let ColumnType::Enum(labels) = &column_type {
+        labels.iter().for_each(|label| values.add_label(label));
+    }
+    for constraint in
+        table.constraints.iter().filter(|it| it.columns == keys && is_enum_check(&it.kind))
+    {
+        if let ConstraintKind::Check { expression } = &constraint.kind {
+            expression.split('\'').skip(1).step_by(2).for_each(|label| values.add_label(label));
+        }
+    }
     let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);
     let full_keys = [table.name.name.clone(), column.name.clone()];
     let may_have_names =
@@ -270,9 +287,10 @@ fn classify_column(
             TIMESTAMP
         }
         ColumnType::DateTime if column.name.to_snake_case().starts_with("last_login") => TIMESTAMP,
+        ColumnType::Other(name) if name == "interval" && is_neutral => AMOUNT,
         _ if is_neutral && column.is_partition_key => Suggestion(Action::Keep, "partition key"),
         _ if is_neutral && is_short && is_primary_key => Suggestion(Action::Keep, "primary key"),
         _ => by_name,
     };
-    restrict_by_owner(owner, keys, &values, by_type)
+    restrict_by_subject(subject, keys, &values, restrict_by_owner(owner, keys, &values, by_type))
 }

@@ -232,3 +232,15 @@ fn a_masked_page_has_the_tree_of_the_sides() {
     let sides = [page; 3].map(respond_ok);
     assert_eq!(Session::with_policy(POLICY).describe("GET /me", sides), "match");
 }
+
+#[test]
+fn a_boolean_that_masking_clears_is_compared_with_the_control() {
+    for (candidate_value, expected) in
+        [(true, "match"), (false, "mismatch; body.has_lupus changed")]
+    {
+        let description = Session::with_policy(POLICY).describe_service("GET /me", |execution| {
+            respond_ok(&format!(r#"{{"has_lupus":{}}}"#, execution.select(true, candidate_value)))
+        });
+        assert_eq!(description, expected);
+    }
+}

@@ -8,6 +8,7 @@ use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
 
 use super::Nesting;
 use crate::format::coding::create_decoder;
+use crate::policy::Version;
 use crate::token::is_hex_word;
 
 /// A shorter word decodes to printable text by chance.
@@ -49,26 +50,27 @@ pub fn decode_word(word: &str) -> Option<String> {
 pub(super) fn find_sensitive_runs(
     text: &str,
     nesting: Nesting,
+    version: Version,
 ) -> impl Iterator<Item = Range<usize>> {
     let is_member = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/-_".contains(byte);
     let mut start = 0;
     text.as_bytes().split(move |byte| !is_member(byte)).filter_map(move |run| {
         let range = start..start + run.len();
         start = range.end + 1;
-        (run.len() >= MIN_RUN_LENGTH && is_sensitive_run(run, nesting)).then_some(range)
+        (run.len() >= MIN_RUN_LENGTH && is_sensitive_run(run, nesting, version)).then_some(range)
     })
 }
 
-fn is_sensitive_run(run: &[u8], nesting: Nesting) -> bool {
+fn is_sensitive_run(run: &[u8], nesting: Nesting, version: Version) -> bool {
     // The codecs write binary data in hexadecimal, and it can be a serialized message.
     let digits = &run[..run.len().min(MAX_ENCODED_LENGTH)];
     if nesting == Nesting::Outer && digits.iter().all(u8::is_ascii_hexdigit) {
-        return hex::decode(digits).is_ok_and(|bytes| has_sensitive_text(&bytes));
+        return hex::decode(digits).is_ok_and(|bytes| has_sensitive_text(&bytes, version));
     }
     // A run includes the `x` of the prefixes `0x` and `\x`.
     if let ([b'0', b'x', digits @ ..] | [b'x', digits @ ..], Nesting::Outer) = (run, nesting)
         && hex::decode(&digits[..digits.len().min(MAX_ENCODED_LENGTH)])
-            .is_ok_and(|bytes| has_sensitive_text(&bytes))
+            .is_ok_and(|bytes| has_sensitive_text(&bytes, version))
     {
         return true;
     }
@@ -100,15 +102,16 @@ fn is_sensitive_run(run: &[u8], nesting: Nesting) -> bool {
         .map(|decoder| decoder.take(limit as u64).read_to_end(&mut content));
     let is_unexamined = content.len() == limit || run.len() > MAX_ENCODED_LENGTH;
     (has_signature && (is_unexamined || (content.is_empty() && !matches!(result, Some(Ok(_))))))
-        || has_sensitive_text(&content)
-        || has_sensitive_text(&bytes)
+        || has_sensitive_text(&content, version)
+        || has_sensitive_text(&bytes, version)
 }
 
 /// Whether the text among `bytes`, which may be a pickle or the like, has a sensitive value.
-fn has_sensitive_text(bytes: &[u8]) -> bool {
+fn has_sensitive_text(bytes: &[u8], version: Version) -> bool {
     let is_binary = |symbol: char| symbol.is_control() && !symbol.is_ascii_whitespace();
     let mut texts = bytes.utf8_chunks().flat_map(|chunk| chunk.valid().split(is_binary));
     texts.any(|text| {
-        text.len() >= MIN_TEXT_LENGTH && super::find_spans(text, Nesting::Inner).next().is_some()
+        text.len() >= MIN_TEXT_LENGTH
+            && super::find_spans(text, Nesting::Inner, version).next().is_some()
     })
 }

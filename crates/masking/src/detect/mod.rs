@@ -11,7 +11,8 @@ pub use encoded::decode_word;
 use encoded::{MIN_ENCODED_LENGTH, find_sensitive_runs};
 
 use crate::names::{NameClass, classify_name};
-use crate::token::{SpanKind, is_uuid, split_spans};
+use crate::policy::Version;
+use crate::token::{SpanKind, is_uuid, split_versioned_spans};
 
 const MIN_CREDENTIAL_LENGTH: usize = 16;
 const MIN_PHONE_DIGIT_COUNT: usize = 7;
@@ -69,7 +70,7 @@ pub fn may_be_sensitive(text: &str) -> bool {
 
 /// Whether a detector finds a card, email, phone, IBAN or credential in `text`.
 pub fn has_sensitive_value(text: &str) -> bool {
-    may_be_sensitive(text) && find_sensitive_spans(text).next().is_some()
+    may_be_sensitive(text) && find_sensitive_spans(text, Version::CURRENT).next().is_some()
 }
 
 /// Whether a text was itself decompressed. It is not decompressed again, which bounds the work.
@@ -80,15 +81,22 @@ enum Nesting {
 }
 
 /// Iterates over the sensitive spans of `text`.
-pub fn find_sensitive_spans(text: &str) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
-    find_spans(text, Nesting::Outer)
+pub fn find_sensitive_spans(
+    text: &str,
+    version: Version,
+) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
+    find_spans(text, Nesting::Outer, version)
 }
 
-fn find_spans(text: &str, nesting: Nesting) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
+fn find_spans(
+    text: &str,
+    nesting: Nesting,
+    version: Version,
+) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
     let mut marked = find_marked_value(text, 0);
-    let mut runs = find_sensitive_runs(text, nesting).peekable();
+    let mut runs = find_sensitive_runs(text, nesting, version).peekable();
     let (mut cue_end, mut sensitive_end) = (None, 0);
-    split_spans(text).filter(move |(range, kind)| {
+    split_versioned_spans(text, version).filter(move |(range, kind)| {
         while let Some(passed) = marked.as_ref().filter(|value| value.end <= range.start) {
             marked = find_marked_value(text, passed.end);
         }
@@ -101,8 +109,10 @@ fn find_spans(text: &str, nesting: Nesting) -> impl Iterator<Item = (Range<usize
                 sensitive_end = range.end + match_bearer_token(&text[range.end..]);
                 return false;
             }
-        } else if matches!(kind, SpanKind::Integer | SpanKind::Decimal)
-            && cue_end.is_some_and(|end| range.start - end <= MAX_CUE_DISTANCE)
+        } else if matches!(
+            kind,
+            SpanKind::Integer | SpanKind::Decimal | SpanKind::IntegerGroups | SpanKind::LocalDate
+        ) && cue_end.is_some_and(|end| range.start - end <= MAX_CUE_DISTANCE)
         {
             sensitive_end = sensitive_end.max(range.start + match_phone(&text[range.start..]));
         }
@@ -112,7 +122,8 @@ fn find_spans(text: &str, nesting: Nesting) -> impl Iterator<Item = (Range<usize
             || runs.peek().is_some_and(|run| run.start < range.end)
             || (*kind == SpanKind::Word
                 && decode_word(span).is_some_and(|decoded| {
-                    may_be_sensitive(&decoded) && find_spans(&decoded, nesting).next().is_some()
+                    may_be_sensitive(&decoded)
+                        && find_spans(&decoded, nesting, version).next().is_some()
                 }))
     })
 }

@@ -6,7 +6,6 @@ use shadowtee_codec::Format;
 
 use super::charset::decode_mislabeled_utf8;
 use super::parameters::find_parameter;
-use super::percent::Dialect;
 use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::Cursor;
@@ -121,12 +120,9 @@ impl<'a> Walker<'a> {
             Format::EventStream => self.write_event_stream(cursor, &text, &mut output)?,
             Format::GraphQl => self.write_graphql(cursor, &text, None, &mut output)?,
             Format::Form if !text.trim_ascii_start().starts_with(['{', '[', '<']) => {
-                self.write_form(
-                    cursor,
-                    &text,
-                    Dialect { is_plus_space: true, encoding: encoding.output_encoding() },
-                    &mut output,
-                )?;
+                if self.write_form_body(cursor, &text, encoding.output_encoding(), &mut output)? {
+                    return Ok(MaskedBody { bytes: output.into(), is_transcoded: true });
+                }
             }
             _ => self.write_value(cursor, &text, &mut output)?,
         }

@@ -1,6 +1,8 @@
 //! Query strings and `application/x-www-form-urlencoded` bodies.
 
-use super::percent::{Dialect, write_encoded};
+use encoding_rs::{Encoding, UTF_8};
+
+use super::percent::{Dialect, transcode_form, write_encoded};
 use crate::budget::count_step;
 use crate::error::Result;
 use crate::policy::{Cursor, KeyKind};
@@ -8,6 +10,28 @@ use crate::token::TokenBatch;
 use crate::walker::Walker;
 
 impl<'a> Walker<'a> {
+    /// Masks a form whose escapes are in `encoding`. Returns whether they are now UTF-8, because
+    /// `encoding` lacks a character of a token.
+    pub(crate) fn write_form_body(
+        &mut self,
+        cursor: Cursor<'a>,
+        text: &str,
+        encoding: &'static Encoding,
+        output: &mut String,
+    ) -> Result<bool> {
+        let is_legacy = encoding != UTF_8 && encoding.is_ascii_compatible();
+        let Some(form) = is_legacy.then(|| transcode_form(text, encoding, UTF_8)).flatten() else {
+            let dialect = Dialect { encoding, ..Dialect::QUERY };
+            return self.write_form(cursor, text, dialect, output).map(|()| false);
+        };
+        self.count_nested_bytes(form.len())?;
+        let mut masked = String::new();
+        self.write_form(cursor, &form, Dialect::QUERY, &mut masked)?;
+        let restored = transcode_form(&masked, UTF_8, encoding);
+        output.push_str(restored.as_ref().unwrap_or(&masked));
+        Ok(restored.is_none())
+    }
+
     pub(crate) fn write_form(
         &mut self,
         cursor: Cursor<'a>,
@@ -68,8 +92,9 @@ impl<'a> Walker<'a> {
             let (field, key_kind) = self.enter_key(cursor, name);
             return self.write_key(key_kind, name, output).map(|()| field);
         }
-        for piece in name.split_inclusive(['[', ']']) {
+        for (index, piece) in name.split_inclusive(['[', ']']).enumerate() {
             count_step(piece.len())?;
+            cursor = if index > 0 { cursor.enter_brackets() } else { cursor };
             let key = piece.trim_end_matches(['[', ']']);
             let key_kind = self.get_key_kind(cursor, key);
             self.write_key(key_kind, key, output)?;

@@ -99,7 +99,7 @@ impl<'a> Walker<'a> {
                 let literal = if byte == b't' { "true" } else { "false" };
                 let action = self.choose_action(cursor, document.reader.expect_literal(literal)?);
                 let is_redacted = (action == Action::Redact && cursor.is_classified())
-                    || (action != Action::Keep && cursor.is_special_category());
+                    || cursor.clears_booleans();
                 if is_redacted {
                     document.rewriter.copy_until(start).push_str("false");
                 }
@@ -111,6 +111,7 @@ impl<'a> Walker<'a> {
                 let output = document.rewriter.copy_until(start);
                 if cursor.get_action() == Action::Tokenize
                     && literal.bytes().all(|byte| byte.is_ascii_digit())
+                    && !cursor.clears_number(literal)
                 {
                     self.choose_action(cursor, literal);
                     self.queue_span(literal, SpanKind::Integer, &mut document.batch, output);

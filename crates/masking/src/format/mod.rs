@@ -11,6 +11,7 @@ pub mod header;
 mod host;
 mod json;
 pub mod json_reader;
+pub mod misdecoded;
 mod multipart;
 pub mod parameters;
 pub mod percent;

@@ -80,8 +80,9 @@ pub fn mask_encoded(
     if !mask(&decoded, &mut masked)? {
         return Ok(false);
     }
-    let (masked_bytes, ..) = encoding.encode(&masked);
-    if masked_bytes.len() != bytes.len() || !raw.is_ascii() {
+    let (masked_bytes, _, is_unmappable) = encoding.encode(&masked);
+    if is_unmappable || masked_bytes.len() != bytes.len() || !raw.is_ascii() {
+        let encoding = if is_unmappable { UTF_8 } else { encoding };
         write_escaped(&masked, raw, Dialect { encoding, ..dialect }, output);
         return Ok(true);
     }
@@ -106,6 +107,36 @@ pub fn write_encoded(
         output.push_str(raw);
     }
     Ok(())
+}
+
+/// Returns the form `text`, whose escapes are in the encoding `from`, with escapes in `to`. Returns
+/// `None` if they are not in `from`, or `to` lacks a character.
+pub fn transcode_form(
+    text: &str,
+    from: &'static Encoding,
+    to: &'static Encoding,
+) -> Option<String> {
+    let mut output = String::with_capacity(text.len());
+    for piece in text.split_inclusive(['&', '=']) {
+        let raw = piece.trim_end_matches(['&', '=']);
+        let bytes = Vec::from_iter(split_units(&from.encode(raw).0, Dialect::QUERY).map(|it| it.0));
+        if bytes.is_ascii() {
+            output.push_str(piece);
+            continue;
+        }
+        let decoded = from.decode_without_bom_handling_and_without_replacement(&bytes)?;
+        if to.encode(&decoded).2 || (from.is_single_byte() && is_mostly_utf8(&bytes)) {
+            return None;
+        }
+        for word in decoded.split_inclusive(' ') {
+            let has_plus = word.ends_with(' ') && raw.contains('+');
+            let dialect = Dialect { encoding: to, ..Dialect::QUERY };
+            write_escaped(&word[..word.len() - usize::from(has_plus)], raw, dialect, &mut output);
+            output.extend(has_plus.then_some('+'));
+        }
+        output.push_str(&piece[raw.len()..]);
+    }
+    Some(output)
 }
 
 /// Returns a test of whether a character may appear unescaped in place of the component `raw`.

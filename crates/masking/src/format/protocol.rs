@@ -6,8 +6,9 @@ use std::ops::Range;
 use crate::detect::find_sensitive_spans;
 use crate::error::Result;
 use crate::format::percent::has_escapes;
-use crate::names::is_plain_name;
-use crate::token::{SpanKind, is_hex_word, is_uuid, split_spans};
+use crate::names::{has_proper_name, is_plain_name};
+use crate::policy::Version;
+use crate::token::{SpanKind, is_hex_word, is_uuid};
 use crate::vocabulary::{NEUTRAL, PROTOCOL};
 use crate::walker::Walker;
 
@@ -65,7 +66,10 @@ impl Walker<'_> {
             "origin" | "access-control-allow-origin" | "x-forwarded-host" => {
                 return self.write_origins(value, output).map(|()| true);
             }
-            "x-request-id" if is_request_id(value) => return self.mask_text(value, true, output),
+            "x-request-id" if is_request_id(value) => {
+                let is_kept = self.tokenizer.version < Version::V5 || !has_proper_name(value);
+                return self.mask_text(value, is_kept, output);
+            }
             "access-control-request-headers" if value.split(',').all(is_header_name) => {
                 return self.mask_text(value, true, output);
             }
@@ -91,11 +95,15 @@ impl Walker<'_> {
         {
             return Ok(false);
         }
-        if has_escapes(text, true) || text.contains("&#") || text.contains("\\u") {
+        if has_escapes(text, true)
+            || text.contains("&#")
+            || text.contains("\\u")
+            || self.is_misdecoded(text)
+        {
             return self.mask_text(text, false, output);
         }
-        let mut sensitive_spans = find_sensitive_spans(text).peekable();
-        let spans = split_spans(text).filter(|span| {
+        let mut sensitive_spans = find_sensitive_spans(text, self.tokenizer.version).peekable();
+        let spans = self.tokenizer.split_spans(text).filter(|span| {
             sensitive_spans.next_if_eq(span).is_some() || !grammar.allows_span(text, span)
         });
         let is_replaced = self.mask_spans(text, spans, output)?;
@@ -188,6 +196,7 @@ impl Grammar {
             {
                 false
             }
+            SpanKind::IntegerGroups if self == Self::Products && word.contains(':') => false,
             _ if self == Self::Products && is_in_mac_address(text, range.start) => false,
             SpanKind::Integer if self == Self::Products => {
                 !is_identifier(word) || (is_version && is_build_date(word))
@@ -198,7 +207,11 @@ impl Grammar {
                     || after.starts_with('.')
                     || !is_coordinate(word)
             }
-            SpanKind::Integer | SpanKind::Decimal | SpanKind::DateTime => true,
+            SpanKind::Integer
+            | SpanKind::IntegerGroups
+            | SpanKind::Decimal
+            | SpanKind::DateTime
+            | SpanKind::LocalDate => true,
             SpanKind::Ipv4 => is_version,
             SpanKind::Word if word.is_ascii() => {
                 let max_length = if self == Self::Languages { 3 } else { 2 };

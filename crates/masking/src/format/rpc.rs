@@ -139,11 +139,17 @@ impl KeySource {
     /// Corrects the `step` from `parent` by `key`, which was computed from the text of `key`.
     #[inline]
     pub(super) fn adjust_step(self, parent: Cursor, key: &str, mut step: Step) -> Step {
+        if self == Self::Schema && step.key_kind == KeyKind::Data {
+            step = step.with_stored_name(key);
+        }
         step.key_kind = match self {
             Self::Text => return step,
             Self::Schema => KeyKind::Plain,
             Self::Map { are_kept } if are_kept || parent.has_rule_for(key) => KeyKind::Suspect,
-            Self::Map { .. } => KeyKind::Data,
+            Self::Map { .. } => {
+                step = parent.hide_name(step);
+                KeyKind::Data
+            }
         };
         match self == Self::Schema && is_unknown_key(key) {
             true => parent.ignore_wildcard_keep(key, step),

@@ -33,6 +33,8 @@ pub struct Automaton {
     pub(super) names: Arc<KnownNames>,
     /// Whether the section has `known_keys`, so that a key that is not in `names` is tokenized.
     pub(super) has_key_list: bool,
+    /// Whether a provider's preset applies, so that a field without a rule is one of that provider's schema.
+    pub(super) is_provider_route: bool,
 }
 
 /// The sorted pairs of a pattern's index and the number of its segments that have matched.
@@ -40,7 +42,12 @@ type Positions = Vec<(usize, usize)>;
 
 impl Default for Automaton {
     fn default() -> Self {
-        Self { states: [State::default()].into(), names: Arc::default(), has_key_list: false }
+        Self {
+            states: [State::default()].into(),
+            names: Arc::default(),
+            has_key_list: false,
+            is_provider_route: false,
+        }
     }
 }
 
@@ -123,6 +130,6 @@ impl Automaton {
                 return None;
             }
         }
-        Some(Self { states: states.into(), names, has_key_list })
+        Some(Self { states: states.into(), names, has_key_list, is_provider_route: false })
     }
 }

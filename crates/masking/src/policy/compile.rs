@@ -8,6 +8,7 @@ use shadowtee_config::InvalidValue;
 use super::descriptors::Descriptors;
 use super::file::{PolicyFile, Scope, Section, check_result};
 use super::preset::PresetVersion;
+use super::version::read_version;
 use super::{
     ANY_TABLE, Automaton, Compiled, Direction, KeyTemplate, KnownNames, Level, Route, RoutePattern,
     Rule, RuleSet,
@@ -16,6 +17,8 @@ use crate::signature::{DJANGO_AUTH_HASH_KEY, Scheme, compile_schemes};
 
 type Result<T> = std::result::Result<T, InvalidValue>;
 
+const SHARED_SECTION: &str = "shared";
+
 struct Compiler<'a> {
     file: &'a PolicyFile,
     names: Arc<KnownNames>,
@@ -23,19 +26,21 @@ struct Compiler<'a> {
     preset_routes: Vec<(&'a str, Route)>,
 }
 
-pub fn compile_file(file: &PolicyFile, text: &str, version: PresetVersion) -> Result<Compiled> {
+pub fn compile_file(file: &PolicyFile, text: &str) -> Result<Compiled> {
     for name in file.preset_hosts.keys() {
         let is_provider = name != "http" && file.presets.contains(name);
         let requirement = "it must be a provider's preset that `presets` lists";
         InvalidValue::check(is_provider, "preset_hosts", name, requirement)?;
     }
     let mut presets = Vec::new();
-    let mut names = file.collect_names();
+    let mut names = KnownNames { version: read_version(text), ..file.collect_names() };
     let signature_schemes = compile_schemes(&file.signature)?;
     names.keys.extend(signature_schemes.iter().flat_map(Scheme::list_cookie_names).cloned());
     names.keys.extend((!signature_schemes.is_empty()).then(|| DJANGO_AUTH_HASH_KEY.into()));
     for name in &file.presets {
-        let preset = version.load_preset(name).ok_or("the presets are http, stripe and twilio");
+        let preset = PresetVersion::read_marker(text)
+            .load_preset(name)
+            .ok_or("the presets are http, stripe and twilio");
         let preset = check_result(preset, "presets", name)?;
         names.hosts.extend(preset.collect_names().hosts);
         presets.push((name, preset));
@@ -58,7 +63,7 @@ pub fn compile_file(file: &PolicyFile, text: &str, version: PresetVersion) -> Re
         descriptors: Descriptors::extract(&file.descriptor_sets, text)?,
         has_operation_routes: file.graphql_operation_routes,
         known_hosts: file.known_hosts.clone(),
-        shared: compiler.compile_rules("shared".into(), shared_rules, &file.shared)?,
+        shared: compiler.compile_rules(SHARED_SECTION.into(), shared_rules, &file.shared)?,
         tables: compiler.compile_tables()?,
         redis_keys: compiler.compile_redis_keys()?,
         empty: compiler.compile_rules(String::new(), Vec::new(), &Section::default())?.automaton,
@@ -187,7 +192,10 @@ impl<'a> Compiler<'a> {
         let known_keys = section.known_keys.clone();
         let automaton = Automaton::compile(&rules, self.names.clone(), known_keys.is_some());
         let automaton = automaton.ok_or("it has too many overlapping wildcards");
-        let automaton = check_result(automaton, &name, &format!("{} rules", rules.len()))?;
+        let mut automaton = check_result(automaton, &name, &format!("{} rules", rules.len()))?;
+        let mut decisions = rules.iter().filter_map(|rule| rule.decision.as_ref());
+        automaton.is_provider_route =
+            name != SHARED_SECTION && decisions.any(|decision| decision.level == Level::Preset);
         Ok(RuleSet { name, rules, known_keys, automaton: automaton.into() })
     }
 }

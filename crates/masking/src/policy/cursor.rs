@@ -1,12 +1,13 @@
 //! Follows the keys of a document through the shared rules and those of one route or table.
 
 use super::automaton::{Automaton, State};
-use super::{Action, Decision, Level};
+use super::{Action, Decision, Level, Version};
 use crate::detect::has_sensitive_value;
+use crate::flags::has_numeric_flags;
 use crate::generalize::Grid;
 use crate::names::{
-    NameClass, classify_name, inherit_name_class, is_common_name, is_keyed_by_people,
-    is_plain_name, is_special_category,
+    NameClass, classify_name, has_only_state_words, inherit_name_class, is_common_name,
+    is_keyed_by_people, is_plain_name, is_special_category, may_be_proper_name,
 };
 
 /// How a key is masked.
@@ -60,6 +61,14 @@ struct KeyScope {
     has_map_name: bool,
     /// Whether it is also a JSON object. The keys of an array's elements name fields.
     is_map: bool,
+    /// Whether this field is a JSON object or has keys in brackets, so that its keys can be data.
+    may_be_map: bool,
+    /// Whether it is a claim, whose name a JWT's issuer chooses.
+    is_claim: bool,
+    /// Whether a stored key on the path has a word that can be a fact about a person.
+    has_unknown_name: bool,
+    /// Whether this field's name says that `1` is true.
+    has_numeric_flags: bool,
 }
 
 impl Step {
@@ -67,8 +76,18 @@ impl Step {
     /// of headers, and templates those of path parameters.
     #[inline]
     pub fn into_root(self, root: &str) -> Self {
-        let scope = KeyScope { ignores_key_list: matches!(root, "header" | "path"), ..self.scope };
+        let scope = KeyScope {
+            ignores_key_list: matches!(root, "header" | "path"),
+            is_claim: root == "claim",
+            ..self.scope
+        };
         Self { key_kind: KeyKind::Plain, scope, ..self }
+    }
+
+    /// Makes this the step to a field whose stored name is `name`, whatever its key's kind is.
+    pub fn with_stored_name(mut self, name: &str) -> Self {
+        self.scope.has_unknown_name |= !has_only_state_words(name);
+        self
     }
 }
 
@@ -143,6 +162,8 @@ impl<'a> Cursor<'a> {
         let name_class = if is_named { NameClass::Ordinary } else { scope.name_class };
         scope.is_special_category |= is_special_category(name);
         (scope.has_map_name, scope.is_map) = (is_keyed_by_people(key), false);
+        scope.may_be_map = false;
+        scope.has_numeric_flags = has_numeric_flags(name, scope.is_special_category);
         let decision = match name_class {
             NameClass::Ordinary if is_named || !scope.is_special_category => {
                 find_strongest(inherited, true)
@@ -154,14 +175,9 @@ impl<'a> Cursor<'a> {
             None if name_class == NameClass::Secret => Action::Redact,
             None => Action::Tokenize,
         };
-        Step {
-            state_indexes,
-            inherited,
-            decision,
-            action,
-            key_kind: self.classify_key(parents, key),
-            scope,
-        }
+        let key_kind = self.classify_key(parents, key);
+        let step = Step { state_indexes, inherited, decision, action, key_kind, scope };
+        if key_kind == KeyKind::Data { step } else { step.with_stored_name(key) }
     }
 
     fn classify_key(&self, parents: [&State; 2], key: &str) -> KeyKind {
@@ -172,6 +188,12 @@ impl<'a> Cursor<'a> {
         let has_key_list = scope.is_map
             || scope.requires_key_list
             || (!scope.ignores_key_list && self.automata.iter().any(|each| each.has_key_list));
+        let may_be_person = || {
+            self.get_version() >= Version::V5
+                && scope.may_be_map
+                && !(scope.ignores_key_list || scope.is_claim || self.automata[1].is_provider_route)
+                && may_be_proper_name(key)
+        };
         let is_field_name = || {
             // A form writes a path as one name, with the indexes of arrays.
             let is_index =
@@ -179,7 +201,11 @@ impl<'a> Cursor<'a> {
             is_index(key)
                 || (key.split('.').any(is_named)
                     && key.split('.').all(|part| is_named(part) || is_index(part)))
-                || if has_key_list { is_common_name(key) } else { is_plain_name(key) }
+                || if has_key_list {
+                    is_common_name(key)
+                } else {
+                    is_plain_name(key) && !may_be_person()
+                }
         };
         if parents.iter().any(|state| state.tokenizes_keys)
             || !(parents.iter().any(is_selected) || is_named(key) || is_field_name())
@@ -208,6 +234,12 @@ impl<'a> Cursor<'a> {
         Step { decision: step.inherited, action, ..step }
     }
 
+    /// Returns `step` for a key that is tokenized, and so says nothing about the booleans below it.
+    pub fn hide_name(self, mut step: Step) -> Step {
+        step.scope.has_unknown_name = self.last_step.scope.has_unknown_name;
+        step
+    }
+
     /// Makes each key below this position data, unless it is a common name or the policy names it.
     pub fn require_key_list(mut self) -> Self {
         self.last_step.scope.requires_key_list = true;
@@ -218,6 +250,12 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn enter_object(mut self) -> Self {
         self.last_step.scope.is_map = self.last_step.scope.has_map_name;
+        self.enter_brackets()
+    }
+
+    /// Records that the field at this position has keys in brackets, as in `likes[ann]`.
+    pub fn enter_brackets(mut self) -> Self {
+        self.last_step.scope.may_be_map = true;
         self
     }
 
@@ -255,6 +293,32 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn is_special_category(self) -> bool {
         self.last_step.scope.is_special_category
+    }
+
+    #[inline(always)]
+    fn get_version(self) -> Version {
+        self.automata[1].names.version
+    }
+
+    /// Whether a boolean at this position becomes false, because its names do not show that it is safe.
+    #[inline(always)]
+    pub fn clears_booleans(self) -> bool {
+        let is_unknown = || {
+            self.last_step.scope.has_unknown_name
+                && self.get_version() >= Version::V5
+                && (self.is_classified() || !self.automata[1].is_provider_route)
+        };
+        self.get_action() != Action::Keep && (self.is_special_category() || is_unknown())
+    }
+
+    /// Whether `value`, at this position, is the `1` of a flag that becomes `0`. Zero is its own token.
+    #[inline(always)]
+    pub fn clears_number(self, value: &str) -> bool {
+        self.last_step.scope.has_numeric_flags
+            && value == "1"
+            && self.get_version() >= Version::V5
+            && self.get_action() == Action::Tokenize
+            && self.clears_booleans()
     }
 
     /// Whether a leaf at this position is kept, but by no rule other than the `http` preset's.

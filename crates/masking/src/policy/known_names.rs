@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
 
+use super::Version;
+
 /// What the whole policy names. It is the same for every section, so that a key has one spelling
 /// in a request, a response and a column.
 #[derive(Debug, Default)]
@@ -16,6 +18,8 @@ pub struct KnownNames {
     pub path_words: BTreeSet<String>,
     /// Whether the policy has `known_hosts`, so that other domains are tokenized.
     pub has_host_list: bool,
+    /// The algorithm by which other names are judged.
+    pub version: Version,
 }
 
 impl KnownNames {

@@ -18,6 +18,22 @@ impl Policy {
         }
     }
 
+    /// Whether masking makes the boolean `value` at `keys` false. `exchange` has the direction and the
+    /// request of a captured field. Without it, `keys` starts with a column, which no rule is taken to keep.
+    pub fn clears_boolean(
+        &self,
+        exchange: Option<(Direction, &Request)>,
+        keys: &[&str],
+        value: &str,
+    ) -> bool {
+        let root = match exchange {
+            Some((direction, request)) => self.create_cursor(self.find_route(direction, request)),
+            None => Cursor::new(&self.0.empty, &self.0.empty),
+        };
+        let leaf = keys.iter().copied().fold(root, Cursor::step);
+        if value == "1" { leaf.clears_number(value) } else { leaf.clears_booleans() }
+    }
+
     /// Returns the TOML key of the file's section that matches `request`.
     pub fn find_section(&self, direction: Direction, request: &Request) -> Option<&str> {
         Some(&*self.find_route(direction, request)?.rules.name).filter(|name| !name.is_empty())

@@ -24,12 +24,12 @@ use file::PolicyFile;
 pub(crate) use file::check_result;
 pub(crate) use key_template::KeyTemplate;
 pub(crate) use known_names::KnownNames;
-use preset::PresetVersion;
 pub(crate) use route::{PathSegment, RoutePattern};
 pub use selector::format_selector;
 pub(crate) use selector::{Segment, is_match};
 use shadowtee_capture::Request;
 use shadowtee_config::{ConfigError, parse_toml};
+pub(crate) use version::Version;
 
 use crate::signature::Scheme;
 
@@ -191,7 +191,7 @@ impl Policy {
 
     fn compile(path: &Path, text: String) -> Result<Self, ConfigError> {
         let file = parse_toml(path, version::remove_marker(&text))?;
-        let compiled = compile::compile_file(&file, &text, PresetVersion::read_marker(&text))
+        let compiled = compile::compile_file(&file, &text)
             .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
         Ok(Self(Arc::new(Compiled { text, ..compiled })))
     }
@@ -205,10 +205,16 @@ impl Policy {
     pub fn is_earlier_version_of(&self, current: &Self) -> bool {
         self.get_algorithm_version() < current.get_algorithm_version()
             && self.describe_rules() == current.describe_rules()
+            && self.0.has_operation_routes == current.0.has_operation_routes
     }
 
-    pub(crate) fn get_algorithm_version(&self) -> u32 {
-        version::read_version(&self.0.text)
+    /// Whether it was activated under this release's algorithm version, which no earlier worker replays.
+    pub fn has_current_version(&self) -> bool {
+        self.get_algorithm_version() == Version::CURRENT
+    }
+
+    pub(crate) fn get_algorithm_version(&self) -> Version {
+        self.0.names.version
     }
 
     /// Returns a stored policy's `text` without its encoded descriptor sets and its version.

@@ -5,7 +5,7 @@ use std::path::Path;
 use shadowtee_config::parse_toml;
 
 use super::file::PolicyFile;
-use super::version::{ALGORITHM_VERSION, read_version};
+use super::version::{Version, read_version};
 
 /// Ends a text of algorithm version 3 that has the current presets.
 const VERSION_MARKER: &str = "\n# shadowtee presets version 2\n";
@@ -22,7 +22,7 @@ pub enum PresetVersion {
 impl PresetVersion {
     /// Returns the version of a stored policy's `text`.
     pub fn read_marker(text: &str) -> Self {
-        let is_current = read_version(text) == ALGORITHM_VERSION || text.ends_with(VERSION_MARKER);
+        let is_current = read_version(text) >= Version::V4 || text.ends_with(VERSION_MARKER);
         if is_current { Self::Current } else { Self::First }
     }
 

@@ -1,24 +1,43 @@
 //! The version of the masking algorithm under which a policy was activated.
 //!
 //! It is a comment in the stored text, so that every node derives the same fingerprint from that
-//! text, and a range that an earlier release saved keeps its own.
+//! text, and a range that an earlier release saved keeps its own tokens.
 
-/// Increment this whenever a token, or what is masked, changes.
-pub const ALGORITHM_VERSION: u32 = 4;
-/// The version of a stored text without a marker. Its tokens are those of version 4, which masks more.
-const UNMARKED_VERSION: u32 = 3;
-const MARKER: &str = "\n# shadowtee algorithm version 4\n";
+/// Add a variant whenever a token, or what is masked, changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Version {
+    /// A stored text without a marker. It is masked as under [`Self::V4`].
+    V3 = 3,
+    V4,
+    #[default]
+    V5,
+}
+
+/// The version under which this release activates a policy.
+pub const ALGORITHM_VERSION: u32 = Version::CURRENT as u32;
+const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 5\n";
+const MARKERS: [(Version, &str); 2] =
+    [(Version::V4, "\n# shadowtee algorithm version 4\n"), (Version::CURRENT, CURRENT_MARKER)];
+
+impl Version {
+    pub const CURRENT: Self = Self::V5;
+}
+
+fn split_marker(text: &str) -> (&str, Version) {
+    let split = |&(version, marker)| Some((text.strip_suffix::<&str>(marker)?, version));
+    MARKERS.iter().find_map(split).unwrap_or((text, Version::V3))
+}
 
 /// Returns the version of a stored policy's `text`.
-pub fn read_version(text: &str) -> u32 {
-    if text.ends_with(MARKER) { ALGORITHM_VERSION } else { UNMARKED_VERSION }
+pub fn read_version(text: &str) -> Version {
+    split_marker(text).1
 }
 
 /// Returns `text` as this release stores it.
 pub fn add_marker(text: &str) -> String {
-    [remove_marker(text), MARKER].concat()
+    [remove_marker(text), CURRENT_MARKER].concat()
 }
 
 pub fn remove_marker(text: &str) -> &str {
-    text.strip_suffix(MARKER).unwrap_or(text)
+    split_marker(text).0
 }

@@ -5,7 +5,7 @@
 
 pub mod digest;
 mod encoding;
-mod encryption;
+pub(crate) mod encryption;
 mod mask;
 mod payload;
 mod settings;

@@ -7,11 +7,12 @@
 use smallvec::SmallVec;
 
 use super::ff1::{MAX_BATCH_SIZE, Permutation};
-use super::number::find_band;
+use super::number::{find_band, split_mobile_number};
 use super::word::{
     UUID_DIGIT_COUNT, UUID_FIXED_INDEXES, advance_tweak, is_fixed_word, is_hex_word,
 };
 use super::{SpanKind, Tokenizer, WordCache, WordKey};
+use crate::policy::Version;
 
 /// The length of a UUID with its hyphens.
 const MAX_LENGTH: usize = 36;
@@ -64,6 +65,7 @@ impl TokenBatch {
     #[inline]
     pub fn try_push(
         &mut self,
+        version: Version,
         text: &str,
         kind: SpanKind,
         key: WordKey,
@@ -73,8 +75,11 @@ impl TokenBatch {
             return false;
         }
         match kind {
-            SpanKind::Integer if text.len() <= MAX_INTEGER_LENGTH => {
-                self.push_integer(text, output)
+            SpanKind::Integer
+                if text.len() <= MAX_INTEGER_LENGTH
+                    && split_mobile_number(text, version).is_none() =>
+            {
+                self.push_integer(version, text, output)
             }
             SpanKind::Uuid => self.push_word(text, true, true, key, output),
             SpanKind::Word => {
@@ -90,9 +95,9 @@ impl TokenBatch {
         true
     }
 
-    fn push_integer(&mut self, digits: &str, output: &mut String) {
+    fn push_integer(&mut self, version: Version, digits: &str, output: &mut String) {
         let value = digits.bytes().fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0'));
-        let band = find_band(value.into(), digits.len() as u32);
+        let band = find_band(value.into(), digits.len() as u32, version);
         self.permutations.push(Permutation {
             value: u128::from(value) - band.start,
             domain_size: band.end - band.start,
@@ -241,11 +246,11 @@ mod tests {
 
         #[test]
         fn batched_tokens_equal_those_computed_alone(spans in prop::collection::vec(SPAN, 1..40)) {
-            let (tokenizer, text) = (Tokenizer::new(&Key::from_bytes([7; 32])), spans.join(","));
+            let (tokenizer, text) = (Tokenizer::new(&Key::from_bytes([7; 32]), Version::CURRENT), spans.join(","));
             let (mut batch, mut actual, mut expected) = Default::default();
             for (range, kind) in split_spans(&text) {
                 tokenizer.write_span(&text[range.clone()], kind, &mut expected);
-                if !TokenBatch::try_push(&mut batch, &text[range.clone()], kind, WordKey::default(), &mut actual) {
+                if !TokenBatch::try_push(&mut batch, tokenizer.version, &text[range.clone()], kind, WordKey::default(), &mut actual) {
                     tokenizer.write_span(&text[range], kind, &mut actual);
                 }
             }

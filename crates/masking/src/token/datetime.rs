@@ -3,14 +3,18 @@
 
 use std::fmt::Write;
 
-use time::{Date, Duration, Time};
+use time::{Date, Duration, Month, PrimitiveDateTime, Time};
 
 use super::Tokenizer;
 use super::span::has_shape;
+use crate::policy::Version;
 
 const DATE_LENGTH: usize = "2000-01-01".len();
 const MINUTE_LENGTH: usize = "00:00".len();
 const MINUTES_PER_DAY: u32 = 24 * 60;
+const MONTH_COUNT: u8 = 12;
+/// Programs use the other years for sentinels, and for birthdays without a year.
+const ORDINARY_YEARS: std::ops::Range<i32> = 2..9999;
 
 /// A date, a time or both, parsed from the start of a text.
 pub struct DateTime {
@@ -91,18 +95,15 @@ impl Tokenizer {
         let parsed = DateTime::parse(text).expect("the splitter parsed this text");
         let date = parsed.date.unwrap_or(time::OffsetDateTime::UNIX_EPOCH.date());
         let (minute, second) = parsed.time.unwrap_or_default();
-        // The first and last years are sentinels, and an offset could move them out of range.
-        if !(2..9999).contains(&date.year()) {
-            return output.push_str(text);
-        }
         let offset = Duration::minutes(parsed.offset_minutes);
-        let utc = date.with_time(Time::MIDNIGHT) + Duration::minutes(minute.into()) - offset;
-        let day_count = time::util::days_in_year(utc.year());
-        let day =
-            self.cipher.permute((utc.ordinal() - 1).into(), day_count.into(), utc.year() as u64);
+        let local = date.with_time(Time::MIDNIGHT) + Duration::minutes(minute.into());
+        let is_kept_year = self.version < Version::V5 && !ORDINARY_YEARS.contains(&date.year());
+        let is_tokenized = |utc: &PrimitiveDateTime| !is_kept_year && !self.is_sentinel(utc.date());
+        let Some(utc) = local.checked_sub(offset).filter(is_tokenized) else {
+            return output.push_str(text);
+        };
         let minute = u32::from(utc.hour()) * 60 + u32::from(utc.minute());
-        let token = utc.replace_time(Time::MIDNIGHT)
-            + Duration::days(day as i64 + 1 - i64::from(utc.ordinal()))
+        let token = self.permute_date(utc.date()).with_time(Time::MIDNIGHT)
             + Duration::minutes(self.permute_nonzero(minute, MINUTES_PER_DAY).into())
             + offset;
 
@@ -128,7 +129,68 @@ impl Tokenizer {
         output.push_str(&text[output.len() - start..]);
     }
 
-    fn permute_nonzero(&self, value: u32, limit: u32) -> u32 {
+    /// Whether `date` is one that programs use for no date, or for a bound. An offset could move
+    /// its token out of range.
+    fn is_sentinel(&self, date: Date) -> bool {
+        self.version >= Version::V5
+            && !ORDINARY_YEARS.contains(&date.year())
+            && matches!((date.month(), date.day()), (Month::January, 1) | (Month::December, 31))
+    }
+
+    /// Returns the day of the same year that is the token of `date`.
+    pub(super) fn permute_date(&self, date: Date) -> Date {
+        let year = date.year();
+        if self.version < Version::V5 {
+            let day_count = time::util::days_in_year(year);
+            let index =
+                self.cipher.permute((date.ordinal() - 1).into(), day_count.into(), year as u64);
+            return Date::from_ordinal_date(year, index as u16 + 1)
+                .expect("it is a day of that year");
+        }
+        let mut tokens =
+            std::iter::successors(Some(date), |&date| Some(self.derange_date(date))).skip(1);
+        tokens.find(|&token| !self.is_sentinel(token)).expect("the cycle returns to `date`")
+    }
+
+    /// Returns another day of the same year. `03/04` and `04/03` get tokens that mirror each other,
+    /// so that a date has one token whether its day or its month is read first.
+    fn derange_date(&self, date: Date) -> Date {
+        let (year, month, day) = (date.year(), date.month() as u8, date.day());
+        let get_month = |number| Month::try_from(number).expect("it is at most 12");
+        let months = || 1..=MONTH_COUNT;
+        let (month, day) = if day > MONTH_COUNT {
+            let list_days = |month| {
+                (MONTH_COUNT + 1..=get_month(month).length(year)).map(move |day| (month, day))
+            };
+            self.derange((month, day), months().flat_map(list_days), year)
+        } else if day == month {
+            self.derange((month, day), months().zip(months()), year)
+        } else {
+            let pairs = months().flat_map(|high| (1..high).map(move |low| (low, high)));
+            let pair = (month.min(day), month.max(day));
+            let (low, high) = self.derange(pair, pairs, year);
+            let (first, second) = if self.cipher.is_inverse { (low, high) } else { pair };
+            let is_mirrored =
+                self.compute_hash(&[first, second, year as u8, (year >> 8) as u8])[0] & 1 == 1;
+            if (month < day) != is_mirrored { (low, high) } else { (high, low) }
+        };
+        Date::from_calendar_date(year, get_month(month), day).expect("it is a day of that year")
+    }
+
+    /// Returns the successor of `item` in a keyed cycle through `items`, which is never `item` itself.
+    fn derange(
+        &self,
+        item: (u8, u8),
+        mut items: impl Iterator<Item = (u8, u8)> + Clone,
+        year: i32,
+    ) -> (u8, u8) {
+        let count = items.clone().count() as u128;
+        let index = items.clone().position(|other| other == item).expect("`items` has `item`");
+        let index = self.cipher.derange(index as u128, count, year as u64);
+        items.nth(index as usize).expect("`index` is below `count`")
+    }
+
+    pub(super) fn permute_nonzero(&self, value: u32, limit: u32) -> u32 {
         value.checked_sub(1).map_or(0, |index| {
             self.cipher.permute(index.into(), (limit - 1).into(), limit.into()) as u32 + 1
         })

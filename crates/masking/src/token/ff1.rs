@@ -32,12 +32,30 @@ impl Ff1 {
 
     /// Applies the permutation of `0..domain_size` that the low 56 bits of `tweak` select.
     pub fn permute(&self, value: u128, domain_size: u128, tweak: u64) -> u128 {
+        self.apply_permutation(value, domain_size, tweak, self.is_inverse)
+    }
+
+    /// Like [`Ff1::permute`], for a permutation that is one cycle and so has no fixed point.
+    pub fn derange(&self, value: u128, domain_size: u128, tweak: u64) -> u128 {
+        let step = if self.is_inverse { domain_size - 1 } else { 1 };
+        let rank = self.apply_permutation(value, domain_size, tweak, false);
+        self.apply_permutation((rank + step) % domain_size, domain_size, tweak, true)
+    }
+
+    #[inline(always)]
+    fn apply_permutation(
+        &self,
+        value: u128,
+        domain_size: u128,
+        tweak: u64,
+        is_inverse: bool,
+    ) -> u128 {
         let mut permutation = Permutation { value, domain_size, tweak };
         if domain_size > 1 {
             let mut encryptions = [permutation.prepare_encryption()];
-            self.encrypt(&mut encryptions);
+            self.encrypt(&mut encryptions, is_inverse);
             while !permutation.accept_result(&encryptions[0]) {
-                self.encrypt(&mut encryptions);
+                self.encrypt(&mut encryptions, is_inverse);
             }
         }
         permutation.value
@@ -52,7 +70,7 @@ impl Ff1 {
             pending.push(permutation);
         }
         while !pending.is_empty() {
-            self.encrypt(&mut encryptions[..]);
+            self.encrypt(&mut encryptions[..], self.is_inverse);
             for index in (0..pending.len()).rev() {
                 if pending[index].accept_result(&encryptions[index]) {
                     pending.swap_remove(index);
@@ -64,8 +82,8 @@ impl Ff1 {
 
     /// Algorithm 7 of the standard, or its inverse, on each of `encryptions`.
     #[inline(always)]
-    fn encrypt(&self, encryptions: &mut (impl AsMut<[Encryption]> + ?Sized)) {
-        match self.is_inverse {
+    fn encrypt(&self, encryptions: &mut (impl AsMut<[Encryption]> + ?Sized), is_inverse: bool) {
+        match is_inverse {
             false => self.cipher.encrypt_with_backend(Rounds::<_, false>(encryptions)),
             true => self.cipher.encrypt_with_backend(Rounds::<_, true>(encryptions)),
         }
@@ -233,7 +251,7 @@ mod tests {
 
     fn encrypt(radix: u32, length: u32, tweak: &[u8], halves: [u64; 2]) -> [u64; 2] {
         let mut encryptions = [Encryption { halves, ..Encryption::new(radix, length, tweak) }];
-        Ff1::new(&get_nist_key()).encrypt(&mut encryptions);
+        Ff1::new(&get_nist_key()).encrypt(&mut encryptions, false);
         encryptions[0].halves
     }
 

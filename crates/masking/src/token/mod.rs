@@ -6,6 +6,9 @@ mod cache;
 mod card;
 mod datetime;
 mod ff1;
+mod integer_groups;
+mod interval;
+mod local_date;
 mod number;
 mod span;
 mod symbol;
@@ -19,17 +22,24 @@ pub(crate) use cache::TokenCache;
 pub(crate) use card::MIN_CARD_LENGTH;
 use ff1::Ff1;
 use span::split_at_digits;
-pub(crate) use span::{SpanKind, split_email, split_plain_words, split_spans};
+pub(crate) use span::{
+    SpanKind, split_email, split_plain_words, split_spans, split_versioned_spans,
+};
 pub use span::{is_uuid, split_words};
 pub use symbol::is_symbol;
 pub(crate) use word::is_hex_word;
 pub(crate) use word_cache::{WordCache, WordKey};
 
 use crate::Key;
+use crate::policy::Version;
 
 /// What `redact` writes in place of text. It passes the usual rules for a password.
 pub const REDACTED_TEXT: &str = "Redacted-0000";
 const IPV4_TWEAK: u64 = 4;
+const GENERIC_DOMAINS: &[&str] = &[
+    "app", "biz", "com", "dev", "edu", "email", "example", "gov", "info", "internal", "invalid",
+    "local", "name", "net", "online", "org", "shop", "store", "test", "xyz",
+];
 
 /// Returns the constant that `redact` writes in place of `value`: `111` or `1111` for a CVC or
 /// PIN, nothing for an empty value, and otherwise [`REDACTED_TEXT`].
@@ -46,14 +56,22 @@ pub fn redact_text(value: &str) -> &'static str {
 pub(crate) struct Tokenizer {
     cipher: Ff1,
     hash_key: [u8; 32],
+    pub version: Version,
 }
 
 impl Tokenizer {
-    pub fn new(key: &Key) -> Self {
+    pub fn new(key: &Key, version: Version) -> Self {
         Self {
             cipher: Ff1::new(&key.derive_subkey("shadowtee token cipher").as_chunks().0[0]),
             hash_key: key.derive_subkey("shadowtee token hash"),
+            version,
         }
+    }
+
+    /// Splits `text` into the spans that have one token each.
+    #[inline]
+    pub fn split_spans<'t>(&self, text: &'t str) -> span::Spans<'t> {
+        split_versioned_spans(text, self.version)
     }
 
     /// Appends the token of one span. A JWT needs the policy, so callers mask it per claim and
@@ -70,6 +88,8 @@ impl Tokenizer {
             SpanKind::Integer => self.write_integer(text, output),
             SpanKind::Uuid => self.write_uuid(text, output),
             SpanKind::DateTime => self.write_date_time(text, output),
+            SpanKind::LocalDate => self.write_local_date(text, output),
+            SpanKind::IntegerGroups => self.write_integer_groups(text, output),
             SpanKind::Iban => self.write_iban(text, output),
             SpanKind::Jwt | SpanKind::Secret => self.write_words(text, output),
             SpanKind::Card | SpanKind::Phone | SpanKind::GroupedDigits => {
@@ -79,7 +99,7 @@ impl Tokenizer {
             SpanKind::Email => {
                 let (name, top_level_domain) = split_email(text);
                 self.write_words(name, output);
-                output.push_str(top_level_domain);
+                self.write_top_level_domain(top_level_domain, output);
             }
             SpanKind::Ipv4 => {
                 let address: Ipv4Addr = text.parse().expect("the splitter parsed this text");
@@ -89,13 +109,33 @@ impl Tokenizer {
         }
     }
 
+    /// Appends the dot and the last label of an email address. Only a country's or a usual one is kept.
+    pub fn write_top_level_domain(&self, suffix: &str, output: &mut String) {
+        let is_kept = |suffix: &str| {
+            (suffix.len() == ".uk".len() && suffix.is_ascii())
+                || GENERIC_DOMAINS.iter().any(|domain| domain.eq_ignore_ascii_case(&suffix[1..]))
+        };
+        let mut token = suffix.to_owned();
+        if self.version >= Version::V5 && !is_kept(suffix) {
+            // Cycle walking keeps the token distinct from a kept label.
+            loop {
+                self.write_words(&std::mem::take(&mut token), &mut token);
+                if !is_kept(&token) {
+                    break;
+                }
+            }
+        }
+        output.push_str(&token);
+    }
+
     /// Returns the text whose token is `text`, if that has only words, numbers and times.
     pub fn invert_text(&self, text: &str) -> Option<String> {
         let (mut inverse, mut output, mut copied_length) = (self.clone(), String::new(), 0);
         inverse.cipher.is_inverse = true;
-        for (range, kind) in split_spans(text) {
-            use SpanKind::{DateTime, Decimal, Integer, Uuid, Word};
-            matches!(kind, Word | Integer | Decimal | DateTime | Uuid).then_some(())?;
+        for (range, kind) in self.split_spans(text) {
+            use SpanKind::{DateTime, Decimal, Integer, IntegerGroups, LocalDate, Uuid, Word};
+            matches!(kind, Word | Integer | IntegerGroups | Decimal | DateTime | LocalDate | Uuid)
+                .then_some(())?;
             output.push_str(&text[copied_length..range.start]);
             copied_length = range.end;
             inverse.write_span(&text[range], kind, &mut output);

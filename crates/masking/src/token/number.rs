@@ -3,10 +3,13 @@
 
 use std::fmt::Write;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use super::Tokenizer;
 use super::card::find_brand_prefix_length;
 use super::word::fill_template;
+use crate::policy::Version;
+use crate::vocabulary::parse_words;
 
 /// The most digits that a `u64` and the next power of ten need.
 const MAX_INTEGER_LENGTH: usize = 20;
@@ -47,6 +50,18 @@ const MOBILE_FORMATS: &[(&str, usize)] = &[
     ("91", 10),
     ("353", 9),
 ];
+/// The further formats of version 5, by calling code and length: a bit for each first digit that a
+/// mobile number can have. A token keeps that digit, and other integers keep fewer digits in clear.
+static MOBILE_FIRST_DIGITS: LazyLock<Vec<[u16; MAX_NATIONAL_LENGTH + 1]>> = LazyLock::new(|| {
+    let mut table = vec![[0; MAX_NATIONAL_LENGTH + 1]; 1000];
+    for entry in parse_words(include_str!("../../vocabulary/mobile_formats.txt")) {
+        let parts = Vec::from_iter(entry.split(|&byte| byte == b':'));
+        table[parse_digits(parts[0])][parse_digits(parts[1])] =
+            parts[2].iter().fold(0, |bits, digit| bits | 1 << (digit - b'0'));
+    }
+    table
+});
+const MAX_NATIONAL_LENGTH: usize = 12;
 /// The E.164 calling codes that have two digits. Codes 1 and 7 have one; the others have three.
 const TWO_DIGIT_CALLING_CODES: &[u8] = &[
     20, 27, 30, 31, 32, 33, 34, 36, 39, 40, 41, 43, 44, 45, 46, 47, 48, 49, 51, 52, 53, 54, 55, 56,
@@ -64,12 +79,14 @@ impl Tokenizer {
         if let Some(prefix_length) = find_brand_prefix_length(significant, false) {
             return self.write_card(significant, prefix_length, output);
         }
-        if let Some((calling_code, national_number)) = split_mobile_number(significant) {
+        if let Some((calling_code, national_number)) =
+            split_mobile_number(significant, self.version)
+        {
             output.push_str(calling_code);
             return self.write_integer(national_number, output);
         }
         let value = significant.bytes().fold(0, |sum, digit| sum * 10 + u128::from(digit - b'0'));
-        let band = find_band(value, significant.len() as u32);
+        let band = find_band(value, significant.len() as u32, self.version);
         let (start, mut offset) = (output.len(), value - band.start);
         // Cycle walking: an invalid card number must not become a valid one.
         loop {
@@ -77,7 +94,7 @@ impl Tokenizer {
             write!(output, "{}", band.start + offset).expect("writing to a String cannot fail");
             let token = &output[start..];
             if find_brand_prefix_length(token, false).is_none()
-                && split_mobile_number(token).is_none()
+                && split_mobile_number(token, self.version).is_none()
             {
                 return;
             }
@@ -107,7 +124,7 @@ impl Tokenizer {
 
 /// Returns the interval that holds `value` and its token. Numbers as long as a phone number keep
 /// their first digit; those of ten digits keep their area code and a valid exchange code.
-pub fn find_band(value: u128, length: u32) -> Range<u128> {
+pub fn find_band(value: u128, length: u32, version: Version) -> Range<u128> {
     let keep_prefix = |free_digit_count| {
         let size = 10_u64.pow(free_digit_count);
         let start = u128::from(value as u64 / size * size);
@@ -118,7 +135,9 @@ pub fn find_band(value: u128, length: u32) -> Range<u128> {
         10 => keep_prefix(7),
         _ => 10_u128.pow(length - 1)..10_u128.pow(length),
     };
-    let first_exchange = (length == 10).then_some(band.start + 2_000_000);
+    // A calling code and 8 digits can also be a North American number.
+    let has_exchange = length == 10 || (length == 8 && version >= Version::V5);
+    let first_exchange = has_exchange.then_some(band.start + 2_000_000);
     for boundary in BOUNDARIES.iter().copied().chain(first_exchange) {
         if boundary <= value {
             band.start = band.start.max(boundary);
@@ -129,18 +148,28 @@ pub fn find_band(value: u128, length: u32) -> Range<u128> {
     band
 }
 
-fn split_mobile_number(digits: &str) -> Option<(&str, &str)> {
-    if !(11..=13).contains(&digits.len()) {
+fn parse_digits(digits: &[u8]) -> usize {
+    digits.iter().fold(0, |sum, digit| sum * 10 + usize::from(digit - b'0'))
+}
+
+pub fn split_mobile_number(digits: &str, version: Version) -> Option<(&str, &str)> {
+    if !(10..=13).contains(&digits.len()) {
         return None;
     }
     let (code, national_number) = digits.split_at(get_calling_code_length(digits));
-    let is_mobile = MOBILE_FORMATS.contains(&(code, national_number.len()));
+    let is_mobile = MOBILE_FORMATS.contains(&(code, national_number.len()))
+        || (version >= Version::V5
+            && MOBILE_FIRST_DIGITS[parse_digits(code.as_bytes())][national_number.len()]
+                >> (national_number.as_bytes()[0] - b'0')
+                & 1
+                == 1);
     (is_mobile && !national_number.starts_with('0')).then_some((code, national_number))
 }
 
-/// Whether `digits` are a calling code and a national number of that country's usual length.
+/// Whether `digits` are a calling code and a national number of that country's usual length. The
+/// formats of version 5 do not count, since many of those countries have several lengths.
 pub fn is_complete_mobile_number(digits: &str) -> bool {
-    split_mobile_number(digits).is_some()
+    split_mobile_number(digits, Version::V4).is_some()
 }
 
 /// Returns the length of the calling code that starts `digits`, which has at least 3 digits.

@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use super::card::find_brand_prefix_length;
 use super::datetime::DateTime;
+use super::integer_groups::{match_colon_groups, match_date_groups};
+use super::local_date::LocalDate;
 use super::number::is_complete_mobile_number;
 use super::symbol::is_symbol;
 use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
 use crate::jwt;
+use crate::policy::Version;
 
 /// Digit groups that are one number. `-` stands for the first separator that the text uses.
 const CARD_SHAPES: &[&str] =
@@ -63,6 +66,12 @@ const MIN_SECRET_LENGTH: usize = 16;
 const AWS_KEY_LENGTH: usize = 20;
 /// With spaces, and one more character so that a longer word is not cut to fit.
 const MAX_IBAN_LENGTH: usize = 48;
+/// Each country that has IBANs, and their length.
+const IBAN_FORMATS: &str = "AD24 AE23 AL28 AT20 AZ28 BA20 BE16 BG22 BH22 BI27 BR29 BY28 CH21 CR22 CY28 \
+    CZ24 DE22 DJ27 DK18 DO28 EE20 EG29 ES24 FI18 FK18 FO18 FR27 GB22 GE22 GI23 GL18 GR27 GT28 HN28 \
+    HR21 HU28 IE22 IL23 IQ23 IS26 IT27 JO30 KW30 KZ20 LB28 LC32 LI21 LT20 LU20 LV21 LY25 MC27 MD24 \
+    ME22 MK19 MN20 MR27 MT31 MU30 NI28 NL18 NO15 OM23 PK24 PL28 PS29 PT25 QA29 RO24 RS22 RU33 SA24 \
+    SC31 SD18 SE24 SI19 SK24 SM27 SO23 ST25 SV28 TL23 TN24 TR26 UA29 VA22 VG24 XK20 YE30";
 const MAX_LOCAL_PART_LENGTH: usize = 128;
 const MAX_PHONE_DIGIT_COUNT: usize = 15;
 
@@ -74,6 +83,10 @@ pub enum SpanKind {
     Decimal,
     Uuid,
     DateTime,
+    /// A date that is not written as in ISO 8601.
+    LocalDate,
+    /// Integers with the shape of a date or a time, which they are not.
+    IntegerGroups,
     Ipv4,
     /// A run of emoji or other symbols.
     Symbols,
@@ -104,13 +117,18 @@ pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
 }
 
 pub fn split_spans(text: &str) -> Spans<'_> {
+    split_versioned_spans(text, Version::CURRENT)
+}
+
+pub fn split_versioned_spans(text: &str, version: Version) -> Spans<'_> {
     let has_at_sign = memchr::memchr(b'@', text.as_bytes()).is_some();
-    Spans { text, has_at_sign, position: 0, symbols_end: 0, next_jwt_start: 0 }
+    Spans { text, version, has_at_sign, position: 0, symbols_end: 0, next_jwt_start: 0 }
 }
 
 /// Iterates over the spans of a text, each with its kind.
 pub struct Spans<'t> {
     text: &'t str,
+    version: Version,
     /// Whether any word can be part of an email address.
     pub has_at_sign: bool,
     /// Where the last span ended, other than a run of symbols.
@@ -145,7 +163,7 @@ impl Iterator for Spans<'_> {
         let email_length = self.has_at_sign.then(|| match_email(rest)).flatten();
         if email_length.is_none()
             && matches!(preceding, [.., b'+'] | [.., b'+', b'(' | b' '])
-            && let Some(length) = match_phone_digits(rest, true)
+            && let Some(length) = match_phone_digits(rest, true, self.version)
         {
             self.position = start + length;
             let plus_index = text[..start].rfind('+')?;
@@ -163,7 +181,7 @@ impl Iterator for Spans<'_> {
         let is_after_dot = preceding == b"." && self.position > 0;
         let (length, kind) = match email_length {
             Some(length) => (length, SpanKind::Email),
-            None => match_span(rest, is_after_dot),
+            None => match_span(rest, is_after_dot, self.version),
         };
         self.position = start + length;
         Some((start..self.position, kind))
@@ -226,7 +244,7 @@ fn has_separated_shape(text: &str, shape: &str, separator: u8) -> bool {
         })
 }
 
-fn is_word_end(text: &str, index: usize) -> bool {
+pub fn is_word_end(text: &str, index: usize) -> bool {
     !text[index..].starts_with(char::is_alphanumeric)
 }
 
@@ -253,18 +271,20 @@ fn get_word(text: &str) -> &str {
 }
 
 /// Matches the span that starts `text`, whose first character is alphanumeric.
-fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
+fn match_span(text: &str, is_after_dot: bool, version: Version) -> (usize, SpanKind) {
     let word = get_word(text);
     if word.len() == 8 && starts_with_uuid(text) && is_word_end(text, UUID_SHAPE.len()) {
         return (UUID_SHAPE.len(), SpanKind::Uuid);
     }
     if word.bytes().fold(true, |is_number, byte| is_number & byte.is_ascii_digit()) {
-        return match_number(text, word, is_after_dot);
+        return match_number(text, word, is_after_dot, version);
     }
     if let Some(length) = match_secret(text, word) {
         return (length, SpanKind::Secret);
     }
-    if let Some(length) = match_iban(text, word) {
+    if let Some(length) =
+        match_iban(text, word).or_else(|| match_informal_iban(text, word, version))
+    {
         return (length, SpanKind::Iban);
     }
     let has_card = word.len() > 14
@@ -276,16 +296,29 @@ fn match_span(text: &str, is_after_dot: bool) -> (usize, SpanKind) {
 }
 
 /// Matches the span that starts `text`, whose first word is `digits`.
-fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKind) {
+fn match_number(
+    text: &str,
+    digits: &str,
+    is_after_dot: bool,
+    version: Version,
+) -> (usize, SpanKind) {
     if find_brand_prefix_length(digits, false).is_some() {
         return (digits.len(), SpanKind::Card);
     }
     let is_whole = |length| is_word_end(text, length);
     // Every shape below has a digit within 10 bytes after its first group.
     let rest = &text.as_bytes()[digits.len()..];
-    if rest.iter().take(10).any(u8::is_ascii_digit) {
-        if let Some(date_time) = DateTime::parse(text).filter(|parsed| is_whole(parsed.length)) {
-            return (date_time.length, SpanKind::DateTime);
+    let has_groups = rest.iter().take(10).any(u8::is_ascii_digit);
+    let has_group_spans = has_groups && version >= Version::V5;
+    if has_groups {
+        let time_length = DateTime::parse(text).map(|it| it.length).filter(|&it| is_whole(it));
+        // A time does not start a longer run, such as a MAC address.
+        let run_length = has_group_spans.then(|| match_colon_groups(text)).flatten();
+        if let Some(length) = run_length.filter(|_| run_length > time_length) {
+            return (length, SpanKind::IntegerGroups);
+        }
+        if let Some(length) = time_length {
+            return (length, SpanKind::DateTime);
         }
         if let Some(span) = match_grouped_card(text).or_else(|| match_irregular_card(text)) {
             return span;
@@ -298,7 +331,7 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
     }
     if digits.len() > 1
         && let Some(length) =
-            text.starts_with('0').then(|| match_phone_digits(text, false)).flatten()
+            text.starts_with('0').then(|| match_phone_digits(text, false, version)).flatten()
     {
         return (length, SpanKind::Phone);
     }
@@ -313,7 +346,11 @@ fn match_number(text: &str, digits: &str, is_after_dot: bool) -> (usize, SpanKin
             return (dotted.len(), SpanKind::Decimal);
         }
     }
-    (digits.len(), SpanKind::Integer)
+    match has_group_spans.then(|| match_date_groups(text)).flatten() {
+        Some(length) if LocalDate::parse(text).is_some() => (length, SpanKind::LocalDate),
+        Some(length) => (length, SpanKind::IntegerGroups),
+        None => (digits.len(), SpanKind::Integer),
+    }
 }
 
 /// Returns the run of digits and dots that starts `text`, without its last dots, if it has at most
@@ -377,7 +414,7 @@ fn match_irregular_card(text: &str) -> Option<(usize, SpanKind)> {
 }
 
 /// Matches the digit groups of a phone number: after a `+`, or from its leading zero.
-fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
+fn match_phone_digits(text: &str, is_after_plus: bool, version: Version) -> Option<usize> {
     let is_international = is_after_plus || text.starts_with("00");
     let mut digits = String::new();
     let (mut position, mut group_count, mut matched_length) = (0, 0, None);
@@ -403,8 +440,13 @@ fn match_phone_digits(text: &str, is_after_plus: bool) -> Option<usize> {
                 return matched_length;
             }
         }
+        // A slash follows an area code, as in `0151/12345678`.
+        let allows_slash = version >= Version::V5
+            && group_count == 1 + usize::from(is_international)
+            && (3..=5).contains(&group.len());
         let separator = get_prefix(&text[position..], |symbol| {
             " -.()\u{a0}\u{202f}\u{2011}\u{2013}".contains(symbol)
+                || (allows_slash && symbol == '/')
         });
         // `+51.50735` is a decimal, and `01.02.2024 10` is a date.
         let is_decimal =
@@ -451,11 +493,11 @@ fn match_secret(text: &str, word: &str) -> Option<usize> {
 
 /// Matches an IBAN, in one word or in groups of four, that starts with `word`.
 fn match_iban(text: &str, word: &str) -> Option<usize> {
-    const COUNTRIES: &str = "AD AE AL AT AZ BA BE BG BH BI BR BY CH CR CY CZ DE DJ DK DO EE EG ES FI FK FO FR GB GE GI GL GR GT HN HR HU IE IL IQ IS IT JO KW KZ LB LC LI LT LU LV LY MC MD ME MK MN MR MT MU NI NL NO OM PK PL PS PT QA RO RS RU SA SC SD SE SI SK SM SO ST SV TL TN TR UA VA VG XK YE";
     let [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..] = word.as_bytes() else {
         return None;
     };
-    if !COUNTRIES.contains(&word[..2]) || !(2..=98).contains(&word[2..4].parse::<u8>().ok()?) {
+    if find_iban_length(&word[..2]).is_none() || !(2..=98).contains(&word[2..4].parse::<u8>().ok()?)
+    {
         return None;
     }
     let (mut length, mut symbol_count) = (0, 0);
@@ -477,4 +519,37 @@ fn match_iban(text: &str, word: &str) -> Option<usize> {
         length += 1;
     }
     None
+}
+
+fn find_iban_length(country: &str) -> Option<usize> {
+    IBAN_FORMATS.split(' ').find(|format| format[..2].eq_ignore_ascii_case(country))?[2..]
+        .parse()
+        .ok()
+}
+
+/// Matches an IBAN in any letter case, with spaces or hyphens between any groups. Identifiers have
+/// such shapes too, so it needs its country's length.
+fn match_informal_iban(text: &str, word: &str, version: Version) -> Option<usize> {
+    let [first, second, b'0'..=b'9', b'0'..=b'9', account @ ..] = word.as_bytes() else {
+        return None;
+    };
+    let is_hash = is_hex_word(word) && !account.iter().all(u8::is_ascii_digit);
+    if version < Version::V5
+        || !first.is_ascii_alphabetic()
+        || !second.is_ascii_alphabetic()
+        || is_hash
+    {
+        return None;
+    }
+    word[2..4].parse().ok().filter(|check: &u8| (2..=98).contains(check))?;
+    let (mut missing_count, mut length) = (find_iban_length(&word[..2])?, 0);
+    loop {
+        let group = get_word(&text[length..]);
+        missing_count = missing_count.checked_sub(group.len()).filter(|_| group.is_ascii())?;
+        length += group.len();
+        if missing_count == 0 {
+            return (compute_iban_remainder(&text[..length]) == 1).then_some(length);
+        }
+        length += (!group.is_empty() && text[length..].starts_with([' ', '-'])).then_some(1)?;
+    }
 }

@@ -336,3 +336,14 @@ fn detectors_read_hexadecimal_with_a_prefix() {
         assert_body("shared.keep = ['body.a']", "application/json", &template);
     }
 }
+
+#[test]
+fn a_form_becomes_utf8_if_its_charset_lacks_a_character_of_a_token() {
+    let content_type = "application/x-www-form-urlencoded; charset=windows-1250";
+    let body = b"name=Ma%B3gorzata+%AFuk+Gra%BFyna+%8Cl%B9zak&city=%A3%F3d%9F";
+    let policy = "shared.keep = ['body.city']";
+    let masked = mask_request(policy, "POST /", &[("content-type", content_type)], body).unwrap();
+    assert!(masked.headers.get("content-type").unwrap().ends_with(b"utf-8"));
+    let values = Vec::from_iter(form_urlencoded::parse(&masked.body).map(|(_, value)| value));
+    assert_eq!(values, [&*tokenize("Małgorzata Żuk Grażyna Ślązak"), "Łódź"]);
+}

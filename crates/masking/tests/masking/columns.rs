@@ -30,6 +30,16 @@ fn columns_get_the_same_tokens_as_traffic() {
         ("new", ColumnType::Inet, "«192.0.2.7»/24"),
         ("new", ColumnType::Xml, "<a>«Ann»</a>"),
         ("new", other("hstore"), "\"«name»\"=>\"«Ann»\", \"«x»\"=>NULL"),
+        (
+            "new",
+            other("hstore"),
+            "\"«to»\"=>\"«ann@example.test»\", \"«tel»\"=>\"«+44 7700 900123»\"",
+        ),
+        ("new", other("macaddr"), "«b8:27:eb:a1:12:30»"),
+        ("new", other("interval"), "«04:05:06.5»"),
+        ("new", other("interval"), "-«412» days +«04:05:06»"),
+        ("new", other("interval"), "«37» years"),
+        ("kept", other("interval"), "37 years 2 mons"),
         ("new", other("tsvector"), "'«ann»':1A '«lee»':2,7"),
         ("new", other("point"), "(«55.95»,-«3.19»)"),
         ("id", ColumnType::Integer, "17"),
@@ -69,4 +79,21 @@ fn results_are_valid_for_their_type() {
 fn an_unknown_type_is_an_error_that_names_the_column() {
     let error = mask_column("area", ColumnType::Other("geometry".into()), "0101").unwrap_err();
     assert!(error.detail.contains("orders.area") && error.detail.contains("geometry"), "{error}");
+}
+
+#[test]
+fn an_interval_is_written_as_the_server_would_and_stays_distinct() {
+    let syntax = r"^(1 (day|mon)|-1 (day|mon)s|-?([2-9]|1[01]) mons|-?([2-9]|\d\d) days|\d\d:[0-5]\d:[0-5]\d)$";
+    let syntax = regex::Regex::new(syntax).unwrap();
+    let values = (2..12)
+        .map(|count| format!("{count} mons"))
+        .chain((2..99).map(|count| format!("-{count} days")));
+    let values = values.chain((0..99).map(|hours| format!("{hours:02}:30:00")));
+    let values = Vec::from_iter(values.chain(["1 day", "-1 days", "1 mon"].map(String::from)));
+    let mask =
+        |value: &String| mask_column("new", ColumnType::Other("interval".into()), value).unwrap();
+    let tokens = Vec::from_iter(values.iter().map(mask));
+    assert_ne!(tokens, values);
+    assert!(tokens.iter().all(|token| syntax.is_match(token)), "{tokens:?}");
+    assert_eq!(std::collections::HashSet::<_>::from_iter(&tokens).len(), values.len());
 }

@@ -65,7 +65,7 @@ fn finds_values_behind_encodings() {
         assert_scrubbed(&format!("cursor «{}»", STANDARD_NO_PAD.encode(value)));
     }
     assert_scrubbed(&format!("«{}»", hex::encode("joan@example.test")));
-    assert_scrubbed("«ann»%40«example».test%FF");
+    assert_scrubbed("«ann»%40«example».test%20%FF");
     let masker = create_masker("");
     for (text, value) in [
         ("ann&#64;example&#x2e;test", "ann@example.test"),
@@ -156,7 +156,7 @@ fn a_wildcard_does_not_keep_a_field_that_is_named_like_sensitive_data() {
 #[test]
 fn keys_that_look_like_data_are_tokenized_unless_a_rule_selects_them() {
     let template = r#"{"«Margaret Lee»":null,"«12 Marine Terrace»":{"«4155552671»":null},"«1985-03-21»":null,"line2":null,"17":null,"prénom":null}"#;
-    assert_body("", JSON, template);
+    assert_body("shared.tokenize = ['body.prénom']", JSON, template);
     assert_body(
         "",
         "application/x-www-form-urlencoded",

@@ -212,7 +212,7 @@ fn reports_a_map_that_is_keyed_by_names_as_one_field() {
         let name = String::from_iter(
             [index / 676, index / 26, index].map(|part| (b'a' + (part % 26) as u8) as char),
         );
-        let body = format!(r#"{{"votes":{{"Ann{name}":{{"score":1}}}},"poll":2}}"#);
+        let body = format!(r#"{{"votes":{{"by_Ann{name}":{{"score":1}}}},"poll":2}}"#);
         let exchange = build_exchange("PUT /files/a", &[], body.as_bytes());
         masker.mask_exchange(Direction::Inbound, &exchange).unwrap();
     }

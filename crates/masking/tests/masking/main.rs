@@ -4,6 +4,7 @@ mod bodies;
 mod codecs;
 mod columns;
 mod detectors;
+mod environment;
 mod exchanges;
 mod generalize;
 mod grpc;
@@ -15,12 +16,19 @@ mod policy;
 mod presets;
 mod signatures;
 mod tokens;
+mod versions;
 
 use shadowtee_capture::{Exchange, Failure, Headers, Outcome, Request};
 use shadowtee_masking::{Direction, Key, MaskError, Masker, Policy};
 
 fn create_masker(policy: &str) -> Masker {
     Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap())
+}
+
+/// Returns a masker for a stored empty policy of each earlier algorithm version.
+fn create_earlier_maskers() -> [Masker; 2] {
+    ["", "\n# shadowtee algorithm version 4\n"]
+        .map(|text| Masker::new(&Key::from_bytes([7; 32]), &Policy::parse_stored(text).unwrap()))
 }
 
 fn tokenize(text: &str) -> String {

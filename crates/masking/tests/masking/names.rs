@@ -60,7 +60,7 @@ fn with_a_list_of_known_keys_other_keys_are_tokenized() {
         inbound."POST /" = { keep = ["request.gizmo"], known_keys = ["sprocket"] }
         table.carts = { known_keys = ["flange"] }
     "#;
-    let template = r#"{"gizmo":1,"sprocket":{"«margaret»":null,"flange":null,"17":null},"error_message":null}"#;
+    let template = r#"{"gizmo":1,"sprocket":{"«margaret»":null,"«baker»":null,"flange":null,"17":null},"error_message":null}"#;
     assert_body(policy, JSON, template);
     assert_body(policy, FORM, "sprocket[0].gizmo=&«margaret»=&«sprocket.lee»=");
     let headers = [("cookie", "fairweather=; sessionid="), ("x-gadget", "")];
@@ -72,7 +72,9 @@ fn with_a_list_of_known_keys_other_keys_are_tokenized() {
     );
 
     let (value, expected) = expand_template(template.replace(":1,", ":null,").as_str());
-    for (table, expected) in [("carts", &expected), ("other", &value)] {
+    for (table, expected) in
+        [("carts", &expected), ("other", &value.replace("margaret", &tokenize("margaret")))]
+    {
         let mut masker =
             create_masker(policy).create_column_masker("public", table, "c", ColumnType::Json);
         let mut output = String::new();
@@ -131,6 +133,10 @@ fn a_protocol_header_keeps_only_its_vocabulary() {
         ("access-control-request-headers", "x-gizmo,content-type"),
         ("prefer", "«who»=«Ann»%20«Lee»"),
         ("x-request-id", "warmup-12"),
+        ("x-request-id", "01ARZ3NDEKTSV4RRFFQ69G5FAV"),
+        ("x-request-id", "req_fbdecaf0-7"),
+        ("x-request-id", "«fairweather-1»"),
+        ("x-request-id", "«order.Margaret1985»"),
         ("x-request-id", "«ann».«fairweather»"),
         ("set-cookie", "a=; SameSite=«Margaret»; Priority=High"),
     ] {
@@ -254,4 +260,46 @@ fn a_login_a_health_record_and_a_code_in_an_envelope_are_not_safe() {
     }
     assert_eq!(find_safe_kind(&["response", "result", "code"], |_| false), None);
     assert!(find_safe_kind(&["response", "result_code"], |_| false).is_some());
+}
+
+#[test]
+fn a_key_that_is_one_name_is_tokenized_without_known_keys() {
+    for name in ["margaret", "Okafor", "margaret_lee", "annFairweather", "tregarthen85"] {
+        assert_body("", JSON, &format!(r#"{{"«{name}»":null,"likes":{{"«{name}»":null}}}}"#));
+        assert_body("", JSON, &format!(r#"{{"query":null,"«{name}»":null}}"#));
+        assert_body("", FORM, &format!("likes[«{name}»]="));
+    }
+    assert_body("", JSON, r#"{"sprocket":{"klarna_fee":null,"qty":null,"signup":null}}"#);
+    assert_body("shared.tokenize = ['body.vorname']", JSON, r#"{"a":{"vorname":null}}"#);
+    assert_body("", FORM, "vorname=");
+}
+
+#[test]
+fn a_personal_boolean_with_an_unknown_name_is_redacted() {
+    let body = r#"{"has_lupus":true,"lupus":{"active":true},"vegan":"true","has_more":true,"card":{"is_default":true}}"#;
+    assert_eq!(mask_body("", JSON, body), body.replacen("true", "false", 3));
+    assert_body("shared.keep = ['body.has_lupus']", JSON, r#"{"has_lupus":true}"#);
+    assert_eq!(mask_body("", FORM, "has_lupus=true&paid=true"), "has_lupus=false&paid=true");
+    assert_eq!(mask_body("", "text/xml", "<lupus>true</lupus>"), "<lupus>false</lupus>");
+    for (policy, expected) in [("", "f"), ("table.t.keep = ['has_lupus']", "t")] {
+        let mut masker = create_masker(policy).create_column_masker(
+            "public",
+            "t",
+            "has_lupus",
+            ColumnType::Boolean,
+        );
+        let mut output = String::new();
+        masker.mask_value("t", &mut output).unwrap();
+        assert_eq!((&*output, masker.is_identity()), (expected, expected == "t"));
+    }
+}
+
+#[test]
+fn a_personal_flag_that_is_a_number_does_not_show_which_it_was() {
+    assert_eq!(
+        mask_body("", JSON, r#"{"smoker":1,"has_lupus":"1"}"#),
+        r#"{"smoker":0,"has_lupus":"0"}"#
+    );
+    assert_eq!(mask_body("", FORM, "smoker=1&smoker=0"), "smoker=0&smoker=0");
+    assert_body("", JSON, r#"{"patient_id":«1»,"sprockets":«1»,"is_paid":«1»}"#);
 }

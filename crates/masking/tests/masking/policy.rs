@@ -17,6 +17,8 @@ fn fingerprint_depends_on_the_key_and_rules_but_not_on_spelling() {
     ] {
         assert_ne!(create_masker(&text.replace(from, to)).fingerprint(), fingerprint, "{to}");
     }
+    let with_operations = create_masker(&format!("graphql_operation_routes = true\n{text}"));
+    assert_ne!(with_operations.fingerprint(), fingerprint);
     assert_ne!(
         Masker::new(&Key::from_bytes([8; 32]), &Policy::parse(text).unwrap()).fingerprint(),
         fingerprint

@@ -1,11 +1,12 @@
 use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use regex::Regex;
 use shadowtee_masking::{Key, Masker, Policy, split_words};
 
-use crate::{create_masker, expand_template, tokenize};
+use crate::{create_earlier_maskers, create_masker, expand_template, tokenize};
 
 fn extract_digits(text: &str) -> String {
     text.chars().filter(char::is_ascii_digit).collect()
@@ -30,6 +31,9 @@ proptest! {
 
     #[test]
     fn keeps_length_and_character_classes(text in "[^%{\\[]{0,40}") {
+        // Such text is UTF-8 that was read as Latin-1.
+        static MISDECODED: LazyLock<Regex> = LazyLock::new(|| Regex::new("[Â-ð][\\x80-¿Œ-™]").unwrap());
+        prop_assume!(!MISDECODED.is_match(&text));
         let is_emoji = |symbol| {
             matches!(symbol, '\u{2600}'..='\u{28ff}' | '\u{1f1e6}'..='\u{1faff}' | '\u{e0020}'..='\u{e007e}')
         };
@@ -127,6 +131,10 @@ fn every_spelling_of_a_phone_or_card_number_has_the_same_digits() {
             ],
         ),
         ("612345678", &["+33 6 12 34 56 78", "06 12 34 56 78", "0612345678"]),
+        ("601234567", &["+48601234567", "48601234567", "+48 601 234 567", "0048601234567"]),
+        ("912345678", &["+351912345678", "351912345678"]),
+        ("91234567", &["+4791234567", "4791234567"]),
+        ("15112345678", &["+4915112345678", "0151/12345678", "+49 151/12345678"]),
         ("4111111111111111", &["4111 1111 1111 1111", "4111-1111-1111-1111"]),
         ("378282246310005", &["3782 822463 10005"]),
         ("123456789", &["123-45-6789"]),
@@ -151,6 +159,8 @@ fn detectors_find_values_inside_kept_text() {
         "call «+44 7700 900123» 2 times, or «020 7946 0958» or («415) 555-2671».",
         "in 2024 «4111 1111 1111 1111» 12/25 and «5555555555554444»; «card4111111111111111»",
         "write to <«ann.o'lee+x@mail.example.test»>, «josé@example.test».",
+        "to «gb82 west 1234 5698 7654 32», «DE89-3704-0044-0532-0130-00» or «de89370400440532013000»",
+        "ring «0151/12345678» on 01/02/2027",
         "100%«4111111111111111»",
         "x-«eyJhbGciOiJIUzI1NiJ9.e30.c2ln» «AKIA0123456789ABCDEF»",
         "/next?to=«ann»%40«example».test&page=2",
@@ -282,10 +292,11 @@ fn every_kind_of_token_depends_on_the_key() {
 #[test]
 fn tokens_are_stable_across_releases() {
     let text = "Ann Müller 東京 1234 4111111111111111 +447700900123 ann@example.test 1985-03-21 192.0.2.1 12.75";
-    assert_eq!(
-        tokenize(text),
-        "Xiq Eînagc 蜸巠 7136 4895334489981111 +447700166970 xiq@rryvlxo.test 1985-06-17 164.175.22.132 69.52"
-    );
+    let expected = "Xiq Eînagc 蜸巠 7136 4895334489981111 +447700166970 xiq@rryvlxo.test 1985-06-17 164.175.22.132 69.52";
+    for masker in create_earlier_maskers() {
+        assert_eq!(masker.tokenize_text(text), expected);
+    }
+    assert_eq!(tokenize(text), expected.replace("06-17", "11-17"));
 }
 
 #[test]
@@ -313,5 +324,101 @@ fn the_key_reveals_words_numbers_and_times_but_no_means_of_contact() {
     }
     for value in ["ann@example.test", "+44 7700 900123", "4000056655665556"] {
         assert_eq!(masker.reveal_token(&tokenize(value)), None);
+    }
+}
+
+fn assert_distinct(values: impl Iterator<Item = String>) {
+    let values: HashSet<_> = values.collect();
+    let tokens: HashSet<_> = values.iter().map(|value| tokenize(value)).collect();
+    assert_eq!(tokens.len(), values.len());
+}
+
+#[test]
+fn integers_in_the_shape_of_a_time_or_a_date_stay_distinct() {
+    let pairs = || (0..100).flat_map(|left| (0..100).map(move |right| (left, right)));
+    for template in [
+        "{0}:{1}",
+        "12:{0}:{1}",
+        "{0}:{1}:30",
+        "b8:27:eb:a1:{0}:{1}",
+        "10:11:{0}:{1}:14:15",
+        "1985-{0}-{1}",
+        "{0}/{1}/1985",
+    ] {
+        assert_distinct(pairs().map(|(left, right)| {
+            template.replace("{0}", &format!("{left:02}")).replace("{1}", &format!("{right:02}"))
+        }));
+    }
+    assert_distinct(
+        (0..10_000).flat_map(|year| (10..40).map(move |day| format!("{year:04}-11-{day}"))),
+    );
+    assert_distinct((0..100_000_u64).map(|index| (46_000_000_000 + index * 39_989).to_string()));
+}
+
+#[test]
+fn a_date_has_one_token_in_every_notation_and_is_never_its_own() {
+    let masker = create_masker("");
+    for year in [1984, 1985, 1999, 2027] {
+        for date in (1..=366).filter_map(|day| time::Date::from_ordinal_date(year, day).ok()) {
+            let (value, token) = (date.to_string(), tokenize(&date.to_string()));
+            assert_ne!(token, value);
+            assert_eq!(masker.reveal_token(&token).as_ref(), Some(&value));
+            for template in ["D/M/Y", "M/D/Y", "D.M.Y", "D-M-Y", "Y/M/D"] {
+                let spell = |iso: &str| {
+                    template
+                        .replace('Y', &iso[..4])
+                        .replace('M', &iso[5..7])
+                        .replace('D', &iso[8..])
+                };
+                assert_eq!(tokenize(&spell(&value)), spell(&token));
+            }
+        }
+    }
+    assert_eq!(tokenize("3/21/1985"), tokenize("03/21/1985").trim_start_matches('0'));
+}
+
+#[test]
+fn a_birthday_without_a_year_is_tokenized_and_a_sentinel_is_not() {
+    for value in ["0000-03-21", "0001-03-21", "0001-03-21T00:00:00Z"] {
+        assert_ne!(tokenize(value), value);
+    }
+    for value in ["0001-01-01", "0001-01-01T00:00:00+01:00", "9999-12-31T23:59:59-08:00"] {
+        assert_eq!(tokenize(value), value);
+    }
+}
+
+#[test]
+fn only_a_usual_last_label_of_an_email_address_is_kept() {
+    for template in ["«ann»@«corp».«fairweather»", "«ann»@«corp».com", "«ann»@«corp».de"]
+    {
+        let (text, expected) = expand_template(template);
+        assert_eq!([tokenize(&text), create_masker("").scrub_text(&text)], [&*expected; 2]);
+    }
+}
+
+#[test]
+fn utf8_that_was_read_as_latin1_has_the_token_of_its_original() {
+    let read_as_latin1 = |text: &str| String::from_iter(text.bytes().map(char::from));
+    for name in ["דוד כהן", "Ольга", "山田 花子", "Jörg", "🤰", "jörg@example.test"]
+    {
+        let token = tokenize(name);
+        assert_eq!(tokenize(&read_as_latin1(name)), read_as_latin1(&token));
+        let read_twice = |text: &str| read_as_latin1(&read_as_latin1(text));
+        assert_eq!(tokenize(&read_twice(name)), read_twice(&token));
+        let body = format!(r#"["é {}"]"#, read_as_latin1(name));
+        let expected = format!(r#"["{} {}"]"#, tokenize("é"), read_as_latin1(&token));
+        assert_eq!(crate::mask_body("", "application/json", &body), expected);
+    }
+    let read_as_windows =
+        |text: &str| encoding_rs::WINDOWS_1252.decode(text.as_bytes()).0.into_owned();
+    assert_eq!(tokenize(&read_as_windows("דוד")), read_as_windows(&tokenize("דוד")));
+    assert_eq!(tokenize("„groß“"), format!("„{}“", tokenize("groß")));
+}
+
+#[test]
+fn an_example_shows_the_token_of_a_card_that_only_the_snapshot_has() {
+    let token = tokenize("4111 1111 1111 1111");
+    for text in [&*token, "4111 1111 1111 1111"] {
+        assert_eq!(create_masker("").scrub_new_text(text, &[b"/orders"]), token);
     }
 }

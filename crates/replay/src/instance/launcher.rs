@@ -75,7 +75,7 @@ impl Launcher<'_> {
         ReplayError::Startup {
             side: self.side,
             service: self.service.name.clone(),
-            cause: self.context.scrub_text(&format_error_chain(error)),
+            cause: self.context.scrub_output(self.side, &format_error_chain(error)),
         }
     }
 }

@@ -150,7 +150,7 @@ impl Instance {
     pub fn to_error(&self, cause: &dyn Display) -> ReplayError {
         ReplayError::Environment {
             side: self.side,
-            cause: self.context.scrub_text(&cause.to_string()),
+            cause: self.context.scrub_output(self.side, &cause.to_string()),
         }
     }
 
@@ -390,7 +390,9 @@ impl Instance {
     pub fn run_maintenance(&self) {
         self.connections.borrow().close_stale_connections();
         let mut service_log = self.service_log.borrow_mut();
-        service_log.append(self.service.take_log_lines(), |line| self.context.scrub_text(line));
+        service_log.append(self.service.take_log_lines(), |line| {
+            self.context.scrub_output(self.side, line)
+        });
         let status = self.service.get_status();
         if self.logged_crash_count.replace(status.crash_count) < status.crash_count {
             let exit =

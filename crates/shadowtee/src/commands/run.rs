@@ -11,6 +11,7 @@ use shadowtee_cluster::{
 };
 use shadowtee_config::Config;
 use shadowtee_logging::print_diagnostic;
+use shadowtee_masking::{Key, Policy};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -150,6 +151,7 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
         start: arguments.from,
         end: arguments.to,
     };
+    encrypt_environments(admin, &mut request.spec).await?;
     if let Some(id) = arguments.range_of {
         let run = controller.get_run(Some(id)).await?;
         request.start = Some(run.start);
@@ -164,6 +166,20 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
         request.start = controller.get_run(Some(id)).await?.end;
     }
     Ok(controller.start_run(request).await?)
+}
+
+/// Encrypts the services' environments, unless the active policy is one that earlier workers replay.
+async fn encrypt_environments(admin: &Admin, spec: &mut RunSpec) -> anyhow::Result<()> {
+    let Some(settings) = admin.controller.get_settings().await? else { return Ok(()) };
+    if !Policy::parse_stored(&settings.policy.text)?.has_current_version() {
+        return Ok(());
+    }
+    for environment in spec.iter_environments_mut().filter(|it| !it.is_empty()) {
+        Key::load(&admin.config.masking.key_file)
+            .context("a run stores its services' `environment` encrypted with the masking key")?
+            .encrypt_environment(environment);
+    }
+    Ok(())
 }
 
 pub fn find_service(config: &Config, name: &str) -> anyhow::Result<NamedService> {

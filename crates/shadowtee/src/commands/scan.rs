@@ -56,7 +56,8 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         let existing = |path: &PathBuf| path.exists().then(|| path.clone());
         arguments.key_file = arguments.key_file.or_else(|| existing(&config.masking.key_file));
         if arguments.paths.is_empty() {
-            arguments.paths.extend(existing(&config.cluster.data_directory));
+            let directory = existing(&config.cluster.data_directory);
+            arguments.paths = directory.map_or(Ok(Vec::new()), list_data_directories)?;
         }
     }
     let key = arguments.key_file.as_deref().map(Key::load).transpose()?;
@@ -141,4 +142,20 @@ async fn scan_verdicts(admin: &Admin, scanner: &mut Scanner) -> anyhow::Result<u
         }
     }
     Ok(verdict_count)
+}
+
+/// Lists `data_directory`, and each `ROLE` or `ROLE/NAME` in it that is a link to a directory elsewhere.
+fn list_data_directories(data_directory: PathBuf) -> std::io::Result<Vec<PathBuf>> {
+    let mut targets = vec![data_directory.canonicalize()?];
+    let entries = walkdir::WalkDir::new(&data_directory).follow_links(true).max_depth(2);
+    let mut directories = vec![data_directory];
+    // The scan itself reports the entries that cannot be read.
+    for entry in entries.into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
+        let Ok(target) = entry.path().canonicalize() else { continue };
+        if !targets.iter().any(|known| target.starts_with(known)) {
+            targets.push(target);
+            directories.push(entry.into_path());
+        }
+    }
+    Ok(directories)
 }

@@ -270,4 +270,41 @@ fn a_draft_names_no_customers_host_that_the_service_calls() {
         "{policy}"
     );
     assert!(policy.contains("POST *.shops.test/a"), "{policy}");
+
+    let hosts = ["marguerite.shops.test", "graph.social.test"];
+    workspace.write_har(hosts.map(|host| build_entry(&format!("https://{host}/a"), &json!({}))));
+    let policy = workspace.draft_policy("--outbound-har a.har");
+    assert_eq!(hosts.map(|host| policy.contains(host)), [false, true], "{policy}");
+}
+
+#[test]
+fn under_an_unknown_subject_a_draft_keeps_only_states_and_bookkeeping() {
+    let build_body = |index: usize| {
+        let label = ["lupus", "leukemia"][index % 2];
+        json!({
+            "id": index, "type": label, "rate": 7.2, "date": "2026-01-31", "status": "active",
+            "created_at": "2026-01-31T12:00:00Z", "currency": "GBP", "finding": {"status": label},
+        })
+    };
+    let selectors = "id status created_at currency type finding.status rate date";
+    for (path, expected) in [
+        ("users/ID/conditions", "id status created_at currency"),
+        ("conditions", "id status created_at currency rate date"),
+        ("users/ID/history", "id status created_at currency rate date"),
+        ("products", "id status created_at currency type rate date"),
+    ] {
+        let workspace = Workspace::create();
+        workspace.write_har((0..40).map(|index| {
+            let path = path.replace("ID", &index.to_string());
+            build_entry(&format!("https://shop.test/{path}"), &build_body(index))
+        }));
+        let policy = workspace.draft_policy("--har a.har");
+        let is_kept =
+            |name: &&str| find_action(&policy, &format!("request.{name}")) == Some("keep");
+        assert_eq!(
+            Vec::from_iter(selectors.split(' ').filter(is_kept)).join(" "),
+            expected,
+            "{policy}"
+        );
+    }
 }

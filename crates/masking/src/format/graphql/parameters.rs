@@ -187,7 +187,7 @@ impl<'a> Walker<'a> {
         members.iter().try_for_each(|Member { key, key_range, value_range }| {
             self.descend(|walker| {
                 let ((field, key_kind), mut masked_key) =
-                    (walker.enter_key(parent, key), String::new());
+                    (walker.enter_key(parent.enter_object(), key), String::new());
                 // The protocol chooses these, so a list of known keys need not have them.
                 let is_parameter = matches!(
                     &**key,

@@ -1,0 +1,81 @@
+//! Encrypts the values of a service's `environment`, which a run stores in the controller.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
+
+use crate::Key;
+use crate::signature::encryption::create_key;
+
+/// Starts an encrypted value, and names its format version. Runs of earlier releases have none.
+const PREFIX: &str = "shadowtee-encrypted-v1:";
+/// A shorter value occurs in a service's output by chance.
+const MIN_HIDDEN_LENGTH: usize = 8;
+
+impl Key {
+    fn create_environment_key(&self) -> LessSafeKey {
+        create_key(&self.derive_subkey("shadowtee environment cipher")).expect("it has 32 bytes")
+    }
+
+    /// Encrypts each value of `environment` with AES-256-GCM. The nonce is a keyed hash of the
+    /// value, so that equal sections stay equal.
+    pub fn encrypt_environment(&self, environment: &mut BTreeMap<String, String>) {
+        let nonce_key = self.derive_subkey("shadowtee environment nonce");
+        for value in environment.values_mut() {
+            let hash = blake3::keyed_hash(&nonce_key, value.as_bytes());
+            let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("it has 32 bytes");
+            let mut bytes = std::mem::take(value).into_bytes();
+            self.create_environment_key()
+                .seal_in_place_append_tag(
+                    Nonce::assume_unique_for_key(nonce),
+                    Aad::empty(),
+                    &mut bytes,
+                )
+                .expect("a value is shorter than 64 GiB");
+            *value = format!("{PREFIX}{}", STANDARD.encode([&nonce[..], &bytes].concat()));
+        }
+    }
+
+    /// Decrypts each encrypted value of `environment`. The error is the name of one that has another key.
+    pub fn decrypt_environment(
+        &self,
+        environment: &mut BTreeMap<String, String>,
+    ) -> Result<(), String> {
+        let decrypt = |digits: &str| {
+            let mut bytes = STANDARD.decode(digits).ok()?;
+            let (nonce, sealed) = bytes.split_first_chunk_mut()?;
+            let nonce = Nonce::assume_unique_for_key(*nonce);
+            let text =
+                self.create_environment_key().open_in_place(nonce, Aad::empty(), sealed).ok()?;
+            String::from_utf8(text.to_vec()).ok()
+        };
+        for (name, value) in environment {
+            if let Some(digits) = value.strip_prefix(PREFIX) {
+                *value = decrypt(digits).ok_or_else(|| name.clone())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
+/// of one. A path of this host and an address stay, since they are no secrets.
+pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
+    let is_public = |line: &str| {
+        let address = line.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
+        address.is_some_and(|address| !address.contains(['@', '/', '?', '#', ';']))
+            || line.parse::<std::net::SocketAddr>().is_ok()
+            || (line.starts_with('/') && std::path::Path::new(line).exists())
+    };
+    let lines =
+        environment.iter().flat_map(|(name, value)| value.lines().map(move |line| (name, line)));
+    let mut secrets = Vec::from_iter(lines.filter(|(_, line)| {
+        line.len() >= MIN_HIDDEN_LENGTH && output.contains(line) && !is_public(line)
+    }));
+    secrets.sort_by_key(|(_, line)| std::cmp::Reverse(line.len()));
+    secrets
+        .iter()
+        .fold(output.into(), |text, (name, line)| text.replace(line, &format!("${{{name}}}")))
+}

@@ -1,0 +1,28 @@
+use std::collections::BTreeMap;
+
+use shadowtee_masking::{Key, hide_environment};
+
+fn create_environment() -> BTreeMap<String, String> {
+    let variables = [("SIGNING", "correct-horse"), ("URL", "http://127.0.0.1:8081"), ("EMPTY", "")];
+    variables.map(|(name, value)| (name.into(), value.into())).into()
+}
+
+#[test]
+fn only_the_same_key_decrypts_an_environment() {
+    let (key, mut environment) = (Key::from_bytes([7; 32]), create_environment());
+    key.encrypt_environment(&mut environment);
+    assert!(!environment["SIGNING"].contains("horse"));
+    let result = Key::from_bytes([8; 32]).decrypt_environment(&mut environment.clone());
+    assert_eq!(result, Err("EMPTY".into()));
+    // The second pass has the values of a run of an earlier release.
+    for _ in 0..2 {
+        key.decrypt_environment(&mut environment).unwrap();
+        assert_eq!(environment, create_environment());
+    }
+}
+
+#[test]
+fn a_printed_value_is_replaced_by_its_name() {
+    let output = hide_environment("correct-horse for http://127.0.0.1:8081", &create_environment());
+    assert_eq!(output, "${SIGNING} for http://127.0.0.1:8081");
+}

@@ -1,0 +1,42 @@
+//! A policy that an earlier release activated masks as it did then, so that its ranges replay.
+
+use shadowtee_masking::{ColumnType, Direction, Key, Masker, Policy};
+
+use crate::{build_exchange, create_earlier_maskers};
+
+const KEY: &str = "d956227cb0f10591c5ac3ea9337d10cf2af75b9390ce3fc3883e3b44ced26192";
+/// Version 5 masks each of these differently.
+const BODY: &str = r#"{"margaret":null,"has_lupus":true,"smoker":1,"values":["48601234567",4791234567,"91234567","45:10","b8:27:eb:a1:12:30","21/03/1985","0001-03-21","1985-03-21T10:11:12+01:00","JÃ¶rg","ann@corp.fairweather","0151/12345678","gb82 west 1234 5698 7654 32"]}"#;
+/// What `shadowtee mask` of version 4 prints.
+const MASKED_BODY: &str = r#"{"margaret":null,"has_lupus":true,"smoker":2,"values":["43265615738",4790572707,"90349394","79:45","d9:66:bf:a7:05:36","87/04/2875","0001-03-21","1985-09-08T11:00:18+01:00","MÝ¶ns","skv@hkfl.fairweather","0118/12221549","uh47 vpwl 3556 7589 1150 15"]}"#;
+
+#[test]
+fn a_stored_policy_keeps_the_tokens_of_its_version() {
+    let key = Key::from_bytes(hex::decode(KEY).unwrap().try_into().unwrap());
+    let headers = [("content-type", "application/json"), ("x-request-id", "fairweather-1")];
+    let exchange = build_exchange("POST /", &headers, BODY.as_bytes());
+    for earlier in create_earlier_maskers() {
+        let mut masker = Masker::new(&key, earlier.policy());
+        let masked = masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request;
+        assert_eq!(str::from_utf8(&masked.body).unwrap(), MASKED_BODY);
+        assert_eq!(masked.headers, exchange.request.headers);
+        let (column_type, mut output) = (ColumnType::Other("interval".into()), String::new());
+        let mut column = masker.create_column_masker("public", "t", "c", column_type);
+        column.mask_value("3 days", &mut output).unwrap();
+        assert_eq!(output, "3 days");
+    }
+}
+
+#[test]
+fn a_policy_of_version_4_keeps_its_presets_and_its_fingerprint() {
+    let text = "presets = ['stripe']\ngraphql_operation_routes = true\n";
+    let stored =
+        Policy::parse_stored(&format!("{text}\n# shadowtee algorithm version 4\n")).unwrap();
+    let key = Key::from_bytes(hex::decode(KEY).unwrap().try_into().unwrap());
+    assert_eq!(
+        Masker::new(&key, &stored).fingerprint().to_string(),
+        "b55babadf213cc9a41208064eeb2043e"
+    );
+    assert_eq!(Policy::get_readable_text(stored.text()), text);
+    assert!(stored.is_earlier_version_of(&Policy::parse(text).unwrap()));
+}
