@@ -74,6 +74,19 @@ fn is_sensitive_run(run: &[u8], nesting: Nesting, version: Version) -> bool {
     {
         return true;
     }
+    let has_sensitive_digits = |word: &[u8]| {
+        let digits = word.rsplit(|byte| b"xX".contains(byte)).next().unwrap_or(word);
+        digits.len() >= MIN_RUN_LENGTH
+            && hex::decode(&digits[..digits.len().min(MAX_ENCODED_LENGTH)])
+                .is_ok_and(|bytes| has_sensitive_text(&bytes, version))
+    };
+    // It also continues past punctuation, as in `0X616e6e-1`.
+    if version >= Version::V5
+        && nesting == Nesting::Outer
+        && run.split(|byte| !byte.is_ascii_alphanumeric()).any(has_sensitive_digits)
+    {
+        return true;
+    }
     // Base64 of this length has both cases. A path, a slug or a hexadecimal ID has one.
     if !run.iter().any(u8::is_ascii_uppercase) || !run.iter().any(u8::is_ascii_lowercase) {
         return false;

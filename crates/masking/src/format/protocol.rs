@@ -158,6 +158,20 @@ fn is_build_date(word: &str) -> bool {
     word.len() == 8 && word.starts_with("20") && &word[4..6] <= "12" && &word[6..] <= "31"
 }
 
+/// Whether the integer `word` is the build number of the first product, which is the client itself.
+fn is_app_build(before: &str, word: &str) -> bool {
+    const MAX_BUILD_LENGTH: usize = 12;
+    word.len() <= MAX_BUILD_LENGTH
+        && before.bytes().rev().skip(1).all(|byte| !b" /(;".contains(&byte))
+}
+
+/// Whether `before` ends with a coordinate and a slash, as in `37.77493/122.41942`.
+fn follows_coordinate(before: &str) -> bool {
+    let mut numbers =
+        before.trim_end_matches('/').rsplit(|it: char| !it.is_ascii_digit() && it != '.');
+    numbers.next().is_some_and(is_coordinate)
+}
+
 /// Whether the byte of `text` at `index` starts a group of a MAC address with hyphens.
 fn is_in_mac_address(text: &str, index: usize) -> bool {
     const SHAPE: &[u8] = b"00-00-00-00-00-00";
@@ -184,7 +198,8 @@ impl Grammar {
     fn allows_span(self, text: &str, (range, kind): &(Range<usize>, SpanKind)) -> bool {
         let word = &text[range.clone()];
         let (before, after) = (&text[..range.start], &text[range.end..]);
-        let is_version = self == Self::Products && before.ends_with('/');
+        let is_version =
+            self == Self::Products && before.ends_with('/') && !follows_coordinate(before);
         match kind {
             SpanKind::Word if self == Self::TraceContext => is_hex_word(word),
             // Part of a MAC address, which can also read as a time.
@@ -199,12 +214,15 @@ impl Grammar {
             SpanKind::IntegerGroups if self == Self::Products && word.contains(':') => false,
             _ if self == Self::Products && is_in_mac_address(text, range.start) => false,
             SpanKind::Integer if self == Self::Products => {
-                !is_identifier(word) || (is_version && is_build_date(word))
+                !is_identifier(word)
+                    || (is_version && (is_build_date(word) || is_app_build(before, word)))
             }
             SpanKind::Decimal if self == Self::Products => {
                 is_version
                     || before.ends_with('.')
-                    || after.starts_with('.')
+                    || after
+                        .strip_prefix('.')
+                        .is_some_and(|it| it.starts_with(char::is_alphanumeric))
                     || !is_coordinate(word)
             }
             SpanKind::Integer

@@ -176,3 +176,18 @@ fn a_value_inside_binary_data_in_hexadecimal_is_found() {
         &format!(r##"{{"page":"#«{digits}»"}}"##),
     );
 }
+
+#[test]
+fn finds_values_in_hexadecimal_with_any_prefix_or_suffix() {
+    let digits = hex::encode("margaret.okonkwo@example.test");
+    for text in [format!("0X{digits}"), format!("0x{digits}-1"), format!("key_{digits}")] {
+        assert!(!crate::create_masker("").scrub_text(&text).contains(&digits), "{text}");
+    }
+}
+
+#[test]
+fn a_graphql_request_is_recognized_by_an_escaped_key() {
+    let body = r#"{"\u0071uery": "{ user(name: \"Margaret\") {id}}"}"#;
+    let masked = crate::mask_body("shared.keep = ['request.query']", JSON, body);
+    assert!(masked.contains("user(name") && !masked.contains("Margaret"), "{masked}");
+}

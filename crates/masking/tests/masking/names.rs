@@ -194,10 +194,13 @@ fn a_user_agent_keeps_no_identifier_of_a_device() {
         "«a4-83-e7-12-9c-0b»",
         "device/«356938035643817»",
         "user/«48211937»",
+        "«37.77493»/«122.41942»",
+        "at «51.50735».",
         "«51.507412»,-«0.127823»",
     ] {
         assert_header("", "user-agent", &format!("Shop/5.2 (Mobile; {identifier})"));
     }
+    assert_header("", "user-agent", "Shop/5120003 CFNetwork/1494.0.7 user/«48211937»");
     assert_header("", "user-agent", "Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101");
 }
 

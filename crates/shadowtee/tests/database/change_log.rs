@@ -109,7 +109,7 @@ async fn check_spelling(programs: &Programs) {
     let mut followed = Followed::start(
         programs,
         &script,
-        "table.'*'.keep = ['*', 'email', 'E-mail', 'token', 'host']",
+        "table.'*'.keep = ['*', 'email', 'E-mail', 'token', 'host', 'profile.aa']",
     )
     .await;
     let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;

@@ -106,13 +106,17 @@ fn find_persisted_query(extensions: &str) -> Option<String> {
     Some(extensions[member.value_range].into())
 }
 
-/// Whether the JSON `text` has the key `query` or `persistedQuery` at any depth.
+/// Whether the JSON `text` has the key `query` or `persistedQuery` at any depth, or an escape of an
+/// ASCII letter, which can spell them.
 fn has_query_key(text: &str) -> bool {
-    memmem::find_iter(text.as_bytes(), b"uery\"").any(|index| {
-        let (before, after) = text.split_at(index + "uery\"".len());
-        (before.ends_with("\"query\"") || before.ends_with("\"persistedQuery\""))
-            && after.trim_ascii_start().starts_with(':')
-    })
+    let is_letter =
+        |index: usize| matches!(text.as_bytes().get(index + "\\u00".len()), Some(b'5'..=b'7'));
+    memmem::find_iter(text.as_bytes(), b"\\u00").any(is_letter)
+        || memmem::find_iter(text.as_bytes(), b"uery\"").any(|index| {
+            let (before, after) = text.split_at(index + "uery\"".len());
+            (before.ends_with("\"query\"") || before.ends_with("\"persistedQuery\""))
+                && after.trim_ascii_start().starts_with(':')
+        })
 }
 
 fn quote_text(text: &str) -> String {

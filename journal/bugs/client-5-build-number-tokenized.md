@@ -1,0 +1,9 @@
+# An app's build number in `User-Agent` was tokenized (CLIENT-5)
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** With `Shop/5120003`, a service with a minimum build took another branch, and the gate failed.
+- **Cause:** The fix of REVIEW-33 took every long integer for a device's ID.
+- **Fix:** The version of the first product stays, up to 12 digits. A coordinate after another and a slash, or before a period, is tokenized.
+- **Cost:** None.
+- **Still open:** `ip/203.0.113.77` looks like a product's version, and `a483.e712.3456` like short words. Both are stored.
+- **Test:** `names::a_user_agent_keeps_no_identifier_of_a_device` in `crates/masking/tests`.
