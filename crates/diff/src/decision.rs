@@ -365,6 +365,7 @@ fn find_regressions<'a>(
         indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
             && !conditions.profile.is_uncheckable(conditions.route, deviation)
             && !deviation.is_masked_time()
+            && !deviation.is_cleared_boolean
     };
     let regressions =
         indexes.last().into_iter().flat_map(get_deviations).filter(is_persistent).collect();

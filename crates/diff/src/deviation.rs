@@ -36,6 +36,8 @@ pub(crate) struct Deviation {
     pub(crate) actual: Option<String>,
     /// Empty unless a number or a string has changed.
     pub(crate) terms: Vec<ChangedTerm>,
+    /// Whether masking may have cleared production's boolean, in a run without a control.
+    pub(crate) is_cleared_boolean: bool,
 }
 
 impl Deviation {

@@ -222,9 +222,9 @@ impl<'a> Pair<'a> {
             return false;
         }
         // Production's value is unknown, so only the control's is a reference for the candidate.
-        if let Relation::Production(production, _) = self.relation
-            && is_cleared_boolean(self.scope.masker(), production, channel, delta)
-        {
+        let is_cleared_boolean = matches!(self.relation, Relation::Production(production, _)
+            if is_cleared_boolean(self.scope.masker(), production, channel, delta));
+        if is_cleared_boolean && !self.lacks_control {
             self.add_generated_field(channel, &delta.field);
             return false;
         }
@@ -293,7 +293,7 @@ impl<'a> Pair<'a> {
             has_other_counterpart: self.has_other_counterpart(term),
         });
         let deviation = delta.to_deviation(channel, terms.collect());
-        self.findings.deviations.push(deviation);
+        self.findings.deviations.push(Deviation { is_cleared_boolean, ..deviation });
         true
     }
 

@@ -431,6 +431,7 @@ impl Reexecution {
         };
         let is_masked = |deviation: &Deviation| match deviation.kind {
             DifferenceKind::Reordered => true,
+            _ if deviation.is_cleared_boolean => true,
             _ if deviation.field == "status" => {
                 matches!(get_status(&reference.outcome), Some(400 | 422))
             }

@@ -70,6 +70,7 @@ impl Delta<'_> {
             reference: self.reference.as_deref().map(render_value),
             actual: self.actual.as_deref().map(render_value),
             terms,
+            is_cleared_boolean: false,
         }
     }
 }

@@ -67,6 +67,7 @@ impl Pair<'_> {
         if expected_status != status && self.scope.use_rule(RuleAction::Ignore, "status").is_none()
         {
             self.findings.deviations.push(Deviation {
+                is_cleared_boolean: false,
                 channel: Channel::Response,
                 field: "status".into(),
                 kind: actual.response().map_or(DifferenceKind::Failed, |_| DifferenceKind::Changed),

@@ -244,3 +244,10 @@ fn a_boolean_that_masking_clears_is_compared_with_the_control() {
         assert_eq!(description, expected);
     }
 }
+
+#[test]
+fn without_a_control_a_boolean_that_masking_clears_is_no_match_and_no_mismatch() {
+    let sides = [r#"{"has_lupus":true}"#; 3].map(respond_ok);
+    let description = Session::with_policy(POLICY).without_control().describe("GET /me", sides);
+    assert!(description.starts_with("masking; body.has_lupus changed"), "{description}");
+}
