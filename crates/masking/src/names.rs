@@ -84,6 +84,8 @@ const DOMAIN_AND_FILE_SUFFIXES: &[&str] = &[
     "app", "blog", "cloud", "com", "css", "dev", "email", "html", "internal", "json", "link",
     "local", "log", "net", "online", "org", "page", "shop", "site", "store", "test", "xml", "zip",
 ];
+/// A dictionary lacks most words that these form, such as `unreported`.
+const PREFIXES: &[&str] = &["", "auto", "multi", "non", "over", "pre", "re", "sub", "un"];
 const MAX_NAME_LENGTH: usize = 64;
 /// A longer run of letters of one case is not a word.
 const MAX_WORD_LENGTH: usize = 24;
@@ -201,7 +203,12 @@ pub fn is_dictionary_name(name: &str) -> bool {
     split_name_words(name).all(|word| {
         word.len() < MIN_PROPER_NAME_LENGTH
             || split_compound(word, MAX_WORD_COUNT).is_some()
-            || [&STATES, &TECHNICAL, &ENGLISH].iter().any(|list| list.contains(word))
+            || PREFIXES.iter().any(|prefix| {
+                word.split_at_checked(prefix.len()).is_some_and(|(start, stem)| {
+                    start.eq_ignore_ascii_case(prefix)
+                        && [&STATES, &TECHNICAL, &ENGLISH].iter().any(|list| list.contains(stem))
+                })
+            })
     })
 }
 

@@ -272,7 +272,11 @@ fn a_key_that_is_one_name_is_tokenized_without_known_keys() {
         assert_body("", JSON, &format!(r#"{{"query":null,"«{name}»":null}}"#));
         assert_body("", FORM, &format!("likes[«{name}»]="));
     }
-    assert_body("", JSON, r#"{"sprocket":{"klarna_fee":null,"qty":null,"signup":null}}"#);
+    assert_body(
+        "",
+        JSON,
+        r#"{"sprocket":{"klarna_fee":null,"qty":null,"signup":null,"unreported":null}}"#,
+    );
     assert_body("shared.tokenize = ['body.vorname']", JSON, r#"{"a":{"vorname":null}}"#);
     assert_body("", FORM, "vorname=");
 }
