@@ -308,3 +308,12 @@ fn under_an_unknown_subject_a_draft_keeps_only_states_and_bookkeeping() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the draft has the customer's domain")]
+fn a_draft_names_no_customers_own_domain() {
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://fairweather.test/hook", &json!({}))]);
+    let policy = workspace.draft_policy("--outbound-har a.har");
+    assert!(!policy.contains("fairweather"), "the draft has the customer's domain");
+}
