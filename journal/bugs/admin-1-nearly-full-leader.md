@@ -9,4 +9,7 @@
 **Fix.** A replica remembers a refusal until that size fits. Meanwhile it hands over, is not given the leadership, and `status` names it. While it has
 a successor, the agent retries instead of dropping.
 
-**Test.** `operations/nearly_full_leader_keeps_leading.py`.
+**Failed.** Remembering every refusal, capped at the reserve: on disks of 1.5 MiB, a backlog that fitted nowhere passed the leadership around for good.
+A batch above the reserve is now dropped as before.
+
+**Tests.** `a_refusal_is_remembered_until_it_fits_unless_it_exceeds_the_reserve`, `operations/nearly_full_leader_keeps_leading.py`.

@@ -1,4 +1,4 @@
-# `setup` could truncate `shadowtee.toml` (SHARD-6)
+# `setup` could truncate `shadowtee.toml` (SHARD-6, ADMIN-10)
 
 **Found by** an independent tester (a model), from the code.
 
@@ -10,4 +10,4 @@
 
 **Cost.** The directory must be writable, and the file must not be a mount point.
 
-**Test.** `a_file_is_replaced_and_never_truncated`.
+**Test.** `a_file_is_replaced_and_never_truncated`, `operations/setup_truncates_configuration.py`.

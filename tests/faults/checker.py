@@ -252,6 +252,8 @@ class Checker:
             settled_count = cluster["saved"] + sum(cluster["dropped"].values())
             is_balanced = cluster["copied"] == settled_count + cluster["in_flight"]
             self.require(is_balanced, "P5", "the cluster's ledger does not balance", cluster)
+            is_whole = "log_lost" not in cluster["dropped"]
+            self.require(is_whole, "P3", "the log has lost saved captures", cluster)
             is_balanced = (
                 run["saved"] == run["compared"] + sum(run["dropped"].values()) + run["pending"]
             )

@@ -153,6 +153,8 @@ def check_ledger_equations(evidence: Evidence) -> Iterator[str]:
         total = ledger["cluster"]
         if total["copied"] != total["saved"] + sum(total["dropped"].values()) + total["in_flight"]:
             yield f"sample {index}: the cluster does not reconcile: {total}"
+        if "log_lost" in total["dropped"]:
+            yield f"sample {index}: the log has lost saved captures: {total}"
         for run in ledger["runs"].values():
             if run["saved"] != run["compared"] + sum(run["dropped"].values()) + run["pending"]:
                 yield f"sample {index}: a run does not reconcile: {run}"

@@ -122,6 +122,7 @@ CORRUPTIONS: dict[Check, list[Corruption]] = {
     ],
     checks.check_ledger_equations: [
         lambda e: e.ledger["cluster"].update(in_flight=-1),
+        lambda e: e.ledger["cluster"]["dropped"].update(log_lost=0),
         lambda e: e.ledger["runs"]["1"].update(saved=0, compared=0, pending=0, dropped={}),
     ],
     checks.check_copied_count: [

@@ -67,7 +67,7 @@ define_reasons! {
         MaskingMismatch = "masking_mismatch",
         /// The agent's clock error exceeded its bound.
         ClockUnsynced = "clock_unsynced",
-        /// The agent's queue for the shard was full, or the log lost the record or its dictionary.
+        /// The agent's queue for the shard was full, or the log lost the record's dictionary.
         LogUnavailable = "log_unavailable",
         /// The shard had no disk space.
         LogFull = "log_full",
@@ -87,6 +87,8 @@ define_reasons! {
         MaskingBacklog = "masking_backlog",
         /// A gRPC, gRPC-Web or Connect call was still open after 30 seconds.
         StreamTooLong = "stream_too_long",
+        /// The log lost the capture after it had acknowledged it, as by the restore of a backup.
+        LogLost = "log_lost",
     }
 }
 

@@ -1,6 +1,6 @@
 //! The replicas of the log and of the controller, as each node reports its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -36,6 +36,9 @@ pub struct ReplicaListing {
     /// Describes each group that the nodes hold for different clusters.
     #[serde(skip)]
     pub conflicts: Vec<String>,
+    /// The groups that have an incarnation, and so can have data.
+    #[serde(skip)]
+    pub used_groups: BTreeSet<String>,
 }
 
 impl ReplicaListing {
@@ -74,6 +77,9 @@ impl ReplicaListing {
             nodes.dedup();
         }
         for (group, replicas) in &identities {
+            if replicas.iter().any(|(_, identity)| identity.incarnation.is_some()) {
+                listing.used_groups.insert(group.clone());
+            }
             let replicas: Vec<_> = replicas.iter().map(|(name, it)| (name.as_str(), it)).collect();
             listing.conflicts.extend(GroupIdentity::describe_conflict(group, &replicas));
         }

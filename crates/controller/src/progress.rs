@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{DropCounts, RunId, SlotRange, Timestamp};
+use shadowtee_capture::{DropCounts, DropReason, RunId, SlotRange, Timestamp};
 use shadowtee_cluster::{Pace, Run};
 use shadowtee_log::{Ledger, ShardStatus};
 
@@ -13,6 +13,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Drops without any success are a problem if they span this long, and the last one is this recent.
 const MIN_DROP_DURATION: Duration = Duration::from_secs(5);
 const MAX_DROP_AGE: Duration = Duration::from_secs(30);
+/// A loss of saved captures is reported for this long.
+const MAX_LOSS_AGE: Duration = Duration::from_hours(1);
 
 /// The outcomes of one step: saving for the cluster, or comparing for a run.
 #[derive(Default)]
@@ -68,6 +70,8 @@ pub struct ProgressMonitor {
     /// By run, and for the cluster under `None`.
     outcomes: BTreeMap<Option<RunId>, Outcomes>,
     waits: BTreeMap<(RunId, SlotRange), Wait>,
+    /// The count of `log_lost`, and when this controller first saw it.
+    log_loss: Option<(u64, Instant)>,
 }
 
 impl ProgressMonitor {
@@ -75,6 +79,10 @@ impl ProgressMonitor {
     pub fn record_ledger(&mut self, ledger: &Ledger, runs: &[&Run], now: Instant) {
         self.outcomes.retain(|id, _| id.is_none_or(|id| runs.iter().any(|run| run.id == id)));
         let cluster_drops = ledger.estimate_drops();
+        let lost_count = cluster_drops.get(DropReason::LogLost);
+        if self.log_loss.is_none_or(|(count, _)| count != lost_count) {
+            self.log_loss = Some((lost_count, now));
+        }
         let run_counts = runs.iter().filter_map(|run| {
             let counts = ledger.runs.get(&run.id)?;
             Some((Some(run.id), counts.compared, &counts.dropped))
@@ -129,6 +137,13 @@ impl ProgressMonitor {
         stalls.map(|(&(_, slots), wait)| (slots, now - wait.started_at)).collect()
     }
 
+    /// Describes the saved captures that the log has lost, while their count is recent.
+    pub fn describe_log_loss(&self, now: Instant) -> Option<String> {
+        let (count, _) =
+            self.log_loss.filter(|&(count, time)| count > 0 && now - time <= MAX_LOSS_AGE)?;
+        Some(format!("cluster: the log has lost {count} saved captures"))
+    }
+
     /// Describes the drops of `run`, or those before saving, if no recent request has got further.
     pub fn describe_drops(&self, run: Option<RunId>, now: Instant) -> Option<String> {
         self.outcomes.get(&run)?.describe_drops(now)
@@ -137,9 +152,21 @@ impl ProgressMonitor {
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_capture::DropReason;
-
     use super::*;
+
+    #[test]
+    fn a_loss_of_saved_captures_is_a_problem_for_an_hour() {
+        let (mut monitor, mut ledger, start) =
+            (ProgressMonitor::default(), Ledger::default(), Instant::now());
+        for (minute, lost_count, is_expected) in
+            [(0, 0, false), (1, 5, true), (61, 0, true), (62, 0, false)]
+        {
+            let now = start + Duration::from_mins(minute);
+            ledger.cluster.dropped.add(DropReason::LogLost, lost_count);
+            monitor.record_ledger(&ledger, &[], now);
+            assert_eq!(monitor.describe_log_loss(now).is_some(), is_expected, "minute {minute}");
+        }
+    }
 
     #[test]
     fn drops_are_a_problem_only_while_nothing_is_saved() {

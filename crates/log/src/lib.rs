@@ -47,7 +47,7 @@ pub use crate::protocol::{
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };
-pub use crate::server::{LogServer, ServerError, build_group_options};
+pub use crate::server::{LogServer, ServerError, build_group_options, get_group_name};
 pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus, TierStatus};
 pub use crate::tier::{SpanStore, StoreUse, TierError};
 pub use crate::topology::check_partition_count;

@@ -28,7 +28,7 @@ const MAX_SILENCE: Duration = Duration::from_millis(500);
 const MAX_LAG_ENTRY_COUNT: u64 = 4096;
 
 impl Replica {
-    /// Returns the followers that are in sync and have disk space, the most up to date first.
+    /// Returns the followers that are in sync, the most up to date first.
     fn list_synchronized_followers(&self, raft: &Raft) -> Vec<u64> {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
@@ -43,10 +43,6 @@ impl Replica {
             .filter(|(lag, id)| {
                 *lag <= MAX_LAG_ENTRY_COUNT && *id != self.node_id && is_responsive(id)
             })
-            .filter(|(_, id)| {
-                let condition = self.get_follower_condition(*id);
-                condition.may_campaign && !condition.is_disk_full
-            })
             .collect();
         followers.sort();
         followers.into_iter().map(|(_, id)| id).collect()
@@ -56,8 +52,13 @@ impl Replica {
     pub fn list_successors(&self, raft: &Raft) -> Vec<u64> {
         let membership = self.get_membership();
         let mut ids = self.list_synchronized_followers(raft);
-        ids.retain(|id| membership.is_voter(*id));
+        ids.retain(|id| membership.is_voter(*id) && self.can_lead(*id));
         ids
+    }
+
+    fn can_lead(&self, follower_id: u64) -> bool {
+        let condition = self.get_follower_condition(follower_id);
+        condition.may_campaign && !condition.is_disk_full
     }
 
     /// Makes a successor that `is_eligible` the leader, if this replica leads and has one.
@@ -135,7 +136,10 @@ impl Replica {
         raft: &Raft,
         target: &Membership,
     ) -> Result<(), MembershipError> {
-        let synchronized_ids = self.list_synchronized_followers(raft);
+        // A voter that stays may be out of disk space, which the change is meant to cure.
+        let (current, mut synchronized_ids) =
+            (self.get_membership(), self.list_synchronized_followers(raft));
+        synchronized_ids.retain(|id| current.is_voter(*id) || self.can_lead(*id));
         for (id, member) in &target.members {
             let name = &member.name;
             let missing_count = if *id == self.node_id {

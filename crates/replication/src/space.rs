@@ -36,7 +36,7 @@ pub(crate) struct DiskSpace {
     reserved_bytes: AtomicU64,
     /// The sum of the [`SpaceAllocation`]s.
     allocated_bytes: AtomicU64,
-    /// The size of the last command that would have used the reserve, until it fits or else 0.
+    /// The size of the largest command that would have used the reserve, or 0 once that fits.
     refused_bytes: AtomicU64,
 }
 
@@ -73,9 +73,7 @@ impl DiskSpace {
     pub fn update(&self, free_bytes: u64, total_bytes: u64) {
         self.free_bytes.store(free_bytes, Ordering::SeqCst);
         self.reserved_bytes.store(MAX_RESERVED_BYTES.min(total_bytes / 8), Ordering::SeqCst);
-        // A command may be too large for the whole of a small disk.
-        let reserved_bytes = self.reserved_bytes.load(Ordering::SeqCst);
-        if !self.is_below(1, self.refused_bytes.load(Ordering::SeqCst).min(reserved_bytes)) {
+        if !self.is_below(1, self.refused_bytes.load(Ordering::SeqCst)) {
             self.refused_bytes.store(0, Ordering::SeqCst);
         }
     }
@@ -107,7 +105,8 @@ impl DiskSpace {
     /// Whether a command of `byte_count` bytes leaves the reserve. A refusal is remembered.
     fn admit_command(&self, byte_count: u64) -> bool {
         let is_refused = self.is_below(1, byte_count);
-        if is_refused {
+        // One that exceeds the reserve of a small disk may never fit, here or on a successor.
+        if is_refused && byte_count <= self.reserved_bytes.load(Ordering::SeqCst) {
             self.refused_bytes.fetch_max(byte_count, Ordering::SeqCst);
         }
         !is_refused
@@ -206,5 +205,24 @@ impl Replica {
         });
         let ids: BTreeSet<u64> = join_all(calls).await.into_iter().flatten().collect();
         membership.has_quorum(|id| id == self.node_id || ids.contains(&id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_is_remembered_until_it_fits_unless_it_exceeds_the_reserve() {
+        let (space, total_bytes) = (DiskSpace::default(), 8000);
+        let get_refused_bytes = || space.refused_bytes.load(Ordering::SeqCst);
+        space.update(1100, total_bytes);
+        assert!(space.admit_command(100) && !space.admit_command(1001));
+        assert_eq!(get_refused_bytes(), 0);
+        assert!(!space.admit_command(500));
+        for (free_bytes, expected_bytes) in [(1499, 500), (1500, 0)] {
+            space.update(free_bytes, total_bytes);
+            assert_eq!(get_refused_bytes(), expected_bytes);
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use shadowtee_capture::{Fingerprint, RunId};
 use shadowtee_cluster::{ClusterStatus, Replica, ReplicaListing, list_controllers, list_log_nodes};
 use shadowtee_config::Config;
-use shadowtee_log::{Ledger, LogError, ProducerState, ShardStatus, sum_ledgers};
+use shadowtee_log::{Ledger, LogError, ProducerState, ShardStatus, get_group_name, sum_ledgers};
 use shadowtee_replication::{Member, ReplicaPhase};
 use shadowtee_rpc::{Role, Status};
 
@@ -54,6 +54,7 @@ impl Controller {
             .await?;
         let mut problems = find_replica_problems(Role::Controller, &controllers);
         problems.extend(find_replica_problems(Role::Log, &log_nodes));
+        problems.extend(self.find_orphaned_shards(&log_nodes).await);
         problems.extend(shards.iter().enumerate().filter_map(|(index, shard)| {
             match shard {
                 Ok(status) => (status.health.is_full)
@@ -122,6 +123,7 @@ impl Controller {
         let progress = self.progress.lock();
         problems.extend(closing_problems);
         problems.extend(tier_problems);
+        problems.extend(progress.describe_log_loss(now));
         problems.extend(registry.list_snapshot_problems(is_node_needed, now));
         problems.extend(registry.list_restart_problems(now));
         problems
@@ -131,6 +133,26 @@ impl Controller {
         }
         status.problems = problems;
         Ok(status)
+    }
+
+    /// Describes the shards that have data, although no shard knows of the split that added them.
+    async fn find_orphaned_shards(&self, log_nodes: &ReplicaListing) -> Vec<String> {
+        let list_orphans = || {
+            let shards = self.log.get_slot_table().shards();
+            let groups = BTreeSet::from_iter(shards.map(get_group_name));
+            Vec::from_iter(log_nodes.used_groups.difference(&groups).cloned())
+        };
+        // A split may have finished since the shards were read.
+        if list_orphans().is_empty() || self.log.fetch_slot_table().await.is_err() {
+            return Vec::new();
+        }
+        let describe_orphan = |group| {
+            format!(
+                "log: the captures of {group} are unreadable, because its parent was restored to before \
+                 the split; restore a later backup, or delete {group}* and `topology` on every log node"
+            )
+        };
+        list_orphans().into_iter().map(describe_orphan).collect()
     }
 
     async fn list_replicas(&self, role: Role, nodes: Vec<Member>) -> ReplicaListing {
@@ -316,6 +338,7 @@ mod tests {
             ("removed", GroupStatus { missing_entry_count: 9, ..build_status(&[("lost", 0)]) }),
         ];
         let mut listing = ReplicaListing {
+            used_groups: BTreeSet::new(),
             replicas: statuses.map(|(name, status)| (name.into(), vec![status])).into(),
             unreachable: ["d", "lost"].map(|name| (name.into(), "refused".into())).into(),
             conflicts: Vec::new(),

@@ -235,6 +235,11 @@ pub(crate) fn list_nodes(config: &Config) -> Vec<Member> {
     config.log_nodes.iter().map(to_member).collect()
 }
 
+/// Returns the name of the Raft group of `shard`.
+pub fn get_group_name(shard: ShardId) -> String {
+    format!("shard-{shard}")
+}
+
 /// Returns the replicas with which `shard` forms, and its preferred leader.
 ///
 /// Consecutive shards get consecutive triples of the nodes, which are ordered by name. Each is led
@@ -252,7 +257,7 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
         *leader_counts.entry(leader.clone().unwrap_or_default()).or_default() += 1;
     }
     let other_nodes = nodes.split_off(replica_count);
-    let defaults = GroupOptions::new(format!("shard-{shard}"), nodes);
+    let defaults = GroupOptions::new(get_group_name(shard), nodes);
     let retention_step = config.storage.retention_bytes.as_u64() / u64::from(RETENTION_STEP_COUNT);
     let segment_bytes = defaults.segment_bytes.min(retention_step);
     GroupOptions {

@@ -11,7 +11,7 @@ use shadowtee_rpc::Status;
 use tokio::time::sleep;
 
 use super::shard_set::ShardSet;
-use crate::LogClient;
+use crate::{LogClient, get_group_name};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,7 +61,7 @@ impl ShardDiscovery {
             return Err(Status::Unavailable(format!("cannot list the log's shards: {obstacle}")));
         }
         let get_group = |id| match self.shards.find_shard(id) {
-            Ok(shard) => Ok(shard.group.get_status().group),
+            Ok(_) => Ok(get_group_name(id)),
             Err(_) => {
                 Err(Status::Unavailable(format!("the replica of shard {id} has not started")))
             }

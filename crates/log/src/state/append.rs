@@ -165,7 +165,7 @@ impl ShardState {
     }
 
     /// A gap in the sequence is accepted. An agent discards only acknowledged records, so a gap
-    /// means that the log lost them, as by the restore of a backup. Their requests count as dropped.
+    /// means that the log lost them, as by the restore of a backup. Their requests count as `log_lost`.
     pub(super) fn apply_append(&mut self, header: AppendHeader, batch: &[u8]) -> AppendReply {
         let batch_refusal = self.check_stamp(header.stamp);
         let late_through = self.get_late_through();
@@ -274,7 +274,7 @@ impl ShardState {
         producer.inbound_sequence = producer.inbound_sequence.max(header.inbound_sequence);
         let settled_count = producer.inbound.saved + producer.inbound.dropped.total();
         if let lost_count @ 1.. = producer.inbound_sequence.saturating_sub(settled_count) {
-            let reason = DropReason::LogUnavailable;
+            let reason = DropReason::LogLost;
             producer.inbound.dropped.add(reason, lost_count);
             self.drop_history.add_refusals(DropScope::Requests, reason, lost_count, drops_after);
         }

@@ -193,7 +193,7 @@ fn requests_that_a_restored_log_lacks_are_dropped_and_leave_a_gap() {
     assert_eq!(replica.state.gaps.untraced.find_last(replica.now), None);
     replica.append(build_header(5, 1), &[build_record(5, replica.now, 1)]);
     let counts = &replica.producer().inbound;
-    assert_eq!((counts.saved, counts.dropped.get(DropReason::LogUnavailable)), (2, 4));
+    assert_eq!((counts.saved, counts.dropped.get(DropReason::LogLost)), (2, 4));
     assert!(replica.state.gaps.untraced.contains(replica.now));
 }
 

@@ -48,7 +48,8 @@ fn shows_a_request_that_the_agent_or_the_log_has_lost() {
     let mut shards = create_shards();
     send(&mut shards[0], 1..3, Some(build_report(1, 3, 0, [3, 0])));
     let (_, ledger) = sum(&shards);
-    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::LogUnavailable)), (2, 1));
+    assert_eq!((ledger.saved, ledger.dropped.get(DropReason::LogLost)), (2, 1));
+    assert!(ledger.is_balanced());
 }
 
 #[test]

@@ -108,7 +108,7 @@ async fn run_node(
 async fn manage_members(mut config: Config, action: Action) -> anyhow::Result<ExitCode> {
     let admin = ReplicaAdmin::connect(&config, Role::Controller, list_controllers(&config))?;
     if let Action::Reconfigure { drain, timeout, .. } = &action {
-        admin.drain_nodes(&mut config.controllers, drain)?;
+        admin.drain_nodes(&mut config.controllers, drain).await?;
         admin.check_nodes(list_controllers(&config)).await?;
         admin.change_members(CONTROLLER_GROUP, list_controllers(&config), *timeout).await?;
     }

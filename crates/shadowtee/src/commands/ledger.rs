@@ -10,7 +10,8 @@ use shadowtee_tee::{CounterFile, CounterRecord};
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 
-/// Shows what became of every copied request. Exits with 1 if the totals do not reconcile, or may lack requests.
+/// Shows what became of every copied request. Exits with 1 if the totals do not reconcile or may lack requests,
+/// or if the log has lost saved captures.
 ///
 /// For the cluster, copied = saved + dropped + in flight. For each run, saved = compared + dropped +
 /// pending. It reads the log, so it works while the controller is down.
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Assumes that each lost tee stopped serving when it fell silent, and was not only cut off.
     #[arg(long)]
     accept_lost_tees: bool,
+    /// Accepts that the log has lost saved captures, as after the restore of a backup.
+    #[arg(long)]
+    accept_lost_captures: bool,
     /// Prints the ledger as JSON, with every tee.
     #[arg(long)]
     json: bool,
@@ -51,6 +55,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             producer.tee_name, producer.node_name
         )
     }));
+    let lost_count = ledger.cluster.dropped.get(DropReason::LogLost);
+    if lost_count > 0 && !arguments.accept_lost_captures {
+        failures.push(format!(
+            "The log has lost {lost_count} saved captures. If a restore or --trust-disk explains that, \
+             pass --accept-lost-captures."
+        ));
+    }
     if !ledger.cluster.is_balanced() || !ledger.runs.values().all(RunLedger::is_balanced) {
         failures.push("The totals do not reconcile.".into());
     }

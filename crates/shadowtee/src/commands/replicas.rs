@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use shadowtee_cluster::ReplicaListing;
 use shadowtee_config::Config;
 use shadowtee_logging::print_diagnostic;
-use shadowtee_replication::{Member, admin};
+use shadowtee_replication::{GroupStatus, Member, admin};
 use shadowtee_rpc::{CallError, LeaderClient, Role, Transport};
 use tokio::time::{Instant, sleep};
 
@@ -38,7 +38,7 @@ impl ReplicaAdmin {
     }
 
     /// Removes the `drained_names` from the configured `nodes`, unless too few would remain.
-    pub fn drain_nodes<T>(
+    pub async fn drain_nodes<T>(
         &self,
         nodes: &mut BTreeMap<String, T>,
         drained_names: &[String],
@@ -50,7 +50,11 @@ impl ReplicaAdmin {
                 "--drain {name}: there is no [{role}.{name}] section"
             );
         }
-        let required_count = nodes.len().clamp(1, 3);
+        let listing = self.list_replicas(self.nodes.clone()).await;
+        let count_voters =
+            |status: &GroupStatus| status.members.iter().filter(|it| it.is_voter).count();
+        let voter_count = listing.replicas.values().flatten().map(count_voters).max();
+        let required_count = voter_count.unwrap_or(0).min(nodes.len()).clamp(1, 3);
         nodes.retain(|name, _| !drained_names.contains(name));
         let remaining_count = nodes.len();
         ensure!(

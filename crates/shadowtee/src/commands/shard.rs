@@ -69,7 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.action {
         Action::List => {}
         Action::Rebalance { drain, timeout } => {
-            admin.drain_nodes(&mut config.log_nodes, &drain)?;
+            admin.drain_nodes(&mut config.log_nodes, &drain).await?;
             admin.check_nodes(list_log_nodes(&config)).await?;
             for shard in fetch_slot_table(&log, timeout).await?.shards() {
                 let options = build_group_options(&config, shard);
