@@ -11,7 +11,10 @@ use super::frames::{COMPRESSED_FLAG, decode_text, get_end_flag, take_frame};
 use super::metadata::{
     MAX_METADATA_BYTES, METADATA_SIZE_ERROR, decode_fields, parse_trailer_lines, push_trailer,
 };
-use super::status::{ConnectEnd, DETAILS_FIELD, MESSAGE_FIELD, STATUS_FIELD, Status};
+use super::status::{
+    ConnectEnd, ConnectError, DETAILS_FIELD, INVALID_STATUS_FIELD, MESSAGE_FIELD, STATUS_FIELD,
+    Status,
+};
 use super::{BodyFormat, Call, UNKNOWN_PAYLOAD};
 use crate::schema::{ANY_TYPE, ValueType};
 use crate::{Document, Result};
@@ -110,12 +113,18 @@ impl Call {
             (None, _) if response.status == 200 => (!is_truncated).then(Status::default),
             (None, _) => {
                 let error = serde_json::from_str(&std::mem::take(&mut decoded.body).json);
-                let Ok(error) = error else { return Ok(None) };
+                // With another code, a client goes by the HTTP status.
+                let is_known = |error: &ConnectError| error.find_code().is_some();
+                let Some(error) = error.ok().filter(is_known) else { return Ok(None) };
                 Some(Status::from_connect_error(error)?)
             }
         };
         if let Some(status) = status {
             self.write_status(&status, &mut decoded)?;
+            if format.protocol.is_some() && response.status != 200 {
+                decoded.status = response.status;
+                decoded.headers.push(INVALID_STATUS_FIELD, b"");
+            }
         }
         decode_fields(trailers.iter(), &mut decoded.trailers)?;
         Ok(Some(decoded))

@@ -14,7 +14,7 @@ use shadowtee_codec::{Format, RpcProtocol};
 
 use super::frames::{get_end_flag, write_frame};
 use super::metadata::encode_fields;
-use super::status::{ConnectEnd, DETAILS_FIELD, Status};
+use super::status::{ConnectEnd, DETAILS_FIELD, INVALID_STATUS_FIELD, Status};
 use super::{BodyFormat, Call};
 use crate::Result;
 use crate::schema::ANY_TYPE;
@@ -40,10 +40,13 @@ impl Call {
         });
         let Some(format) = format else { return Ok(response.clone()) };
         let (mut headers, mut trailers) = (Headers::default(), Headers::default());
-        encode_fields(&response.headers, &mut headers);
+        let wire_fields = response.headers.iter().filter(|field| field.0 != INVALID_STATUS_FIELD);
+        encode_fields(&wire_fields.collect(), &mut headers);
         encode_fields(&response.trailers, &mut trailers);
         let mut body = self.encode_body(format, &response.body)?;
-        let has_framed_status = status.is_some() && format.protocol.is_some();
+        let has_derived_status = status.is_some()
+            && format.protocol.is_some()
+            && response.headers.get(INVALID_STATUS_FIELD).is_none();
         match (format.protocol, status) {
             (_, None) => {}
             (None, Some(status)) => {
@@ -66,7 +69,7 @@ impl Call {
                 })?;
             }
         }
-        let status = if has_framed_status { 200 } else { response.status };
+        let status = if has_derived_status { 200 } else { response.status };
         Ok(Response { status, headers, body: finish_body(format, body), trailers })
     }
 

@@ -16,6 +16,8 @@ use crate::Result;
 use crate::schema::TYPE_URL_PREFIX;
 
 pub(super) const STATUS_FIELD: &str = "grpc-status";
+/// A header without a value. It marks frames whose HTTP status was not 200, which fails most clients.
+pub(super) const INVALID_STATUS_FIELD: &str = "invalid-http-status";
 /// The trailer with the text of a status.
 pub const MESSAGE_FIELD: &str = "grpc-message";
 /// The trailer with the details of a status.
@@ -83,6 +85,13 @@ pub(super) struct ConnectEnd {
     pub metadata: BTreeMap<String, Vec<String>>,
 }
 
+impl ConnectError {
+    /// Returns `None` unless `code` names one of the 16 errors.
+    pub fn find_code(&self) -> Option<usize> {
+        CODES.iter().position(|code| code.0 == self.code).filter(|&code| code != 0)
+    }
+}
+
 /// A client takes any value but the 17 codes for `unknown`.
 fn parse_code(value: &[u8]) -> usize {
     let code = str::from_utf8(value).ok().and_then(|text| text.parse().ok());
@@ -112,8 +121,11 @@ impl Status {
 
     /// Reads the code and the message in `fields`, without percent-decoding.
     pub fn from_decoded_fields(fields: &Headers) -> Option<Self> {
+        let codes = fields.iter().filter(|field| field.0 == STATUS_FIELD);
+        // Success in the head does not hide a failure in the trailers.
+        let code = codes.map(|field| parse_code(field.1)).min_by_key(|&code| code == 0)?;
         Some(Self {
-            code: parse_code(fields.get(STATUS_FIELD)?) as i32,
+            code: code as i32,
             message: String::from_utf8_lossy(fields.get(MESSAGE_FIELD).unwrap_or_default()).into(),
             details: Vec::new(),
         })
@@ -136,7 +148,7 @@ impl Status {
     }
 
     pub fn from_connect_error(error: ConnectError) -> Result<Self> {
-        let code = CODES.iter().position(|code| code.0 == error.code).filter(|&code| code != 0);
+        let code = error.find_code();
         let convert_detail = |ConnectDetail { type_name, value }| {
             let type_url = [TYPE_URL_PREFIX, &type_name].concat();
             Ok(Any { type_url, value: decode_base64(value.as_bytes())? })

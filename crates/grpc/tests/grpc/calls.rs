@@ -87,6 +87,24 @@ fn every_protocol_has_one_decoded_form() {
 }
 
 #[test]
+fn frames_keep_an_http_status_other_than_200() {
+    for valid in build_failed_streams() {
+        let response = Response { status: 404, ..valid.clone() };
+        let decoded = decode_response(STREAM_PATH, &response).unwrap();
+        assert_ne!(decoded, decode_response(STREAM_PATH, &valid).unwrap());
+        let encoded = detect_call_of(STREAM_PATH, &response).encode_response(&decoded).unwrap();
+        assert_eq!((encoded.status, encoded.headers.iter().count()), (404, 1));
+    }
+}
+
+#[test]
+fn success_in_the_head_does_not_hide_a_failure_in_the_trailers() {
+    let headers = [("content-type", "application/grpc-web"), ("grpc-status", "0")];
+    let response = build_response(&headers, &build_frame(0x80, b"grpc-status: 13\r\n"), &[]);
+    assert_eq!(decode_response(UNARY_PATH, &response).unwrap().status, 500);
+}
+
+#[test]
 fn a_response_with_only_trailers_is_answered_as_one() {
     let fields = [("content-type", "application/grpc"), ("key", "a"), ("grpc-status", "14")];
     let response = build_response(&fields, b"", &[]);
@@ -109,6 +127,7 @@ fn only_the_errors_of_connect_become_the_status_of_a_unary_call() {
     let decoded = call.decode_response(&error, false).unwrap().unwrap().into_response();
     assert_eq!(shadowtee_grpc::get_status_name(&decoded), Some("out_of_range"));
     assert_eq!(call.encode_response(&decoded).unwrap(), error);
+    assert!(call.decode_response(&build_error(r#"{"code":"expired"}"#), false).unwrap().is_none());
     let twirp_error = build_error(r#"{"code":"malformed","msg":"a"}"#);
     assert!(call.decode_response(&twirp_error, false).unwrap().is_none());
     assert_eq!(call.encode_response(&twirp_error).unwrap(), twirp_error);
