@@ -8,6 +8,9 @@ use shadowtee_config::Origin;
 
 use crate::similarity::{FeatureCache, Features};
 
+/// Fewer recordings of one route are all compared with a call.
+const MIN_INDEXED_COUNT: usize = 256;
+
 /// Returns the index of the recording that corresponds to `call`.
 ///
 /// `recordings` yields one request's calls in production's order, each with whether it has already
@@ -33,8 +36,30 @@ pub fn find_recording<'a>(
     });
     find_most_similar(call, equal_calls, cache).or_else(|| {
         let candidates = select_route(call, indexed_recordings, |(_, (recording, _))| recording);
-        find_most_similar(call, candidates.into_iter().filter_map(keep_unused), cache)
+        let candidates = Vec::from_iter(candidates.into_iter().filter_map(keep_unused));
+        find_by_rare_words(call, &candidates, cache)
+            .or_else(|| find_most_similar(call, candidates.into_iter(), cache))
     })
+}
+
+/// Returns what [`find_most_similar`] would, if the recordings with a rare word of `call` prove it.
+/// `candidates` is sorted by index.
+fn find_by_rare_words(
+    call: &Request,
+    candidates: &[(usize, &Request)],
+    cache: &mut FeatureCache,
+) -> Option<usize> {
+    if candidates.len() < MIN_INDEXED_COUNT {
+        return None;
+    }
+    let features = Features::extract(call);
+    let (holders, max_other_word_count) = cache.find_holders(&features, candidates)?;
+    let compare_holder = |index| {
+        let position = candidates.binary_search_by_key(&index, |candidate| candidate.0).ok()?;
+        Some((cache.compare(&features, index, candidates[position].1), Reverse(index)))
+    };
+    let (similarity, Reverse(index)) = holders.into_iter().filter_map(compare_holder).max()?;
+    (similarity.shared_word_count > max_other_word_count).then_some(index)
 }
 
 /// Returns the index of the first of the most similar `candidates`.
@@ -203,6 +228,27 @@ pub(crate) mod tests {
         assert_eq!(indices, Vec::from_iter((0..CALL_COUNT).rev().map(Some)));
         let extraction_count = crate::similarity::EXTRACTION_COUNT.get();
         assert!(extraction_count <= 2 * CALL_COUNT, "{extraction_count} extractions");
+    }
+
+    #[test]
+    fn thousands_of_differing_calls_are_each_compared_with_few_recordings() {
+        const CALL_COUNT: usize = 4000;
+        let build_charge = |id, nonce| build_call("/charges", &format!("id={id}&nonce={nonce}"));
+        let recordings = Vec::from_iter(
+            (0..CALL_COUNT).map(|id| build_recording("/charges", build_charge(id, "a"))),
+        );
+        let calls = Vec::from_iter((0..CALL_COUNT).rev().map(|id| build_charge(id, "b")));
+        let indices = match_in_turn(&recordings, &calls);
+        assert_eq!(indices, Vec::from_iter((0..CALL_COUNT).rev().map(Some)));
+        let comparison_count = crate::similarity::COMPARISON_COUNT.get();
+        assert!(comparison_count <= 16 * CALL_COUNT, "{comparison_count} comparisons");
+    }
+
+    #[test]
+    fn a_rare_word_does_not_outweigh_more_common_ones() {
+        let mut bodies = vec!["amount=5&currency=eur&mode=live"; MIN_INDEXED_COUNT];
+        bodies.insert(0, "rare");
+        assert_eq!(match_bodies(&bodies, &["amount=5&currency=eur&note=rare"]), [Some(1)]);
     }
 
     #[test]

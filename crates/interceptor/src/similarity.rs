@@ -1,5 +1,7 @@
 //! How much two calls have in common, whatever the format of their bodies.
 
+use std::collections::{BTreeSet, HashMap};
+
 use shadowtee_capture::Request;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -11,16 +13,21 @@ const IGNORED_HEADERS: [&str; 6] =
 
 /// A `FeatureCache` stops growing at this size. Further recordings are parsed for each call.
 const MAX_CACHE_BYTES: usize = 32 << 20;
+/// A word that more recordings have is common, and selects none.
+const MAX_HOLDER_COUNT: usize = 8;
+/// The index of words stops growing at this many, which is about 32 MiB.
+const MAX_INDEXED_WORD_COUNT: usize = 1 << 18;
 
 #[cfg(test)]
 thread_local! {
     pub(crate) static EXTRACTION_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    pub(crate) static COMPARISON_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
 /// Greater is more similar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Similarity {
-    shared_word_count: usize,
+    pub(crate) shared_word_count: usize,
     is_identical: bool,
     shared_header_count: usize,
 }
@@ -55,6 +62,8 @@ impl Features {
 
     /// Returns how much the two calls have in common.
     pub fn compare(&self, other: &Self) -> Similarity {
+        #[cfg(test)]
+        COMPARISON_COUNT.set(COMPARISON_COUNT.get() + 1);
         Similarity {
             shared_word_count: count_shared(&self.words, &other.words),
             is_identical: self.words == other.words,
@@ -72,6 +81,9 @@ impl Features {
 pub struct FeatureCache {
     entries: Vec<Option<Features>>,
     byte_count: usize,
+    /// By word, the indexes of the first recordings that have it, up to one more than `MAX_HOLDER_COUNT`.
+    holders: HashMap<u64, Vec<usize>>,
+    is_indexed: Vec<bool>,
 }
 
 impl FeatureCache {
@@ -93,6 +105,37 @@ impl FeatureCache {
             self.entries[index] = Some(extracted);
         }
         similarity
+    }
+
+    /// Returns the indexes of the recordings that share a rare word with `features`, and the number of
+    /// words that any other of `recordings` shares at most. Returns `None` if they have too many words.
+    pub(crate) fn find_holders(
+        &mut self,
+        features: &Features,
+        recordings: &[(usize, &Request)],
+    ) -> Option<(BTreeSet<usize>, usize)> {
+        for &(index, request) in recordings {
+            self.is_indexed.resize(self.is_indexed.len().max(index + 1), false);
+            if !self.is_indexed[index] {
+                self.index_words(index, request)?;
+            }
+        }
+        let (common, rare): (Vec<_>, Vec<_>) = (features.words.iter())
+            .filter_map(|word| self.holders.get(word))
+            .partition(|holders| holders.len() > MAX_HOLDER_COUNT);
+        Some((rare.into_iter().flatten().copied().collect(), common.len()))
+    }
+
+    fn index_words(&mut self, index: usize, request: &Request) -> Option<()> {
+        (self.holders.len() < MAX_INDEXED_WORD_COUNT).then_some(())?;
+        for word in Features::extract(request).words {
+            let holders = self.holders.entry(word).or_default();
+            if holders.len() <= MAX_HOLDER_COUNT && holders.last() != Some(&index) {
+                holders.push(index);
+            }
+        }
+        self.is_indexed[index] = true;
+        Some(())
     }
 
     /// Frees the features of the recording at `index`.
