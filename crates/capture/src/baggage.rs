@@ -8,6 +8,8 @@ use crate::{CaptureId, Slot};
 
 /// The name of the header that carries the context.
 pub const BAGGAGE_HEADER: &str = "baggage";
+/// The environment variable that a replayed service has. A tee in it leaves the worker's context alone.
+pub const SANDBOX_VARIABLE: &str = "SHADOWTEE_SANDBOX";
 
 /// The request on whose behalf a service makes an outbound call.
 ///

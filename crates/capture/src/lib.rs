@@ -13,7 +13,7 @@ mod slot;
 mod slot_table;
 mod time;
 
-pub use baggage::{BAGGAGE_HEADER, CallContext};
+pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
     Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme, UNENDED_STREAM_HEADER,
 };

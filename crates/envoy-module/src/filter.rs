@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Failure, Scheme};
-use shadowtee_tee::{Direction, ExchangeCopy, RequestHead};
+use shadowtee_tee::{Direction, ExchangeCopy, RequestHead, must_keep_baggage};
 
 use crate::abi::{BodyType, EnvoyStream, Fields, HeaderType};
 use crate::config::FilterConfig;
@@ -81,8 +81,10 @@ impl Filter {
         }
         let baggage_fields = fields.iter().filter(|field| field.0 == BAGGAGE_HEADER.as_bytes());
         let values = baggage_fields.map(|field| field.1);
-        if self.config.direction == Direction::Inbound
-            || values.clone().any(|value| CallContext::find_member_value(value).is_some())
+        let target = find_field(&fields, ":path").unwrap_or_default();
+        if (self.config.direction == Direction::Inbound
+            || values.clone().any(|value| CallContext::find_member_value(value).is_some()))
+            && !must_keep_baggage(self.config.direction, target, fields.iter().copied())
         {
             let baggage = self.copy.build_baggage(values);
             drop(fields);

@@ -112,7 +112,7 @@ impl Exchange<'_> {
     fn renew_call_context(&mut self) {
         let copy = self.copy.get_mut();
         if copy.renew_id() {
-            route::rewrite_baggage(copy, true, &mut self.request.fields);
+            route::rewrite_baggage(copy, true, &mut self.request);
         }
     }
 

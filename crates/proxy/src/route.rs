@@ -8,7 +8,7 @@ use http::StatusCode;
 use http::uri::Authority;
 use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Scheme};
 use shadowtee_config::ForwardProxyConfig;
-use shadowtee_tee::ExchangeCopy;
+use shadowtee_tee::{Direction, ExchangeCopy, must_keep_baggage};
 
 use crate::error::{Refusal, StartError};
 use crate::message::{Fields, Request};
@@ -129,7 +129,7 @@ pub(crate) fn select_origin<'a>(
 /// Turns the request that the client sent into the one that the upstream gets.
 pub(crate) fn rewrite_request(client: &Client, copy: &ExchangeCopy, request: &mut Request) {
     let settings = &client.worker.settings;
-    rewrite_baggage(copy, settings.is_gateway() && settings.tee.is_some(), &mut request.fields);
+    rewrite_baggage(copy, settings.is_gateway() && settings.tee.is_some(), request);
     let (Mode::Gateway { upstream, .. } | Mode::Recorder(upstream)) = &settings.mode else {
         return;
     };
@@ -144,7 +144,12 @@ pub(crate) fn rewrite_request(client: &Client, copy: &ExchangeCopy, request: &mu
     }
 }
 
-pub(crate) fn rewrite_baggage(copy: &ExchangeCopy, adds_member: bool, fields: &mut Fields) {
+pub(crate) fn rewrite_baggage(copy: &ExchangeCopy, adds_member: bool, request: &mut Request) {
+    let direction = if adds_member { Direction::Inbound } else { Direction::Outbound };
+    if must_keep_baggage(direction, &request.target, request.fields.iter()) {
+        return;
+    }
+    let fields = &mut request.fields;
     let has_member = |value| CallContext::find_member_value(value).is_some();
     if adds_member || fields.get_all(BAGGAGE_HEADER).any(has_member) {
         let baggage = copy.build_baggage(fields.get_all(BAGGAGE_HEADER));

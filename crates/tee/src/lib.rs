@@ -30,6 +30,7 @@ pub use frame::is_hop_by_hop;
 pub use memory::{AGENT_REGION_BYTES, AgentRegion};
 pub use producer::{
     CopyOutcome, Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path,
+    must_keep_baggage,
 };
 pub use shed::ShedController;
 pub use swap::{SWAP_REMEDY, can_swap};

@@ -16,7 +16,7 @@ use shadowtee_capture::{BAGGAGE_HEADER, Failure, Scheme};
 use tower_layer::Layer;
 use tower_service::Service;
 
-use crate::{Direction, ExchangeCopy, RequestHead, Tee};
+use crate::{Direction, ExchangeCopy, RequestHead, Tee, must_keep_baggage};
 
 /// Copies the exchanges of the service that it wraps.
 ///
@@ -55,7 +55,15 @@ impl TeeLayer {
             headers: list_fields(&head.headers).into_iter(),
             is_upgrade: head.headers.contains_key(UPGRADE) || head.method == Method::CONNECT,
         };
+        let keeps_baggage = must_keep_baggage(
+            self.direction,
+            borrowed_head.target,
+            borrowed_head.headers.as_slice().iter().copied(),
+        );
         let copy = self.tee.start_copy(self.direction, borrowed_head);
+        if keeps_baggage {
+            return copy;
+        }
         let values = head.headers.get_all(BAGGAGE_HEADER).into_iter().map(HeaderValue::as_bytes);
         match HeaderValue::try_from(copy.build_baggage(values)) {
             Ok(baggage) if !baggage.is_empty() => {

@@ -13,7 +13,7 @@ use http::{HeaderMap, Method, Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
-use shadowtee_capture::{CallContext, DropReason, Failure, Outcome, RawOrigin};
+use shadowtee_capture::{CallContext, DropReason, Failure, Outcome, RawOrigin, SANDBOX_VARIABLE};
 use shadowtee_tee::tower::TeeLayer;
 use support::*;
 use tower::{Layer, Service, ServiceExt, service_fn};
@@ -112,4 +112,28 @@ async fn unannounced_trailers_after_an_http2_body_with_a_length_are_copied() {
     response.collect().await.unwrap();
     let outcome = reader.read_next().unwrap().exchange.outcome;
     assert_eq!(outcome.response().unwrap().trailers.get("sum"), Some(&b"7"[..]));
+}
+
+#[tokio::test]
+async fn a_sandboxed_service_keeps_the_workers_context() {
+    if std::env::var_os(SANDBOX_VARIABLE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.arg("a_sandboxed_service_keeps_the_workers_context").env(SANDBOX_VARIABLE, "1");
+        let output = command.output().unwrap();
+        return shadowtee_testing::assert_contains(
+            &String::from_utf8_lossy(&output.stdout),
+            "ok. 1 passed",
+        );
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let options = shadowtee_tee::TeeOptions::new("test", directory.path().join("tee.sock"));
+    let tee = shadowtee_tee::Tee::start(options).unwrap();
+    let member = CallContext { parent: Default::default(), slot: Default::default() }.to_string();
+    let provider = service_fn(async |request: Request<_>| {
+        assert_eq!(request.headers()["baggage"], member);
+        Ok::<_, Infallible>(Response::new(Body::empty()))
+    });
+    let service = TeeLayer::inbound(tee.clone()).layer(TeeLayer::outbound(tee).layer(provider));
+    let request = Request::builder().header("baggage", &member).body(Body::empty()).unwrap();
+    service.oneshot(request).await.unwrap();
 }

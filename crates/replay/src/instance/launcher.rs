@@ -38,6 +38,7 @@ impl Launcher<'_> {
     pub fn build_service_config(&self) -> ServiceConfig {
         let mut config = self.service.config.clone();
         self.context.signer.configure_service(&mut config);
+        config.environment.insert(shadowtee_capture::SANDBOX_VARIABLE.into(), "1".into());
         config
     }
 

@@ -134,18 +134,26 @@ while os.read(0, 1):
     for _ in range(5): usleep(1000)
     os.write(2, b"x")
 "#;
-    // The thread of the checks inherits the capabilities of this one.
-    let mut sets = rustix::thread::capabilities(None).unwrap();
     let (sandbox, _) = Sandbox::create(build_sandbox_spec("")).await.unwrap();
     let mut process = start_python(&sandbox, source).await;
-    sets.effective.remove(rustix::thread::CapabilitySet::SYS_PTRACE);
-    rustix::thread::set_capabilities(None, sets).unwrap();
-    let (mut stdin, stderr) = (process.take_stdin().unwrap(), process.take_stderr().unwrap());
-    for job_count in 1..=20 {
-        stdin.write_all(b"x").await.unwrap();
-        assert!(sandbox.wait_until_idle(TIMEOUT).await);
-        assert_eq!(rustix::io::ioctl_fionread(&stderr), Ok(job_count));
-    }
+    let (stdin, stderr) = (process.take_stdin().unwrap(), process.take_stderr().unwrap());
+    // The checks run on the blocking threads of the current runtime.
+    let drop_capability = || {
+        let mut sets = rustix::thread::capabilities(None).unwrap();
+        sets.effective.remove(rustix::thread::CapabilitySet::SYS_PTRACE);
+        rustix::thread::set_capabilities(None, sets).unwrap();
+    };
+    let run_jobs = || {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.on_thread_start(drop_capability).build().unwrap();
+        for job_count in 1..=20 {
+            rustix::io::write(&stdin, b"x").unwrap();
+            assert!(runtime.block_on(sandbox.wait_until_idle(TIMEOUT)));
+            assert_eq!(rustix::io::ioctl_fionread(&stderr), Ok(job_count));
+        }
+    };
+    assert!(sandbox.wait_until_idle(TIMEOUT).await);
+    std::thread::scope(|scope| scope.spawn(run_jobs).join().unwrap());
 }
 
 #[tokio::test]

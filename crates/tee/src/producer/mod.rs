@@ -11,6 +11,7 @@ mod rotation;
 mod session;
 mod tee;
 
+pub use baggage::must_keep_baggage;
 pub use control::get_kill_switch_path;
 pub use copy::{CopyOutcome, ExchangeCopy};
 pub use tee::{Direction, RequestHead, Tee, TeeOptions};
