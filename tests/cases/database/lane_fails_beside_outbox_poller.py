@@ -1,6 +1,7 @@
 """TABLE-13: a background job that deletes its rows makes lanes fail.
 
-Trigger:  each request inserts a row into `outbox`, and a poller deletes such rows at once.
+Trigger:  each request inserts a row into `outbox`, and a poller deletes such rows. It is
+          quicker in the sandboxes than in production.
 Expected: no lane fails.
 Actual:   "cannot apply production's changes: Delete of 1 rows of outbox affected 0".
 Cause:    `apply_transition` (crates/replay/src/exclusive/lane.rs) undoes the poller's delete in a
@@ -36,7 +37,7 @@ def poll_outbox():
     connection.autocommit = True
     while True:
         connection.cursor().execute(os.environ["POLL_STATEMENT"])
-        time.sleep(0.0005)
+        time.sleep(0.0001 if "SERVICE_VERSION" in os.environ else 0.1)
 
 
 @case.add_route("POST /orders/{order_id}")
@@ -50,6 +51,7 @@ def test_case(cluster):
     for order_id in range(7100, 7100 + REQUEST_COUNT):
         cluster.execute_in_production("UPDATE offers SET total = total + 1")
         cluster.send_request("order", "POST", f"/orders/{order_id}")
+        time.sleep(0.04)
     outcomes = dict(cluster.replay_traffic("v1")["order"])
     failure_count = cluster.read_shadow_log().count("cannot apply production's changes")
     return failure_count == 0, f"expected: no lane fails; actual: {failure_count}, and {outcomes}"
