@@ -38,7 +38,7 @@ pub enum SnapshotError {
     #[error("cannot read the cluster time: {0}")]
     Clock(String),
     /// The follower's key and policy may have been replaced.
-    #[error("the controller has not confirmed that the follower's key and policy are active")]
+    #[error("the cluster has not confirmed that the follower's key and policy are active")]
     UnconfirmedPolicy,
     /// The caller has stopped the operation.
     #[error("the start was cancelled")]

@@ -206,7 +206,7 @@ async fn a_follower_that_production_keeps_refusing_diverges() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_stores_changes_only_while_the_controller_confirms_its_policy() {
+async fn a_follower_stores_changes_only_while_the_cluster_confirms_its_policy() {
     let Followed { mut fixture, generator, snapshot, reader, production } =
         Followed::start_on_items().await;
     generator.stop().await.unwrap();

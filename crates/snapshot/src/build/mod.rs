@@ -39,7 +39,7 @@ use crate::{Phase, Progress, Source};
 pub type ClusterClock =
     Arc<dyn Fn() -> BoxFuture<'static, Result<Timestamp, String>> + Send + Sync>;
 
-/// Returns the cluster's active fingerprint, or `None` if the controller does not answer.
+/// Returns the cluster's active fingerprint, or `None` if the cluster does not answer.
 pub type FingerprintReader = Arc<dyn Fn() -> BoxFuture<'static, Option<Fingerprint>> + Send + Sync>;
 
 /// Everything that building a snapshot needs. It must run on a multi-threaded runtime.

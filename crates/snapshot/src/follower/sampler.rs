@@ -1,5 +1,5 @@
 //! Samples production's clock and WAL positions, and relates them to cluster time. It only reads.
-//! There are samples only while the controller confirms the follower's key and policy.
+//! There are samples only while the cluster confirms the follower's key and policy.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};

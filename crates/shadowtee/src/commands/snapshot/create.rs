@@ -7,9 +7,10 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_capture::Fingerprint;
-use shadowtee_cluster::{ControllerError, Generation};
+use shadowtee_cluster::{ControllerClient, ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
+use shadowtee_log::LogClient;
 use shadowtee_logging::print_status;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::SandboxSpec;
@@ -22,6 +23,7 @@ use crate::commands::shutdown::listen_for_shutdown;
 
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const POLICY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A snapshot that takes less than this shows no progress.
 const PROGRESS_DELAY: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -111,7 +113,8 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
         masker.fingerprint(),
         policy.fingerprint,
     );
-    let (log, controller) = (admin.log.clone(), admin.controller.clone());
+    let (log, shard_client) = (admin.log.clone(), admin.log.clone());
+    let controller = admin.controller.clone();
     Ok(SnapshotBuilder {
         config,
         masker,
@@ -121,12 +124,26 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
             Box::pin(async move { log.get_cluster_time().await.map_err(|error| error.to_string()) })
         }),
         fingerprint_reader: Arc::new(move || {
-            let controller = controller.clone();
-            Box::pin(async move { Some(controller.get_settings().await.ok()??.policy.fingerprint) })
+            Box::pin(read_active_fingerprint(controller.clone(), shard_client.clone()))
         }),
         helper_program: SandboxSpec::default().helper_program,
         progress: Progress::default(),
     })
+}
+
+/// Asks the shards if the controller does not answer, since capture and replay continue without it.
+async fn read_active_fingerprint(
+    controller: ControllerClient,
+    log: LogClient,
+) -> Option<Fingerprint> {
+    if let Ok(Ok(settings)) =
+        tokio::time::timeout(CONTROLLER_TIMEOUT, controller.get_settings()).await
+    {
+        return Some(settings?.policy.fingerprint);
+    }
+    let table = log.get_slot_table();
+    let calls = table.shards().map(|shard| Box::pin(log.get_shard_status(shard)));
+    Some(futures::future::select_ok(calls).await.ok()?.0.active_fingerprint?.fingerprint)
 }
 
 /// Waits until the active fingerprint is not `fingerprint`, and returns it.
