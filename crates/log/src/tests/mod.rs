@@ -7,6 +7,7 @@ mod clock_overload;
 mod drops;
 mod gaps;
 mod index;
+mod known_issues;
 mod ledger;
 pub(crate) mod replica;
 mod replicated;
