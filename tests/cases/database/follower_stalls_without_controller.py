@@ -19,7 +19,7 @@ def test_case(cluster):
     time.sleep(8)
     execute_statement(cluster.database_url, "INSERT INTO dishes VALUES (1)")
     [(position,)] = execute_statement(cluster.database_url, "SELECT pg_current_wal_lsn()")
-    query = "SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn >= %s"
+    query = "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= %s"
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:
         if execute_statement(cluster.database_url, query, [position]):
