@@ -13,3 +13,4 @@
   (`promises/known_b4_cookie_rotation.py`). F2: the cluster cannot know of a drop at a tee that has no agent yet.
 - **Test:** `connectors/rotated_cookie_is_mismatch_without_control.py`, and
   `a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_ones` in `crates/tee/tests/admission.rs`.
+  `connectors/drop_before_first_agent_is_mismatch.py` shows what remains of F2.

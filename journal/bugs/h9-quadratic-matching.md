@@ -9,3 +9,4 @@
 - **Not fixed:** Each call still scans the list of recordings, and one without a rare word is compared with all of them. A long poll
   holds its lane, since a lane runs one request at a time. A spinning thread cannot be told from work.
 - **Test:** `thousands_of_differing_calls_are_each_compared_with_few_recordings` in `crates/interceptor/src/matching.rs`.
+  `differing_calls_without_a_rare_word_are_each_compared_with_few_recordings` there is expected to fail.

@@ -11,4 +11,4 @@
   route.
 - **Not fixed:** The number of such calls is not compared: a token cache or a new dependency changes it in a correct
   candidate. Nor are calls without `baggage`, which are mostly pollers', or calls in a run without a control.
-- **Test:** `connectors/wrong_call_to_stub_matches.py`.
+- **Test:** `connectors/wrong_call_to_stub_matches.py`. `connectors/omitted_call_to_stub_matches.py` shows what remains.

@@ -232,8 +232,20 @@ pub(crate) mod tests {
 
     #[test]
     fn thousands_of_differing_calls_are_each_compared_with_few_recordings() {
+        assert_few_comparisons(|id| format!("id={id}"));
+    }
+
+    /// H9: every word of these calls is common.
+    #[test]
+    #[should_panic(expected = "comparisons")]
+    fn differing_calls_without_a_rare_word_are_each_compared_with_few_recordings() {
+        assert_few_comparisons(|id| format!("row=r{}&column=c{}", id / 64, id % 64));
+    }
+
+    fn assert_few_comparisons(format_key: fn(usize) -> String) {
         const CALL_COUNT: usize = 4000;
-        let build_charge = |id, nonce| build_call("/charges", &format!("id={id}&nonce={nonce}"));
+        let build_charge =
+            |id, nonce| build_call("/charges", &format!("{}&nonce={nonce}", format_key(id)));
         let recordings = Vec::from_iter(
             (0..CALL_COUNT).map(|id| build_recording("/charges", build_charge(id, "a"))),
         );

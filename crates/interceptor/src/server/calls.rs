@@ -156,7 +156,7 @@ async fn handle_call(
         }
     }
     has_ended = has_ended || reader.read_until_idle(Some(STREAM_IDLE_TIMEOUT)).await;
-    // Nothing compares a call that a stub answers.
+    // A stub answers a cancelled call too, so that it is no refusal.
     has_ended |= reader.is_aborted() && stub.is_some();
     let body = reader.into_bytes();
     let refusal_reason = match &body {
