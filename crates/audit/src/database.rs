@@ -156,14 +156,16 @@ pub(crate) fn list_fields(
     column: &Column,
     values: &[Option<String>],
 ) -> Vec<SampledFields> {
-    let values =
-        values.iter().flatten().filter(|_| matches!(column.value_type, ValueType::Scalar(_)));
+    let values = values.iter().flatten().filter(|_| {
+        matches!(column.value_type, ValueType::Scalar(_) | ValueType::BoundedNumber(_))
+    });
     values.filter_map(|value| masker.list_fields(value).ok()).collect()
 }
 
 pub(crate) fn get_scalar_type(value_type: &ValueType) -> ColumnType {
     match value_type {
         ValueType::Scalar(column_type) => column_type.clone(),
+        ValueType::BoundedNumber(_) => ColumnType::Numeric,
         ValueType::Array { element, .. } | ValueType::Range(element) => get_scalar_type(element),
         ValueType::Composite(_) => ColumnType::Text { max_length: None },
     }

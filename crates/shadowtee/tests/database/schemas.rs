@@ -212,6 +212,20 @@ async fn has_productions_locales_and_refreshes_views_in_its_time_zone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_token_of_a_number_at_the_limit_of_its_type_fits_the_type() {
+    let script = "SET ROLE app; CREATE TABLE limits AS
+        SELECT (3.4028235e38 - step * 1e36)::real AS large_real,
+               ARRAY[(step * 1e306 - 1.7976931348623157e308)::float8] AS large_doubles,
+               ((step + 1) * 5e-324)::float8 AS small_double,
+               (92233720368547758.07 - step)::money AS large_amount
+        FROM generate_series(0, 99) step";
+    let fixture = Fixture::create(script, "").await;
+    let query = "SELECT count(*), count(DISTINCT large_amount),
+                        count(*) FILTER (WHERE large_real = '3.4028235e38') FROM limits";
+    assert_eq!(fixture.start_shadow().await.query(query).await, "100|100|0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "invalid byte sequence")]
 async fn copies_an_sql_ascii_database_with_bytes_that_are_not_utf8() {
     let mut fixture = Fixture::create("", "").await;

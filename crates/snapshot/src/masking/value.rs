@@ -2,14 +2,18 @@
 
 use std::borrow::Cow;
 
-use shadowtee_masking::{ColumnMasker, Masker};
+use shadowtee_masking::{ColumnMasker, ColumnType, Masker};
 
-use crate::schema::{Column, Table, ValueType};
+use crate::schema::{Column, NumberType, Table, ValueType};
+
+/// At least 8% of the tokens of a number fit its type, so only a constant exhausts these.
+const MAX_TOKEN_ATTEMPT_COUNT: usize = 1000;
 
 /// Masks one value in PostgreSQL's text form. Its errors contain no value.
 pub(crate) enum ValueMasker {
     Identity,
     Scalar(Box<ColumnMasker>),
+    BoundedNumber(Box<ValueMasker>, NumberType),
     Array { element: Box<ValueMasker>, delimiter: char },
     Range(Box<ValueMasker>),
     Composite(Vec<ValueMasker>),
@@ -25,12 +29,16 @@ impl ValueMasker {
 
     pub(super) fn from_type(
         value_type: &ValueType,
-        create_scalar: &impl Fn(shadowtee_masking::ColumnType) -> ColumnMasker,
+        create_scalar: &impl Fn(ColumnType) -> ColumnMasker,
     ) -> Self {
         let create = |value_type| Self::from_type(value_type, create_scalar);
         let masker = match value_type {
             ValueType::Scalar(column_type) => {
                 Self::Scalar(Box::new(create_scalar(column_type.clone())))
+            }
+            ValueType::BoundedNumber(number_type) => {
+                let scalar = create(&ValueType::Scalar(ColumnType::Numeric));
+                Self::BoundedNumber(Box::new(scalar), *number_type)
             }
             ValueType::Array { element, delimiter } => Self::Array {
                 element: Box::new(create(element)),
@@ -44,7 +52,9 @@ impl ValueMasker {
         let is_identity = match &masker {
             Self::Identity => true,
             Self::Scalar(scalar) => scalar.is_identity(),
-            Self::Array { element: inner, .. } | Self::Range(inner) => inner.is_identity(),
+            Self::BoundedNumber(inner, _)
+            | Self::Array { element: inner, .. }
+            | Self::Range(inner) => inner.is_identity(),
             Self::Composite(attributes) => attributes.iter().all(Self::is_identity),
         };
         if is_identity { Self::Identity } else { masker }
@@ -61,6 +71,9 @@ impl ValueMasker {
             Self::Identity => output.push_str(value),
             Self::Scalar(scalar) => {
                 scalar.mask_value(value, output).map_err(|error| error.detail)?
+            }
+            Self::BoundedNumber(scalar, number_type) => {
+                mask_bounded_number(scalar, *number_type, value, output)?
             }
             Self::Array { element, delimiter } => mask_array(element, *delimiter, input, output)?,
             Self::Range(_) if value == "empty" => output.push_str(value),
@@ -89,6 +102,24 @@ impl ValueMasker {
         let mut masked = String::with_capacity(item.len());
         self.mask_value(&item, &mut masked).map(|()| Some(masked))
     }
+}
+
+/// Cycle walking: a token outside the range of `number_type` is masked again, so tokens stay distinct.
+fn mask_bounded_number(
+    scalar: &mut ValueMasker,
+    number_type: NumberType,
+    value: &str,
+    output: &mut String,
+) -> Result<(), String> {
+    let start = output.len();
+    scalar.mask_value(value, output)?;
+    for _ in 0..MAX_TOKEN_ATTEMPT_COUNT {
+        if !number_type.is_out_of_range(&output[start..]) {
+            return Ok(());
+        }
+        scalar.mask_value(&output.split_off(start), output)?;
+    }
+    Err("a masked number is outside the range of its type".into())
 }
 
 fn mask_array(

@@ -10,7 +10,7 @@ use shadowtee_database::{SqlContext, quote_identifier};
 use tokio_postgres::{Client, Row};
 
 use self::types::TypeCatalog;
-pub use self::types::ValueType;
+pub use self::types::{NumberType, ValueType};
 use crate::Source;
 use crate::error::{Result, SnapshotError};
 

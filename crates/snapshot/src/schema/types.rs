@@ -13,6 +13,8 @@ const LENGTH_HEADER_BYTES: i32 = 4;
 pub enum ValueType {
     /// A value that the masker handles whole.
     Scalar(ColumnType),
+    /// A scalar of the class [`ColumnType::Numeric`] whose token can be outside its type's range.
+    BoundedNumber(NumberType),
     /// An array of any number of dimensions.
     Array {
         /// The type of its elements.
@@ -24,6 +26,33 @@ pub enum ValueType {
     Range(Box<ValueType>),
     /// A composite value with attributes of these types.
     Composite(Vec<ValueType>),
+}
+
+/// A numeric type whose limits are not powers of ten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NumberType {
+    /// `float4`.
+    Real,
+    /// `float8`.
+    Double,
+    /// `money`, with `lc_monetary=C`.
+    Money,
+}
+
+impl NumberType {
+    /// Whether `literal` is a number that overflows or underflows this type.
+    pub(crate) fn is_out_of_range(self, literal: &str) -> bool {
+        let number = match self {
+            Self::Real => literal.parse::<f32>().map(f64::from),
+            Self::Double => literal.parse::<f64>(),
+            Self::Money => {
+                let cents = literal.replace(['$', ',', '.'], "").parse::<i128>();
+                return cents.is_ok_and(|cents| i64::try_from(cents).is_err());
+            }
+        };
+        // PostgreSQL writes zero and infinity without an exponent.
+        literal.contains('e') && number.is_ok_and(|number| number.is_infinite() || number == 0.0)
+    }
 }
 
 pub(super) struct TypeCatalog<'a> {
@@ -54,7 +83,12 @@ impl<'a> TypeCatalog<'a> {
                 attributes.iter().map(|row| self.resolve_column(row)).collect(),
             ),
             ("e", _) => ValueType::Scalar(ColumnType::Enum(row.get("labels"))),
-            _ => ValueType::Scalar(classify_scalar(row.get("name"), modifier)),
+            _ => match row.get("name") {
+                "float4" => ValueType::BoundedNumber(NumberType::Real),
+                "float8" => ValueType::BoundedNumber(NumberType::Double),
+                "money" => ValueType::BoundedNumber(NumberType::Money),
+                name => ValueType::Scalar(classify_scalar(name, modifier)),
+            },
         }
     }
 }
@@ -66,7 +100,7 @@ fn classify_scalar(name: &str, modifier: i32) -> ColumnType {
             ColumnType::Text { max_length: (modifier - LENGTH_HEADER_BYTES).try_into().ok() }
         }
         "int2" | "int4" | "int8" | "oid" => ColumnType::Integer,
-        "numeric" | "float4" | "float8" | "money" => ColumnType::Numeric,
+        "numeric" => ColumnType::Numeric,
         "uuid" => ColumnType::Uuid,
         "date" | "time" | "timetz" | "timestamp" | "timestamptz" => ColumnType::DateTime,
         "bool" => ColumnType::Boolean,
