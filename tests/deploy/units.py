@@ -23,5 +23,7 @@ def check_units(directory: Path) -> None:
     assert "shadowtee-agents.target -> start" in job_dump
     assert "Before: shadowtee-agents.target" in units[agent]
     assert "RuntimeDirectory: shadowtee" in units[agent]
+    # A weight is relative to the other units of the same slice.
+    assert "Slice: system.slice" in units[agent]
     for tee in tees:
         assert "After: shadowtee-agents.target" in units[tee]

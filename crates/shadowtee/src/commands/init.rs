@@ -9,12 +9,15 @@ use shadowtee_config::Config;
 use shadowtee_logging::print_status;
 use shadowtee_masking::Key;
 
+use super::ownership::inherit_owner;
+
 const CONFIG_FILE_NAME: &str = "shadowtee.toml";
 
 /// Writes a starter configuration, a masking policy, a masking key and the nodes' credentials.
 ///
 /// It never overwrites a file. With an existing shadowtee.toml, it writes what that file names and
 /// is missing, but no key or policy beside the credentials or the data of an existing cluster.
+/// What root writes belongs to the owner of its directory.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  shadowtee init shadow && cd shadow && shadowtee doctor")]
 pub struct Arguments {
@@ -60,12 +63,15 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = config.cluster.credentials_directory {
         if !path.exists() {
             shadowtee_rpc::write_credentials_directory(&path)?;
+            inherit_owner(&path)?;
+            path.read_dir()?.try_for_each(|entry| inherit_owner(&entry?.path()))?;
             created_paths.push(path.clone());
         }
         created_paths.extend(shadowtee_web::write_tokens(&path)?);
     }
     ensure!(!created_paths.is_empty(), "{} is already initialized", directory.display());
     for path in created_paths {
+        inherit_owner(&path)?;
         print_status!("Wrote {}", std::path::absolute(path)?.display());
     }
     print_status!("Keep the key and the credentials out of version control.");

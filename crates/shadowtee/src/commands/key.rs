@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use shadowtee_logging::print_diagnostic;
 use shadowtee_masking::Key;
 
+use super::ownership::inherit_owner;
+
 /// Manages the masking key.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,6 +28,7 @@ enum Command {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Command::Generate { file } = arguments.command;
     Key::generate().save(&file)?;
+    inherit_owner(&file)?;
     print_diagnostic!(
         "Wrote {}. Only agents, workers and the snapshot tool need it.",
         file.display()

@@ -5,6 +5,7 @@
 
 pub mod options;
 mod output;
+mod ownership;
 mod progress;
 mod proxy;
 mod replicas;

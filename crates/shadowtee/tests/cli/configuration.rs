@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::chown;
 use std::process::Command;
 
 use shadowtee_config::Config;
@@ -62,6 +63,21 @@ fn starter_configuration_passes_doctor_and_is_never_overwritten() {
     }
     assert_contains(&run(0, &["init"]), "belongs to an existing cluster");
     assert!(["masking.key", "policy.toml"].iter().all(|it| !directory.path().join(it).exists()));
+}
+
+#[test]
+fn files_that_root_creates_belong_to_the_owner_of_their_directory() {
+    const SERVICE_ID: u32 = 4242;
+    let directory = tempfile::tempdir().unwrap();
+    chown(&directory, Some(SERVICE_ID), Some(SERVICE_ID)).expect("this test must run as root");
+    let run = |arguments| run_expecting(0, &mut build_command(directory.path(), arguments));
+    run(&["init"]);
+    fs::remove_file(directory.path().join("credentials/ui-read.token")).unwrap();
+    run(&["init"]);
+    run(&["key", "generate", "new.key"]);
+    let mut find = Command::new("find");
+    find.arg(directory.path()).args(["-not", "-uid", &SERVICE_ID.to_string()]);
+    assert_eq!(run_expecting(0, &mut find), "");
 }
 
 #[test]
