@@ -96,6 +96,7 @@ fn a_session_that_clock_errors_have_reversed_is_inconclusive() {
             break;
         }
         ordered_count += 1;
+        assert!(ordered_count < 200, "no pair was sent within {:?}", REPLY_DELAY / 8);
     }
     // The candidate is still blamed in a session on one host, and in one with a long interval.
     let repeat_charge = json!({ "has_context": true, "fault": "repeat" });

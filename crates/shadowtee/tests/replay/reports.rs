@@ -86,7 +86,8 @@ fn a_replay_keeps_a_multiple_of_the_recorded_pace() {
         let report = replay_again(&fixture, &[&["--candidate", "slow"], arguments].concat());
         report["routes"][0]["candidate"]["p99_ms"].as_f64().unwrap() / 100.0
     };
-    for (arguments, speed) in [(&["--speed", "0.5"], 0.5), (&["--speed", "2"], 2.0)] {
+    // At 0.4, the recorded pace is outside the tolerance.
+    for (arguments, speed) in [(&["--speed", "0.4"], 0.4), (&["--speed", "2"], 2.0)] {
         let (seconds, expected) = (measure_interval(arguments), recorded_seconds / speed);
         // A loaded machine can delay either request.
         assert!((expected / 2.0..expected * 2.0).contains(&seconds), "{seconds} s at {speed}");
