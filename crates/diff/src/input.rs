@@ -165,6 +165,11 @@ pub struct Observation {
 }
 
 impl Observation {
+    /// Whether the service gave no response, or crashed after it.
+    pub fn has_failed(&self) -> bool {
+        self.outcome.response().is_none() || self.effects.iter().any(Effect::is_crash)
+    }
+
     /// Iterates over the outbound calls.
     pub fn list_calls(&self) -> impl Iterator<Item = &ObservedCall> + Clone {
         self.effects.iter().filter_map(Effect::as_call)

@@ -14,7 +14,7 @@ use crate::input::{
     CallAnswer, Effect, Observation, ObservedCall, Production, format_route, measure_outcome,
 };
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
-use crate::profile::{Inputs, ReuseCheck};
+use crate::profile::{Inputs, ReuseCheck, Variation};
 use crate::scope::{Notes, Scope};
 
 /// A request with more deviations is executed again, whatever is learned about them.
@@ -31,7 +31,7 @@ pub struct Screening {
     reference: Findings,
     /// Between the control and the candidate.
     candidate: Findings,
-    /// Between production and the candidate, if both of the others had deviations.
+    /// Between production and the candidate, if the sides have differed.
     candidate_from_production: Option<Findings>,
     is_truncated: bool,
     has_derived_value: bool,
@@ -55,16 +55,24 @@ impl Screening {
         self.production.capture.exchange.outcome.response().is_some()
     }
 
-    /// Returns the side that differs from production while the other does not, except in the deviations
-    /// that `is_explained` accepts.
+    /// Returns the only side that differs from production in a field in which the other does not,
+    /// except in the deviations that `is_explained` accepts. It must treat both sides alike.
     pub(crate) fn find_lone_side(&self, is_explained: impl Fn(&Deviation) -> bool) -> Option<Side> {
-        self.measurements[2]?;
-        let is_clean = |findings: &Findings| findings.deviations.iter().all(&is_explained);
-        match (is_clean(&self.reference), is_clean(&self.candidate)) {
+        let (candidate, control) = (self.candidate_from_production.as_ref()?, &self.reference);
+        if self.candidate.deviations.iter().all(&is_explained) {
+            return None;
+        }
+        let deviates_alone = |own: &Findings, other: &Findings| {
+            own.deviations.iter().filter(|found| !is_explained(found)).any(|found| {
+                !other
+                    .deviations
+                    .iter()
+                    .any(|it| it.is_at(found) || it.field == "status" && !is_explained(it))
+            })
+        };
+        match (deviates_alone(candidate, control), deviates_alone(control, candidate)) {
             (true, false) => Some(Side::Candidate),
-            (false, false) if self.candidate_from_production.as_ref().is_some_and(is_clean) => {
-                Some(Side::Control)
-            }
+            (false, true) => Some(Side::Control),
             _ => None,
         }
     }
@@ -126,6 +134,13 @@ impl std::fmt::Display for Screening {
     }
 }
 
+/// Only such a deviation between the sides is worth a third comparison.
+fn has_nonrandom_deviation(scope: &Scope, findings: &Findings) -> bool {
+    let profile = scope.profile();
+    let mut fields = findings.deviations.iter().map(|deviation| &deviation.field);
+    fields.any(|field| profile.get_variation(scope.route, field) != Some(Variation::Random))
+}
+
 impl Comparator {
     /// Compares the responses and the calls so far, and adds their identifiers to `session`.
     pub fn screen_request(
@@ -163,15 +178,9 @@ impl Comparator {
             );
             pair.findings
         });
-        // Only the deviations that outlast the profile are worth a third comparison.
-        let has_unknown_field = |findings: &Findings| {
-            let profile = scope.profile();
-            (findings.deviations.iter())
-                .any(|deviation| profile.get_variation(&route, &deviation.field).is_none())
-        };
-        let candidate_from_production = (has_unknown_field(&reference)
-            && between_sides.as_ref().is_some_and(has_unknown_field))
-        .then(|| compare_with_production(session, Side::Candidate, candidate));
+        let candidate_from_production = (between_sides.as_ref())
+            .is_some_and(|findings| has_nonrandom_deviation(&scope, findings))
+            .then(|| compare_with_production(session, Side::Candidate, candidate));
 
         session.take_new_serials();
         learn_identifiers(&scope, session, &production, &reference, between_sides.as_ref());
@@ -214,13 +223,13 @@ impl Comparator {
         let scope =
             Scope::new(&self.settings, &screening.route, production.capture.header.timestamp);
         scope.notes.replace(std::mem::take(&mut screening.notes));
-        let mut pair = Pair::new(&scope, Relation::Production(production, side), session);
-        pair.lacks_control = control.is_none();
-        pair.compare_calls(
-            production.get_calls(),
-            production.get_calls_of(control.unwrap_or(candidate)),
-        );
-        let reference = pair.findings;
+        let compare_with_production = |side, effects| {
+            let mut pair = Pair::new(&scope, Relation::Production(production, side), session);
+            pair.lacks_control = control.is_none();
+            pair.compare_calls(production.get_calls(), production.get_calls_of(effects));
+            pair.findings
+        };
+        let reference = compare_with_production(side, control.unwrap_or(candidate));
         let between_sides = control.map(|control| {
             let mut pair = Pair::new(&scope, Relation::Sides, session);
             pair.time_tolerance = TimeTolerance::Fields(&reference.generated_fields);
@@ -230,6 +239,9 @@ impl Comparator {
             );
             pair.findings
         });
+        let candidate_from_production = (screening.candidate_from_production.is_some()
+            || between_sides.as_ref().is_some_and(|found| has_nonrandom_deviation(&scope, found)))
+        .then(|| compare_with_production(Side::Candidate, candidate));
         learn_identifiers(&scope, session, production, &reference, between_sides.as_ref());
         screening.notes = scope.notes.take();
         let replace_calls = |findings: &mut Findings, new: Findings| {
@@ -241,6 +253,14 @@ impl Comparator {
             findings.generated_fields.extend(new.generated_fields);
             findings.has_tolerated_time |= new.has_tolerated_time;
         };
+        if let Some(new) = candidate_from_production {
+            // Until now, the candidate had the control's deviations.
+            let findings = screening.candidate_from_production.get_or_insert_with(|| Findings {
+                deviations: screening.reference.deviations.clone(),
+                ..Findings::default()
+            });
+            replace_calls(findings, new);
+        }
         replace_calls(&mut screening.reference, reference);
         replace_calls(&mut screening.candidate, between_sides.unwrap_or_default());
         self.remove_noise(screening);

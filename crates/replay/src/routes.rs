@@ -103,6 +103,8 @@ pub(crate) struct RouteHistory {
     surplus_targets: HashSet<(Side, Vec<String>)>,
     /// The last of its requests that was queued for a lane.
     pub last_lane_request: Option<RecordedRequest>,
+    /// Hashes of the rows on which one of its requests has been counted for a race.
+    pub raced_rows: HashSet<u64>,
     /// How long after its response a request is awaited.
     pub settle_time: Duration,
     /// The longest time from one of its requests to a Kafka message, once an execution has awaited one.
@@ -121,6 +123,8 @@ pub(crate) struct RouteHistory {
     pub has_unlogged_access: bool,
     /// Waiting longer than `settle_time`, because the request may own a late effect.
     pub long_waits: Backoff,
+    /// How many of its executions have waited until a later commit of production that names the request.
+    pub awaited_commit_count: u32,
     /// Trying more than the likeliest states.
     pub wide_searches: Backoff,
     /// Executing it in a lane, which it has made unusable or which did not reproduce it.
@@ -271,7 +275,7 @@ impl Routes {
     }
 
     /// Returns how long an execution of `route` waits for its first Kafka message. Nothing tells a
-    /// producer's `linger.ms`, so a route that `may_write` waits for all of `call_window` once.
+    /// producer's `linger.ms`, so each route waits for all of `call_window` once.
     pub fn get_producer_wait(
         &self,
         route: RouteKey,
@@ -325,11 +329,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_writing_route_awaits_a_message_once_and_then_for_the_measured_delay() {
+    fn a_route_awaits_a_message_once_and_then_for_the_measured_delay() {
         let (mut routes, window) = (Routes::default(), Duration::from_secs(5));
         let waits = [true, false].map(|may_write| routes.get_producer_wait(1, may_write, window));
-        assert_eq!(waits, [window, Duration::ZERO]);
+        assert_eq!(waits, [window; 2]);
         routes.record_producer_delay(1, None);
+        assert_eq!(routes.get_producer_wait(1, false, window), Duration::ZERO);
         assert_eq!(routes.get_producer_wait(1, true, window), SETTLE_MARGIN);
         routes.record_producer_delay(2, Some(Duration::from_secs(2)));
         for route in [1, 2] {

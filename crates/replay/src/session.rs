@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropReason, GenerationId, Timestamp};
 use shadowtee_diff::SessionState;
@@ -37,6 +37,8 @@ pub(crate) struct Session {
     has_uncertain_order: Cell<bool>,
     /// Its last request that left work running after its response.
     pub last_late_work_at: Cell<Timestamp>,
+    /// When that work is expected to have ended in the concurrent replay.
+    pub late_work_ends_at: Cell<Option<Instant>>,
     /// When production answered its last request that may have written.
     pub last_write_at: Cell<Timestamp>,
     /// When production answered its last executed request, and that request's route.

@@ -16,9 +16,13 @@ from cluster import Response
 from database_cluster import IS_CONTROL, DatabaseCase
 
 case = DatabaseCase(
-    schema="CREATE TABLE dishes (id int PRIMARY KEY, stock int); INSERT INTO dishes VALUES (1, 900);",
+    schema="""
+CREATE TABLE dishes (id int PRIMARY KEY, stock int DEFAULT 900);
+INSERT INTO dishes SELECT generate_series(7000, 7999);
+""",
     policy="""
 [inbound."POST /orders"]
+keep = ["request.dish_id"]
 [table.dishes]
 keep = ["id", "stock"]
 """,
@@ -28,18 +32,21 @@ keep = ["id", "stock"]
 
 @case.add_route("POST /orders")
 def create_order(request):
+    dish_id = request.parse_json()["dish_id"]
     if request.is_regressed:
-        [dish] = request.execute_sql("SELECT stock FROM dishes")
+        [dish] = request.execute_sql("SELECT stock FROM dishes WHERE id = %s", dish_id)
         time.sleep(0.05)
-        request.execute_sql("UPDATE dishes SET stock = %s", dish["stock"] - 1)
+        request.execute_sql(
+            "UPDATE dishes SET stock = %s WHERE id = %s", dish["stock"] - 1, dish_id
+        )
     else:
-        request.execute_sql("UPDATE dishes SET stock = stock - 1")
+        request.execute_sql("UPDATE dishes SET stock = stock - 1 WHERE id = %s", dish_id)
     return Response({})
 
 
 def test_case(cluster):
-    for _ in range(90):
-        cluster.send_request("order", "POST", "/orders")
+    for index in range(180):
+        cluster.send_request("order", "POST", "/orders", {"dish_id": 7000 + index // 3})
     outcomes = cluster.replay_traffic("v1" if IS_CONTROL else "v2")["order"]
     _, output = cluster.check_gate()
     has_regression = "concurrency regression" in output.lower()

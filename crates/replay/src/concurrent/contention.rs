@@ -4,11 +4,15 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use shadowtee_capture::{RowChange, Timestamp};
 use shadowtee_diff::{Comparator, Round};
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use crate::routes::{RouteKey, Routes, hash_rows};
+
+/// No race is counted on further rows.
+const MAX_COUNTED_ROW_COUNT: usize = 1 << 18;
 
 /// What has become of an effect that had no equal counterpart in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +32,10 @@ pub(crate) struct ContendedEffect {
     pub targets: Vec<String>,
     /// Hashes of its first rows.
     pub rows: Vec<u64>,
-    /// The rows themselves, if it is a small transaction that no request has been blamed for a race with.
-    pub(super) changes: RefCell<Vec<RowChange>>,
+    /// The rows themselves, if it is a small transaction.
+    pub(super) changes: Vec<RowChange>,
+    /// How many of its contenders in progress have written one of its rows when executed alone.
+    pub(super) writer_count: Cell<u32>,
     pub state: Cell<EffectState>,
     pub is_explained: Cell<bool>,
     /// An unpaired effect of the other side on the same targets. The two differ only in values, as
@@ -99,16 +105,18 @@ pub(crate) struct Contention {
 }
 
 /// Returns the side that wrote a row otherwise under concurrency than it did alone in `round`, while the
-/// other side wrote it alike, as after a lost update. Each effect is counted for one request.
+/// other side wrote it alike, as after a lost update. Another writer of the row must have been in progress.
+/// Each row is counted once, since its later differences can follow from the first.
 pub(crate) fn take_racing_side(
     contentions: &[Contention],
     round: &Round,
     comparator: &Comparator,
+    counted_rows: &mut HashSet<u64>,
 ) -> Option<Side> {
     let timestamp = round.production.capture.header.timestamp;
     let (mut equal_effects, mut other_effects) = ([None; 2], [None; 2]);
     for effect in contentions.iter().filter(|it| it.lateness.is_zero()).map(|it| &*it.effect) {
-        let (changes, side) = (effect.changes.borrow(), effect.side as usize);
+        let (changes, side) = (&effect.changes, effect.side as usize);
         if effect.state.get() != EffectState::Unpaired || changes.is_empty() {
             continue;
         }
@@ -117,8 +125,9 @@ pub(crate) fn take_racing_side(
             .filter(|own| hash_rows(own).any(|row| effect.rows.contains(&row)))
             .peekable();
         if counterparts.peek().is_some() {
+            effect.writer_count.update(|count| count + 1);
             let is_equal = counterparts
-                .any(|own| comparator.are_transactions_equal([own.as_rows(), &changes], timestamp));
+                .any(|own| comparator.are_transactions_equal([own.as_rows(), changes], timestamp));
             let effects = if is_equal { &mut equal_effects } else { &mut other_effects };
             effects[side].get_or_insert(effect);
         }
@@ -127,9 +136,13 @@ pub(crate) fn take_racing_side(
     let ([Some((racing, equal)), None] | [None, Some((racing, equal))]) = pairs else {
         return None;
     };
-    racing.changes.take();
-    equal.changes.take();
-    Some(racing.side)
+    let is_counted = racing.writer_count.get() > 1
+        && counted_rows.len() < MAX_COUNTED_ROW_COUNT
+        && !racing.rows.iter().any(|row| counted_rows.contains(row));
+    is_counted.then(|| {
+        counted_rows.extend(racing.rows.iter().chain(&equal.rows));
+        racing.side
+    })
 }
 
 impl Contention {

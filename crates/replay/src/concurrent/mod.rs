@@ -16,7 +16,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Capture, DropReason, Timestamp};
+use shadowtee_capture::{Capture, DropReason, Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
 use shadowtee_verdict::{InconclusiveReason, Side};
@@ -30,7 +30,7 @@ use crate::context::RunContext;
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, UnownedEffect, start_instances};
 use crate::intake::RecordedRequest;
 use crate::recordings::RecordingSearch;
-use crate::routes::{RouteKey, get_route_key, list_targets};
+use crate::routes::{RouteKey, add_wait_margin, get_route_key, list_targets};
 use crate::scheduler::Sequence;
 use crate::session::Session;
 use crate::values::{Values, Words};
@@ -41,6 +41,8 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
 const MAX_STALL_WAIT: Duration = Duration::from_secs(20);
 /// How long after a request's failure the end of its process can be reported.
 const MAX_EXIT_DELAY: Duration = Duration::from_secs(1);
+/// A write waits at most this long for work that its session's earlier requests have left running.
+const MAX_LATE_WORK_WAIT: Duration = Duration::from_millis(250);
 /// An estimate of what a request occupies in the pool and in the recorders.
 const OPEN_REQUEST_BYTES: usize = 2 * size_of::<OpenRequest>() + 128;
 
@@ -64,6 +66,9 @@ pub(crate) struct ScreenedRequest {
     pub discontinuity: Option<InconclusiveReason>,
     /// Whether it may have overtaken work that an earlier request of its session left running.
     pub follows_late_work: bool,
+    /// Whether it overlapped such work, or a related write that it did not overlap in production. The
+    /// faster side then differs more often, through no fault of its own.
+    pub has_artificial_race: bool,
     /// Whether a write of its session was answered less than `call_window` before, and may have such work.
     pub follows_write: bool,
     /// When production answered the last write of its session, if that preceded its start.
@@ -85,8 +90,10 @@ pub(crate) struct ScreenedRequest {
 impl ScreenedRequest {
     /// Whether the candidate may have written a row for it that the control wrote differently.
     pub fn may_need_patches(&self) -> bool {
-        let mut states = self.contentions.iter().map(|found| found.effect.state.get());
-        self.may_write() && states.any(|state| state != EffectState::Paired)
+        self.contentions.iter().any(|found| {
+            found.effect.state.get() != EffectState::Paired
+                && (self.may_write() || found.is_linked && found.lateness.is_zero())
+        })
     }
 
     /// Whether the sides may have differed from each other.
@@ -278,6 +285,16 @@ impl Environment {
         else {
             return Ok(Err(DropReason::Unreplayable));
         };
+        let is_write = !is_safe_method(&capture.exchange.request.method);
+        let is_awaited = |end: &Instant| {
+            is_write
+                && end
+                    .checked_duration_since(Instant::now())
+                    .is_some_and(|wait| wait <= MAX_LATE_WORK_WAIT)
+        };
+        if let Some(end) = session.late_work_ends_at.get().filter(is_awaited) {
+            Box::pin(tokio::time::sleep_until(end.into())).await;
+        }
         // The requests that are ready are sent in a row, so that a service wakes once for them all.
         tokio::task::yield_now().await;
         self.wait_until_ready().await?;
@@ -285,8 +302,13 @@ impl Environment {
         context.decode_uncorrelated_recordings(capture.header.timestamp);
         self.advance_clock(capture);
         let (timestamp, sent_at) = (capture.header.timestamp, Instant::now());
-        let window =
-            self.pool.borrow_mut().windows.open_window(route, request.session, timestamp, sent_at);
+        let window = self.pool.borrow_mut().windows.open_window(
+            route,
+            request.session,
+            timestamp - capture.latency..timestamp,
+            is_write,
+            sent_at,
+        );
         let mut sends =
             self.instances.iter().zip(&prepared.sides).map(|(instance, (_, encoded))| {
                 let open_request = OpenRequest::new(
@@ -327,25 +349,32 @@ impl Environment {
 
         let call_window = context.run.spec.replay.call_window;
         let follows_late_work = timestamp < session.last_late_work_at.get() + call_window;
-        if production.calls.last().is_some_and(|call| call.header.timestamp > timestamp)
-            || !context.routes.borrow().get_settle_time(route).is_zero()
-        {
+        let has_artificial_race = session.late_work_ends_at.get() > Some(sent_at);
+        let call_delay =
+            production.calls.last().map(|it| it.header.timestamp.duration_since(timestamp));
+        let work_time =
+            call_delay.filter(|delay| !delay.is_zero()).map(add_wait_margin).unwrap_or_default();
+        let work_time = work_time.max(context.routes.borrow().get_settle_time(route));
+        if !work_time.is_zero() {
             session.last_late_work_at.set(timestamp);
+            session.late_work_ends_at.update(|end| end.max(Some(answered_at + work_time)));
         }
         let last_write_at = session.last_write_at.get();
         let follows_write = timestamp < last_write_at + call_window;
-        if !is_safe_method(&capture.exchange.request.method) {
+        if is_write {
             session.last_write_at.set(timestamp);
         }
         let (started_at, previous) =
             (timestamp - capture.latency, session.last_answer.replace((timestamp, route)));
-        let is_overtaken =
-            started_at < previous.0 && !is_safe_method(&capture.exchange.request.method);
+        let is_overtaken = started_at < previous.0 && is_write;
         let follows_failure = session.has_unanswered_request.get();
         let mut outcomes = [&candidate].into_iter().chain(&control).map(|side| &side.outcome);
+        let has_timeout = outcomes.clone().any(|it| *it == Outcome::Failure(Failure::Timeout));
         let has_failed = outcomes.any(|outcome| outcome.response().is_none());
         session.has_unanswered_request.set(follows_failure || has_failed);
-        let shares_failure = has_failed && self.failed_at.get() > Some(sent_at);
+        // A pause or a crash fails all requests in flight. Other timeouts are a case each.
+        let has_own_timeout = has_timeout && !self.has_stalled_since(sent_at);
+        let shares_failure = has_failed && !has_own_timeout && self.failed_at.get() > Some(sent_at);
         if has_failed && !shares_failure {
             self.failed_at.set(Some(answered_at));
         }
@@ -382,6 +411,7 @@ impl Environment {
             refusals: Vec::new(),
             discontinuity,
             follows_late_work,
+            has_artificial_race,
             follows_write,
             previous_write_at: Some(last_write_at)
                 .filter(|&it| it <= started_at)
@@ -411,7 +441,7 @@ impl Environment {
         let failed_at = self.failed_at.get().filter(|&time| time + MAX_EXIT_DELAY > interval.start);
         let exit_start = failed_at.map_or(interval.start, |time| time.min(interval.start));
         for (instance, commits) in self.instances.iter().zip(commits) {
-            let hang = instance.take_hang(self.resumed_at.get().max(self.stalled_at.get()));
+            let hang = instance.take_hang(|time| self.has_stalled_since(time));
             let effects = commits.into_iter().chain(instance.take_crash().or(hang));
             let transactions = effects.map(|effect| {
                 let start = if effect.is_crash() { exit_start } else { interval.start };
@@ -423,6 +453,12 @@ impl Environment {
             }
         }
         Ok(())
+    }
+
+    /// Whether a service may have waited for the worker, a store or an interceptor since `time`.
+    fn has_stalled_since(&self, time: Instant) -> bool {
+        self.resumed_at.get().max(self.stalled_at.get()) >= Some(time)
+            || self.read_at.get().elapsed() > self.context.run.spec.replay.request_timeout / 2
     }
 
     fn add_effect(&self, side: Side, unowned: UnownedEffect) {
@@ -504,6 +540,8 @@ impl Environment {
                                  answered_at,
                                  effect_counts,
                              }| {
+            screened.has_artificial_race |=
+                screened.screening.do_sides_differ() && pool.windows.is_reordered(window);
             screened.contentions = pool.windows.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];
             for Instance { side, recorder, .. } in &self.instances {

@@ -200,10 +200,11 @@ impl EffectPool {
                 kind: get_uncompared_kind(&effect.unowned.effect),
                 targets: list_targets(&effect.unowned.effect),
                 rows: hash_rows(&effect.unowned.effect).take(MAX_ROW_COUNT).collect(),
-                changes: RefCell::new(match effect.unowned.effect.as_rows() {
+                changes: match effect.unowned.effect.as_rows() {
                     rows if rows.len() <= MAX_ROW_COUNT => rows.to_vec(),
                     _ => Vec::new(),
-                }),
+                },
+                writer_count: Cell::new(0),
                 state: Cell::new(state),
                 // The control's failure says nothing about the candidate.
                 is_explained: Cell::new(is_crash && side == Side::Control),
@@ -303,7 +304,13 @@ mod tests {
     /// request's contentions after its call window.
     fn create_unpaired_calls() -> (EffectPool, Vec<Contention>) {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let window = pool.windows.open_window(1, SessionId::default(), Timestamp(7), start);
+        let window = pool.windows.open_window(
+            1,
+            SessionId::default(),
+            Timestamp(7)..Timestamp(7),
+            true,
+            start,
+        );
         for &side in Side::ALL {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
             let unowned = UnownedEffect {
@@ -375,7 +382,13 @@ mod tests {
     #[test]
     fn an_effect_is_surplus_unless_the_other_side_has_an_unpaired_one_on_its_targets() {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
-        let window = pool.windows.open_window(1, SessionId::default(), Timestamp(7), start);
+        let window = pool.windows.open_window(
+            1,
+            SessionId::default(),
+            Timestamp(7)..Timestamp(7),
+            true,
+            start,
+        );
         let add_call = |pool: &mut EffectPool, side, state| {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
             let (effect, interval) = (Effect::Call(call), start..start);
@@ -398,7 +411,13 @@ mod tests {
     fn a_request_stays_open_for_an_effect_that_is_read_after_a_pause() {
         let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
         let (window, resumed_at) = (
-            pool.windows.open_window(1, SessionId::default(), Timestamp(7), start),
+            pool.windows.open_window(
+                1,
+                SessionId::default(),
+                Timestamp(7)..Timestamp(7),
+                true,
+                start,
+            ),
             start + CALL_WINDOW * 2,
         );
         pool.windows.record_answer(window, start, Values::default());

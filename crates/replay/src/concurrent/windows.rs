@@ -1,6 +1,6 @@
 //! The requests that can still have effects, and the choice of an effect's contenders among them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ const RESPONSE_MARGIN: Duration = Duration::from_millis(20);
 /// the route's effects are taken to share values with their requests.
 const MIN_LINKED_STREAK: u32 = 32;
 const MAX_STREAK_COUNT: usize = 1 << 14;
+/// How many earlier and how many later requests are searched for one that a request was reordered with.
+const MAX_NEIGHBOR_COUNT: usize = 256;
 
 pub(crate) type WindowId = u64;
 
@@ -27,8 +29,9 @@ pub(crate) type WindowId = u64;
 struct Window {
     route: RouteKey,
     session: SessionId,
-    /// When production answered it.
-    timestamp: Timestamp,
+    /// When it was in flight in production.
+    recorded: Range<Timestamp>,
+    is_write: bool,
     sent_at: Instant,
     answered_at: Option<Instant>,
     values: Values,
@@ -62,6 +65,8 @@ pub(super) struct Contender {
 #[derive(Default)]
 pub(super) struct Windows {
     open: BTreeMap<WindowId, Window>,
+    /// The newest closed ones.
+    closed: VecDeque<Window>,
     /// When each unanswered request was sent.
     in_flight: BTreeMap<WindowId, Instant>,
     last_id: WindowId,
@@ -74,13 +79,22 @@ impl Windows {
         &mut self,
         route: RouteKey,
         session: SessionId,
-        timestamp: Timestamp,
+        recorded: Range<Timestamp>,
+        is_write: bool,
         sent_at: Instant,
     ) -> WindowId {
         self.last_id += 1;
         let (values, contentions) = Default::default();
-        let window =
-            Window { route, session, timestamp, sent_at, answered_at: None, values, contentions };
+        let window = Window {
+            route,
+            session,
+            recorded,
+            is_write,
+            sent_at,
+            answered_at: None,
+            values,
+            contentions,
+        };
         self.open.insert(self.last_id, window);
         self.in_flight.insert(self.last_id, sent_at);
         self.last_id
@@ -96,7 +110,35 @@ impl Windows {
 
     /// Returns the effects for which the request is a contender.
     pub fn close_window(&mut self, id: WindowId) -> Vec<Contention> {
-        self.open.remove(&id).map_or_else(Vec::new, |window| window.contentions)
+        let Some(mut window) = self.open.remove(&id) else { return Vec::new() };
+        let contentions = std::mem::take(&mut window.contentions);
+        if self.closed.len() == MAX_NEIGHBOR_COUNT {
+            self.closed.pop_front();
+        }
+        self.closed.push_back(window);
+        contentions
+    }
+
+    /// Whether the replay has not kept production's order between the request and a write of another
+    /// route with which it shares a rare value.
+    pub fn is_reordered(&self, id: WindowId) -> bool {
+        let Some(own) = self.open.get(&id) else { return false };
+        let neighbors = || self.closed.iter().chain(self.open.values().take(MAX_NEIGHBOR_COUNT));
+        let is_overtaken = |first: &Window, second: &Window| {
+            first.recorded.end < second.recorded.start
+                && first.answered_at.is_none_or(|answered_at| answered_at > second.sent_at)
+        };
+        let is_rare = |hash| {
+            let holders = neighbors().filter(|window| window.values.contains(hash));
+            foldhash::HashSet::from_iter(holders.map(|window| window.session)).len()
+                <= MAX_HOLDER_COUNT
+        };
+        neighbors().any(|other| {
+            other.is_write
+                && other.route != own.route
+                && (is_overtaken(other, own) || is_overtaken(own, other))
+                && own.values.iter().any(|hash| other.values.contains(hash) && is_rare(hash))
+        })
     }
 
     pub fn get_oldest_in_flight(&self) -> Option<Instant> {
@@ -104,7 +146,7 @@ impl Windows {
     }
 
     pub fn find_oldest_timestamp(&self) -> Option<Timestamp> {
-        self.open.values().map(|window| window.timestamp).min()
+        self.open.values().map(|window| window.recorded.end).min()
     }
 
     pub fn add_contention(&mut self, id: WindowId, contention: Contention) {
@@ -236,7 +278,13 @@ mod tests {
         let (text, unchanged_text) = text.split_once('|').unwrap_or((text, ""));
         let now = Instant::now();
         let ids = Vec::from_iter((0..).zip(requests).map(|(index, request)| {
-            let id = windows.open_window(1, SessionId([index; 16]), Timestamp(0), now);
+            let id = windows.open_window(
+                1,
+                SessionId([index; 16]),
+                Timestamp(0)..Timestamp(0),
+                true,
+                now,
+            );
             windows.record_answer(id, now, build_values(request));
             id
         }));
@@ -256,7 +304,13 @@ mod tests {
     fn the_requests_of_one_session_do_not_make_a_value_common() {
         let (mut windows, start) = (Windows::default(), Instant::now());
         for _ in 0..MAX_HOLDER_COUNT * 2 {
-            let id = windows.open_window(1, SessionId::default(), Timestamp(0), start);
+            let id = windows.open_window(
+                1,
+                SessionId::default(),
+                Timestamp(0)..Timestamp(0),
+                true,
+                start,
+            );
             windows.record_answer(id, start, build_values("order7100"));
         }
         let (values, time) = (build_values("order7100"), start + Duration::from_secs(1));

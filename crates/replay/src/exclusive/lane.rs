@@ -23,6 +23,7 @@ use crate::ReplayError;
 use crate::context::RunContext;
 use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, Store, StoreError};
 use crate::patches::Patches;
+use crate::routes::add_wait_margin;
 
 const MAX_ROUND_COUNT: usize = 64;
 /// A change log that has not advanced for this long is not waited for.
@@ -40,6 +41,8 @@ const MAX_COMBINED_ATTEMPT_COUNT: usize = 16;
 const MAX_COUNTERPART_COUNT: usize = 1024;
 /// The same for those that differ from it only in their keys.
 const MAX_EQUAL_COUNTERPART_COUNT: usize = 8;
+/// How many executions of a route wait for a later commit, which is usually the session's next request's.
+const MAX_AWAITED_COMMIT_COUNT: u32 = 2;
 
 pub(crate) struct LaneResult {
     pub reexecution: Reexecution,
@@ -154,6 +157,8 @@ impl Lane {
             self.executor.probe_background_jobs(None).await?;
         }
         self.execute_earlier_requests(subject, range.earliest).await?;
+        let commit_wait = self.plan_commit_wait(subject, range);
+        subject.next_wait.update(|wait| wait.max(commit_wait.unwrap_or_default()));
         let (mut measuring, mut has_measured_write) = (Measuring::IfDue, false);
         loop {
             let job_version = self.get_job_version();
@@ -192,6 +197,8 @@ impl Lane {
             };
             let patches = self.context.comparator.list_row_patches(round, &keys);
             let has_unlogged_access = self.executor.take_unlogged_access();
+            self.context.routes.borrow_mut().get_mut(subject.route).awaited_commit_count +=
+                u32::from(commit_wait.is_some());
             return Ok(Some(LaneResult {
                 reexecution,
                 patches,
@@ -199,6 +206,24 @@ impl Lane {
                 has_unlogged_access,
             }));
         }
+    }
+
+    /// Returns how long to wait for the commits that production made after its response, and that share
+    /// an identifier with `subject`. Writes that pair in the concurrent replay give no settle time.
+    fn plan_commit_wait(&self, subject: &Subject, range: StateRange) -> Option<Duration> {
+        let mut routes = self.context.routes.borrow_mut();
+        let history = routes.get_mut(subject.route);
+        if history.awaited_commit_count >= MAX_AWAITED_COMMIT_COUNT
+            || is_safe_method(&subject.production.capture.exchange.request.method)
+        {
+            return None;
+        }
+        let (end, call_window) = (subject.get_end(), self.context.run.spec.replay.call_window);
+        let states = range.latest..self.window.find_state(end + call_window).max(range.latest);
+        let state =
+            self.window.find_linked_states(states, &subject.request_values).into_iter().max()?;
+        let delay = self.window.get_timestamp(state + 1).duration_since(end);
+        (delay > history.settle_time).then(|| add_wait_margin(delay).min(call_window))
     }
 
     /// Executes the requests whose traces `subject` needs, each on its own state or else on `default_state`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CaptureId, GenerationId, SessionId};
-use shadowtee_diff::{Caveat, Reexecution, RoundLimits, SessionIdentifiers};
+use shadowtee_diff::{Caveat, Observation, Reexecution, RoundLimits, SessionIdentifiers};
 use shadowtee_verdict::InconclusiveReason;
 
 use super::Subject;
@@ -324,6 +324,14 @@ impl Pass<'_> {
         // Later steps may lack this one's writes. They run only to find all such steps at once.
         sandboxes.is_discarded |= (lacks_response(&left.round) || lacks_response(&right.round))
             && job.unanswered_requests.insert(step.request.record.header.id);
+        // A restart erases what the other sessions have left in memory.
+        if [&left, &right]
+            .iter()
+            .any(|it| it.round.list_observations().any(Observation::has_failed))
+        {
+            sandboxes.checkpoints.clear();
+            sandboxes.suspended_row_count = 0;
+        }
         checkpoint.has_inexact_clock |= !left.round.is_clock_exact || !right.round.is_clock_exact;
         for (pair_index, execution) in [left, right].into_iter().enumerate() {
             let (mut caveats, mut round) = (checkpoint.add_caveats(&execution), execution.round);

@@ -57,6 +57,7 @@ pub(super) struct StateSearch {
     untried: VecDeque<State>,
     /// A request that may write is taken to have written nothing only after attempts on all of these.
     required: Vec<State>,
+    linked_states: Vec<State>,
     attempts: Vec<(State, Attempt)>,
     /// Whether a state just before the request's own commit has been tried.
     has_tried_own_commit: bool,
@@ -87,8 +88,16 @@ impl StateSearch {
             }
         }
         untried.extend(&mut old_states);
-        let attempts = Vec::new();
-        Self { range, may_write, untried, required, attempts, has_tried_own_commit: false }
+        let (linked_states, attempts) = (linked_states.to_vec(), Vec::new());
+        Self {
+            range,
+            may_write,
+            untried,
+            required,
+            linked_states,
+            attempts,
+            has_tried_own_commit: false,
+        }
     }
 
     fn is_tried(&self, state: State) -> bool {
@@ -138,8 +147,19 @@ impl StateSearch {
 
     /// Returns whether `attempt` is the best so far.
     pub fn add_attempt(&mut self, state: State, attempt: Attempt) -> bool {
-        let is_best = self.get_best().is_none_or(|(_, best)| attempt.rank() < best.rank());
         self.attempts.push((state, attempt));
+        // If the request can have written nothing, a transaction that is only similar is another's.
+        if self.list_read_only_states().any(|state| state <= self.range.earliest) {
+            for (_, tried) in &mut self.attempts {
+                if let RowEvidence::Found { difference_count: 1.., next_state } = tried.rows
+                    && !self.linked_states.contains(&next_state)
+                {
+                    tried.rows = RowEvidence::NotFound;
+                }
+            }
+        }
+        let (&(_, attempt), earlier) = self.attempts.split_last().expect("an attempt was added");
+        let is_best = earlier.iter().all(|(_, other)| attempt.rank() < other.rank());
         if let RowEvidence::Found { next_state, .. } = attempt.rows
             && next_state <= self.range.latest
         {
@@ -300,6 +320,19 @@ mod tests {
         assert_eq!(run_search(300, true, build_service(RowEvidence::NotFound)), (155, true, 3));
         let search = StateSearch::new(build_range(300), true, &[217]);
         assert_eq!(finish_search(search, build_service(RowEvidence::NoWrites)), (217, true, 2));
+    }
+
+    #[test]
+    fn a_similar_transaction_displaces_a_state_without_writes_only_if_it_names_the_request() {
+        let execute = |state| match state {
+            10 => build_read(true),
+            _ => Attempt {
+                distance: 0,
+                rows: RowEvidence::Found { difference_count: 2, next_state: 11 },
+            },
+        };
+        let search = |linked_states| StateSearch::new(build_range(12), true, linked_states);
+        assert_eq!([&[][..], &[11]].map(|it| finish_search(search(it), execute).0), [10, 11]);
     }
 
     #[test]

@@ -230,10 +230,10 @@ impl Instance {
     }
 
     /// Returns the end of the service's process as an effect, if it was restarted since the last call for
-    /// answering nothing. It may have waited for the sandbox or a store until `stalled_at`.
-    pub fn take_hang(&self, stalled_at: Option<Instant>) -> Option<Effect> {
+    /// answering nothing. `has_stalled_since` tells whether it may have waited for the sandbox or a store.
+    pub fn take_hang(&self, has_stalled_since: impl Fn(Instant) -> bool) -> Option<Effect> {
         let hung_since = self.hung_since.take()?;
-        (stalled_at < Some(hung_since)).then(|| Effect::Write(StoreWrite::from_crash().into()))
+        (!has_stalled_since(hung_since)).then(|| Effect::Write(StoreWrite::from_crash().into()))
     }
 
     /// Whether calls may be waiting for the interceptor.

@@ -128,7 +128,7 @@ impl Partition {
                 subject.predecessor =
                     Subject::load(context, &self.log, request).await?.map(Box::new);
             }
-            if suspect.needs_earlier_writes {
+            if suspect.first_lane_result.is_some() {
                 subject.load_earlier_writes(context, &self.log, &screened.request).await?;
             }
             let patches = screened.session.patches.borrow().clone();
@@ -205,16 +205,21 @@ impl Partition {
         if let Some(lane) = lane.as_ref().filter(|lane| lane.is_over_quota()) {
             self.lanes.over_quota_generation.set(Some(lane.generation.0));
         }
+        let needs_earlier_writes = |found: &mut LaneResult| {
+            found.has_unlogged_access
+                && !screened.is_first
+                && self.is_unconfirmed_mismatch(&found.reexecution, screened)
+        };
+        if let Some(first) = suspect.first_lane_result.take() {
+            result = Some(self.select_lane_result(*first, result));
+        } else if let Some(first) = result.take_if(needs_earlier_writes) {
+            suspect.first_lane_result = Some(Box::new(first));
+            self.lanes.push(suspect);
+            return Ok(());
+        }
         let suspect = match result {
             Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
                 suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
-                if suspect.lacks_own_writes
-                    && self.is_unconfirmed_mismatch(&reexecution, screened)
-                    && !std::mem::replace(&mut suspect.needs_earlier_writes, true)
-                {
-                    self.lanes.push(suspect);
-                    return Ok(());
-                }
                 let session = &screened.session;
                 // Where the concurrent replay lacked production's state, so would a session replay.
                 suspect.lacks_own_rows = session.has_unpatched_rows.get()

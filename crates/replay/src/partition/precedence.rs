@@ -1,12 +1,13 @@
 //! Decides which of a request's executions gives its verdict, and settles it.
 
-use shadowtee_diff::{Caveat, Effect, Measuring, Reexecution, Round};
+use shadowtee_diff::{Caveat, Effect, Measuring, Observation, Reexecution};
 use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
 
 use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
 use crate::concurrent::{Contention, EffectState, ScreenedRequest, take_racing_side};
+use crate::exclusive::LaneResult;
 use crate::routes::{hash_rows, list_targets};
 
 impl Partition {
@@ -60,6 +61,20 @@ impl Partition {
     ) -> bool {
         self.get_final_verdict(reexecution) == VerdictKind::Mismatch
             && !reexecution.is_shown_by(&screened.screening)
+    }
+
+    /// Returns the lane's `second` result, which followed the session's earlier writes, if it clears the `first`.
+    /// Those writes can also restore what another writer has changed since, such as a cached row.
+    pub(super) fn select_lane_result(
+        &self,
+        first: LaneResult,
+        second: Option<LaneResult>,
+    ) -> LaneResult {
+        let is_cleared = |LaneResult { reexecution, .. }: &LaneResult| {
+            self.get_final_verdict(reexecution) == VerdictKind::Match
+                && first.reexecution.is_control_repeated_by(&self.context.comparator, reexecution)
+        };
+        second.filter(is_cleared).unwrap_or(first)
     }
 
     /// Whether to replay the session of a request that matches in a lane, and whose rows differed in the
@@ -229,6 +244,10 @@ impl Partition {
             suspect.screened;
         // An inconclusive verdict says itself that the request's effects were not compared.
         contentions.iter().filter(|_| reason.is_some()).for_each(Contention::excuse);
+        // Production's own process may have ended on it.
+        let crashes =
+            contentions.iter().filter(|it| it.effect.is_crash && !screening.is_comparable());
+        crashes.for_each(|found| found.effect.is_explained.set(true));
         let mut comparison = self.context.comparator.conclude_screening(screening, reason);
         if follows_failure && reason.is_some() {
             // They were not observed on the session's state, and would mislead.
@@ -281,14 +300,9 @@ impl Partition {
             let effect = &*contention.effect;
             // That the request failed with its process does not make it the cause.
             if effect.is_crash {
-                let has_failed = |round: &Round| {
-                    let side = round.list_observations().nth(effect.side as usize);
-                    side.is_some_and(|side| {
-                        side.outcome.response().is_none()
-                            || side.effects.iter().any(Effect::is_crash)
-                    })
-                };
-                effect.is_explained.update(|is_explained| is_explained || has_failed(round));
+                let side = round.list_observations().nth(effect.side as usize);
+                let has_failed = side.is_some_and(Observation::has_failed);
+                effect.is_explained.update(|is_explained| is_explained || has_failed);
                 continue;
             }
             let has_target = effect.targets.iter().any(|target| targets.contains(target));
@@ -315,7 +329,8 @@ impl Partition {
             }
         }
         if verdict == VerdictKind::Match && lone_side.is_none() {
-            lone_side = take_racing_side(&screened.contentions, round, comparator);
+            lone_side =
+                take_racing_side(&screened.contentions, round, comparator, &mut history.raced_rows);
         }
         let mut refusals = Vec::new();
         for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {
@@ -338,7 +353,7 @@ impl Partition {
             reexecution.finish(comparator, &mut screened.session.identifiers.borrow_mut());
         screened.screening.copy_measurements(&mut comparison);
         comparison.stage = stage;
-        if is_cleared && !screened.follows_late_work && !screened.shares_failure {
+        if is_cleared && !screened.has_artificial_race && !screened.shares_failure {
             history.has_unreproduced_control |= lone_side == Some(Side::Control);
             comparison.unreproduced_sides.extend(lone_side);
         }

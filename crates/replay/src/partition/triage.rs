@@ -9,6 +9,7 @@ use shadowtee_verdict::InconclusiveReason;
 use super::Partition;
 use super::session_queue::Order;
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
+use crate::exclusive::LaneResult;
 use crate::intake::RecordedRequest;
 use crate::routes::add_wait_margin;
 
@@ -36,8 +37,8 @@ pub(super) struct Suspect {
     pub provisional_commit: Option<Timestamp>,
     /// Whether its lane used a store that lacks the writes of the session's earlier requests.
     pub lacks_own_writes: bool,
-    /// Whether a lane executes those requests first.
-    pub needs_earlier_writes: bool,
+    /// Its result without those writes, while it waits for a lane that executes them first.
+    pub first_lane_result: Option<Box<LaneResult>>,
     /// Whether its lane may have lacked a row that the candidate wrote for those requests.
     pub lacks_own_rows: bool,
 }
@@ -64,7 +65,7 @@ impl Suspect {
             has_failed_lane: false,
             has_unfinished_deviation: false,
             lacks_own_writes: false,
-            needs_earlier_writes: false,
+            first_lane_result: None,
             lacks_own_rows: false,
         }
     }
@@ -169,6 +170,7 @@ impl Partition {
             || (history.has_effect_mismatch && history.settle_time > screened.settle_time * 2);
         suspect.is_verified = suspect.is_verified
             || has_other_columns
+            || suspect.first_lane_result.is_some()
             || screened.is_overtaken_by_retry
             || screened.sequence.is_none()
             || (!is_suspected
