@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use http::StatusCode;
 use shadowtee_capture::{Capture, Request, Timestamp};
 
 use crate::matching::{has_same_route, select_route};
@@ -29,6 +30,12 @@ struct RouteRecordings {
 }
 
 impl RouteRecordings {
+    /// Returns the last recording before `key` with the status 200, of the call with `hash`.
+    fn find_last_success(&self, hash: u64, key: EntryKey) -> Option<Arc<Capture>> {
+        let keys = self.keys_by_content.get(&hash)?.range(..key).rev();
+        keys.map(|key| &self.entries[key].0).find(|it| has_status(it, StatusCode::OK)).cloned()
+    }
+
     /// Returns the number of bytes that this frees.
     fn remove_entry(&mut self, key: EntryKey) -> usize {
         let Some((recording, hash)) = self.entries.remove(&key) else { return 0 };
@@ -50,7 +57,8 @@ pub struct ContextFreeRecordings {
 }
 
 impl ContextFreeRecordings {
-    /// Adds a recording.
+    /// Adds a recording. A 304 is replaced with the response that it confirms, which production's
+    /// process has and a sandbox's may lack.
     pub fn add(&mut self, recording: Arc<Capture>) {
         let is_own_route =
             |route: &RouteRecordings| has_same_route(&route.first_recording, &recording);
@@ -63,8 +71,12 @@ impl ContextFreeRecordings {
         let key = (recording.header.timestamp, self.added_count);
         let hash = hash_content(&recording.exchange.request);
         self.added_count += 1;
-        self.byte_count += ENTRY_OVERHEAD_BYTES + recording.estimate_size();
         let route = &mut self.routes[route_index];
+        let recording = match has_status(&recording, StatusCode::NOT_MODIFIED) {
+            true => route.find_last_success(hash, key).unwrap_or(recording),
+            false => recording,
+        };
+        self.byte_count += ENTRY_OVERHEAD_BYTES + recording.estimate_size();
         route.keys_by_content.entry(hash).or_default().insert(key);
         route.entries.insert(key, (recording, hash));
         // Evicting from the longest route keeps a busy route from displacing a token refresh.
@@ -77,14 +89,16 @@ impl ContextFreeRecordings {
         }
     }
 
-    /// Removes the recordings before `timestamp`, except the newest of each distinct call.
+    /// Removes the recordings before `timestamp`, except the newest of each distinct call, and its
+    /// newest with the status 200.
     pub fn remove_before(&mut self, timestamp: Timestamp) {
         for route in &mut self.routes {
             let mut retained_keys = HashMap::new();
             let obsolete_keys: Vec<_> = (route.entries.range(..(timestamp, 0)).rev())
-                .filter(|&(&key, &(_, hash))| {
+                .filter(|&(&key, (recording, hash))| {
+                    let group = (*hash, has_status(recording, StatusCode::OK));
                     retained_keys.len() >= MAX_RETAINED_CALL_COUNT
-                        || *retained_keys.entry(hash).or_insert(key) != key
+                        || *retained_keys.entry(group).or_insert(key) != key
                 })
                 .map(|(&key, _)| key)
                 .collect();
@@ -115,12 +129,18 @@ impl ContextFreeRecordings {
     }
 }
 
+fn has_status(recording: &Capture, status: StatusCode) -> bool {
+    recording.exchange.outcome.response().is_some_and(|response| response.status == status)
+}
+
 fn take_window<I: DoubleEndedIterator>(earlier: I, later: I) -> impl Iterator<Item = I::Item> {
     earlier.rev().take(COMPARED_RECORDING_COUNT).chain(later.take(COMPARED_RECORDING_COUNT))
 }
 
 #[cfg(test)]
 mod tests {
+    use shadowtee_capture::{Outcome, Response};
+
     use super::*;
     use crate::matching::tests::{build_call, build_recording};
 
@@ -147,6 +167,21 @@ mod tests {
         store.remove_before(Timestamp(1000));
         assert_eq!(store.routes[0].entries.len(), 2);
         assert_eq!(find_timestamp(&store, "a", 1000), 20);
+    }
+
+    #[test]
+    fn a_response_outlasts_the_polls_that_find_it_unmodified() {
+        let mut store = ContextFreeRecordings::default();
+        for (time, status) in (0..).zip([200, 304, 503, 304, 304]) {
+            let mut recording = build_recording("/flags", build_call("/flags", ""));
+            recording.header.timestamp = Timestamp(time);
+            recording.exchange.outcome =
+                Outcome::Response(Response { status, ..Response::default() });
+            store.remove_before(Timestamp(time));
+            store.add(Arc::new(recording));
+        }
+        let recording = store.find(&build_call("/flags", ""), Timestamp(100)).unwrap();
+        assert!(has_status(&recording, StatusCode::OK));
     }
 
     #[test]

@@ -135,7 +135,8 @@ impl Tls {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let stream = connectors[usize::from(is_http2)].connect(name, stream).await?;
         if is_http2 && stream.get_ref().1.alpn_protocol() != Some(HTTP2_PROTOCOL) {
-            return Err(io::Error::other("the upstream does not offer HTTP/2"));
+            let message = "the upstream does not offer HTTP/2";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(Socket::new(TlsStream::from(stream)))
     }

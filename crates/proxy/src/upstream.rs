@@ -33,6 +33,8 @@ struct Connections {
     /// Each with the time at which it was last seen in use.
     http2: Vec<(http2::Connection, Instant)>,
     http2_refused_at: Option<Instant>,
+    /// Whether it has ever answered a probe in HTTP/2.
+    has_accepted_http2: bool,
 }
 
 pub(crate) struct Pool {
@@ -98,20 +100,28 @@ impl Pool {
 
     /// Returns whether `origin` speaks HTTP/2. It sends no request to find out.
     pub async fn probe_http2(&self, origin: &Origin) -> bool {
-        let refused_at = self.origins.borrow().get(origin).and_then(|it| it.http2_refused_at);
+        let (refused_at, has_accepted) = (self.origins.borrow().get(origin))
+            .map_or((None, false), |it| (it.http2_refused_at, it.has_accepted_http2));
         if self.find_http2(origin).is_some() {
             return true;
         }
-        if refused_at.is_some_and(|time| time.elapsed() < HTTP2_PROBE_INTERVAL) {
+        // An upstream that is restarting closes a connection as one without HTTP/2 does.
+        if !has_accepted && refused_at.is_some_and(|time| time.elapsed() < HTTP2_PROBE_INTERVAL) {
             return false;
         }
         let result = timeout(self.settings.config.connect_timeout, self.open_http2(origin, true));
         match result.await {
-            Ok(Ok(_)) => return true,
-            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {}
-            _ => self.update_origin(origin, |it| it.http2_refused_at = Some(Instant::now())),
+            Ok(Ok(_)) => {
+                self.update_origin(origin, |it| it.has_accepted_http2 = true);
+                true
+            }
+            // The TLS alert for an unsupported ALPN protocol has this kind too.
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                self.update_origin(origin, |it| it.http2_refused_at = Some(Instant::now()));
+                false
+            }
+            _ => has_accepted,
         }
-        false
     }
 
     async fn open_http2(
@@ -149,6 +159,7 @@ impl Pool {
                 http1: IdlePool::new(self.settings.config.upstream_idle_timeout, PROBE_DURATION),
                 http2: Vec::new(),
                 http2_refused_at: None,
+                has_accepted_http2: false,
             }),
         });
     }

@@ -45,7 +45,7 @@ pub(crate) struct ResponseStream {
 }
 
 impl Connection {
-    /// With `awaits_peer`, it fails unless the upstream answers in HTTP/2.
+    /// With `awaits_peer`, it fails with `InvalidData` unless the upstream answers in HTTP/2.
     pub async fn handshake(socket: Socket, awaits_peer: bool) -> io::Result<Self> {
         let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
@@ -58,10 +58,16 @@ impl Connection {
             .await
             .map_err(io::Error::other)?;
         if awaits_peer && let Some(mut ping_pong) = connection.ping_pong() {
-            tokio::select! {
-                _ = &mut connection => return Err(io::Error::other("the upstream lacks HTTP/2")),
-                pong = ping_pong.ping(h2::Ping::opaque()) => pong.map_err(io::Error::other)?,
+            let has_pong = tokio::select! {
+                _ = &mut connection => false,
+                pong = ping_pong.ping(h2::Ping::opaque()) => pong.is_ok(),
             };
+            if !has_pong {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "the upstream lacks HTTP/2",
+                ));
+            }
         }
         tokio::task::spawn_local(connection);
         Ok(Self(Rc::new(Shared {

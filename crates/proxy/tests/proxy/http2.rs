@@ -246,32 +246,54 @@ async fn a_raw_query_is_escaped_for_an_http2_upstream() {
     assert_eq!(connection.accept().await.unwrap().unwrap().0.uri().query(), Some("q=price%3E100"));
 }
 
+async fn send_connect_stream(
+    proxy: &RunningProxy,
+) -> (h2::client::SendRequest<Bytes>, h2::client::ResponseFuture) {
+    let request = Request::post("http://shop.test/Chat/Echo")
+        .header("content-type", "application/connect+proto");
+    let mut client = connect_client(proxy.address).await;
+    let (response, mut stream) = client.send_request(request.body(()).unwrap(), false).unwrap();
+    stream.send_data("ping".into(), true).unwrap();
+    (client, response)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_connect_stream_goes_upstream_over_http2_only_if_the_upstream_has_it() {
-    let send_request = async |proxy: &RunningProxy| {
-        let request = Request::post("http://shop.test/Chat/Echo")
-            .header("content-type", "application/connect+proto");
-        let mut client = connect_client(proxy.address).await;
-        let (response, mut stream) = client.send_request(request.body(()).unwrap(), false).unwrap();
-        stream.send_data("ping".into(), true).unwrap();
-        (client, response)
-    };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(serve_echo(listener));
     let proxy = RunningProxy::start(build_gateway(&url));
-    let mut response = send_request(&proxy).await.1.await.unwrap();
+    let mut response = send_connect_stream(&proxy).await.1.await.unwrap();
     assert_eq!(read_body(response.body_mut()).await, b"ping");
 
     let (proxy, upstream) = RunningProxy::start_gateway();
     for is_first in [true, false] {
-        let (_client, response) = send_request(&proxy).await;
+        let (_client, response) = send_connect_stream(&proxy).await;
         block_in_place(|| {
             if is_first {
                 upstream.accept().expect("PRI * HTTP/2.0").send("HTTP/1.1 400 Bad Request\r\n\r\n");
             }
             let mut server = upstream.accept();
             assert_contains(&server.read_until("0\r\n\r\n"), "POST /Chat/Echo HTTP/1.1");
+            server.send("HTTP/1.1 204 No Content\r\nconnection: close\r\n\r\n");
+        });
+        assert_eq!(response.await.unwrap().status(), 204);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unanswered_probe_is_no_refusal_of_http2() {
+    let upstream = Upstream::bind();
+    let mut options = build_gateway(&format!("http://{}", upstream.address));
+    options.config.connect_timeout = std::time::Duration::from_secs(2);
+    let proxy = RunningProxy::start(options);
+    for _ in 0..2 {
+        let (_client, response) = send_connect_stream(&proxy).await;
+        block_in_place(|| {
+            let mut probe = upstream.accept();
+            probe.expect("PRI * HTTP/2.0");
+            let mut server = upstream.accept();
+            server.read_until("0\r\n\r\n");
             server.send("HTTP/1.1 204 No Content\r\nconnection: close\r\n\r\n");
         });
         assert_eq!(response.await.unwrap().status(), 204);
