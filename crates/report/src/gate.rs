@@ -130,6 +130,9 @@ fn describe_interruption(report: &Report) -> Option<String> {
         report.problems.iter().find(|it| prefixes.iter().any(|prefix| it.starts_with(prefix)));
     match (run.state, problem) {
         (RunState::Cancelled, _) => Some("the run was cancelled; replay its range again".into()),
+        (RunState::Finished, _) => {
+            Some("the run has finished without them, as after a restore of the log; replay its range again".into())
+        }
         (_, Some(problem)) => Some(format!("the run has a problem: {problem}")),
         (RunState::Running, _) if run.end.is_some() => Some("the run has not finished".into()),
         _ => None,

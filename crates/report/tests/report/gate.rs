@@ -382,13 +382,14 @@ fn a_baseline_tells_one_change_of_a_status_from_another() {
 
 #[test]
 fn pending_requests_fail_the_gate_unless_they_are_the_newest_of_a_healthy_live_run() {
-    use shadowtee_cluster::RunState::{Cancelled, Running};
+    use shadowtee_cluster::RunState::{Cancelled, Finished, Running};
     for (state, end, problem, is_passed) in [
         (Running, None, "log-2 is unreachable", true),
         (Running, None, "run 1: 1 of 1 partitions make no progress", false),
         (Running, None, "run 1, slots 0..4096: the candidate exited", false),
         (Running, Some(Timestamp(9)), "", false),
         (Cancelled, None, "", false),
+        (Finished, Some(Timestamp(9)), "", false),
     ] {
         let mut results = build_results(100);
         (results.run.state, results.run.end) = (state, end);

@@ -81,9 +81,15 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns the directory of the credentials or of the data, if it has files.
+/// Returns the directory of the credentials if it has files, or else that of the data if a configured
+/// node has used it.
 fn find_cluster_directory(config: &Config) -> Option<&PathBuf> {
-    let mut paths =
-        config.cluster.credentials_directory.iter().chain([&config.cluster.data_directory]);
-    paths.find(|path| path.read_dir().is_ok_and(|mut files| files.next().is_some()))
+    let has_files = |path: &&PathBuf| path.read_dir().is_ok_and(|mut files| files.next().is_some());
+    let mut nodes = (config.log_nodes.keys().map(|name| ("log", name)))
+        .chain(config.controllers.keys().map(|name| ("controller", name)))
+        .chain(config.agents.keys().map(|name| ("agent", name)))
+        .chain(config.workers.keys().map(|name| ("worker", name)));
+    let has_data = nodes.any(|(role, name)| config.get_node_directory(role, name).exists());
+    let credentials_directory = config.cluster.credentials_directory.as_ref().filter(has_files);
+    credentials_directory.or(has_data.then_some(&config.cluster.data_directory))
 }
