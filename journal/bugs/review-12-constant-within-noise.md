@@ -13,7 +13,9 @@
   Eight rounds blamed a shuffled array in 1 of 36,000 generated requests.
 - **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
   is an order. A value that each process draws once costs 14 rounds and a restart, once for each field.
-- **Remains:** The concurrent replay still checks only the format, so these depend on verification (M5). Once a field
+- **Remains:** The concurrent replay suspects a response or call only for a byte that has never varied. Rows, orders
+  and constants between parts of varying length depend on verification (M5).
+  Once a field
   has a part that each process draws, only those of its first and last
   128 bytes that have never varied are checked.
 - **Test:** `crates/diff/tests/comparison/constants.rs`, and

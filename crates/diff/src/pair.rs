@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::body::{Format, decode};
 use crate::channel::{SHARED_CALL_SUFFIX, is_request_count, is_side_only_field};
 use crate::deviation::{ChangedTerm, Deviation};
-use crate::escape::{are_html_pieces_equal, are_urls_equal};
+use crate::escape::Escaping;
 use crate::identifier::{
     KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random,
 };
@@ -25,8 +25,8 @@ use crate::scope::{Scope, insert_field};
 use crate::selector::{is_cleared_boolean, is_field_kept};
 use crate::text::{Term, align_terms, is_separator, join_pieces};
 use crate::timestamp::{Time, parse_unix_time};
-use crate::value::Decimal;
-use crate::walk::{Delta, Walker};
+use crate::value::{Decimal, Value};
+use crate::walk::{Delta, Operand, Walker};
 
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
@@ -228,11 +228,14 @@ impl<'a> Pair<'a> {
             self.add_generated_field(channel, &delta.field);
             return false;
         }
+        // A masked reference has other escapes than production had.
+        let respelled = self.respell_escapes(delta).filter(|respelled| {
+            !matches!(self.relation, Relation::Production(..))
+                || respelled.reference.as_deref() == respelled.actual.as_deref()
+        });
+        let delta = respelled.as_ref().unwrap_or(delta);
         let mut terms = Vec::new();
         if let Some((reference, actual)) = delta.as_texts() {
-            if self.are_escapes_equal(&delta.field, [reference, actual]) {
-                return false;
-            }
             let is_long = reference.len().min(actual.len()) >= MIN_CREDENTIAL_LENGTH;
             if is_long && (is_cookie_value(&delta.field) || delta.field == ETAG_FIELD) {
                 self.findings.credentials.push((reference.into(), actual.into()));
@@ -309,17 +312,12 @@ impl<'a> Pair<'a> {
         }
     }
 
-    /// Whether two `texts` in `field` differ only in how they escape characters.
-    fn are_escapes_equal(&self, field: &str, texts: [&str; 2]) -> bool {
-        texts.iter().any(|text| text.contains(['%', '&']))
-            && match field.strip_prefix("body[].") {
-                Some(tag_name) => self.has_html_body && are_html_pieces_equal(tag_name, texts),
-                None => {
-                    (field.ends_with(" path")
-                        || matches!(field, "headers.location" | "headers.content-location"))
-                        && are_urls_equal(texts)
-                }
-            }
+    /// Returns `delta` with the reference's spelling of each escape, if it has another.
+    fn respell_escapes<'v>(&self, delta: &Delta<'v>) -> Option<Delta<'v>> {
+        let (reference, actual) = delta.as_texts()?;
+        let escaping = Escaping::from_field(&delta.field, self.has_html_body)?;
+        let actual = Value::String(escaping.respell_text(reference, actual)?.into());
+        Some(Delta { actual: Some(Operand::Owned(actual)), ..delta.clone() })
     }
 
     /// Compares the claims of the JSON Web Tokens in two sides' `texts`. One random claim makes all of

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_masking::is_uuid;
 use shadowtee_masking::jwt::find_jwts;
 use shadowtee_verdict::DifferenceKind;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::FieldProfile;
 use super::duration::parse_quantity;
@@ -26,6 +26,8 @@ const FIXED_CHOICE_ROUND_COUNT: usize = 16;
 const MAX_EQUAL_ROUND_COUNT: usize = 10;
 /// After this many such requests, the control's other choices are too rare for the test.
 const MAX_CHOICE_TEST_COUNT: u8 = 3;
+/// The candidate's value is the same in this many differing requests only if it has no choice.
+const MIN_STREAK_LENGTH: u32 = 32;
 /// A longer number may be a code, whose digits are independent.
 const MAX_QUANTITY: f64 = 1e12;
 /// Two random values rarely have this many equal characters in a row.
@@ -158,6 +160,37 @@ impl FieldProfile {
         !origin.is_in_term && constant_bytes.unbounded_shr(index as u32) & 1 == 1
     }
 
+    /// Whether the sides of a request that ran among others differ in a byte of `deviation` that is
+    /// constant in the control. It may follow from the time, so only its first request is a suspect,
+    /// until one is a mismatch.
+    pub(super) fn is_suspect(&mut self, deviation: &Deviation) -> bool {
+        let hash = xxh3_64(deviation.actual.as_deref().unwrap_or_default().as_bytes());
+        self.count_streak(hash);
+        let terms =
+            deviation.terms.iter().filter(|it| self.has_constant_part && !is_atomic(&it.reference));
+        let mut bytes = [0; 2];
+        for (index, origin, _) in terms.flat_map(list_changed_bytes) {
+            if self.is_constant_byte(index, origin) {
+                bytes[usize::from(origin.is_from_end)] |= 1 << index;
+            }
+        }
+        let known_bytes = self.suspected_bytes;
+        self.suspected_bytes = [0, 1].map(|index| known_bytes[index] | bytes[index]);
+        if self.suspected_bytes != known_bytes {
+            self.suspected_values.push(hash);
+        }
+        bytes != [0; 2] && (self.is_regression || self.suspected_values.contains(&hash))
+    }
+
+    /// Has the candidate's choice tested again if it keeps its value, at growing intervals.
+    fn count_streak(&mut self, hash: u64) {
+        let length = if self.streak.0 == hash { self.streak.1.saturating_add(1) } else { 1 };
+        self.streak = (hash, length);
+        if length >= MIN_STREAK_LENGTH && length.is_power_of_two() && !self.has_process_part {
+            self.choice_test_count = 0;
+        }
+    }
+
     /// Returns each feature of one round, with the index of its value among those in the field of `at`.
     fn collect_features<'a>(
         &self,
@@ -223,7 +256,7 @@ impl FieldProfile {
     }
 
     /// Tests whether the candidate has one value while the control has several. A field that passes
-    /// is not tested again.
+    /// is tested again only after a streak.
     fn check_choice(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
         if self.choice_test_count >= MAX_CHOICE_TEST_COUNT || at.terms.is_empty() {
             return Finding::Chance;

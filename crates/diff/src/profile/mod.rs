@@ -60,6 +60,12 @@ struct FieldProfile {
     has_process_part: bool,
     /// A bit for each byte of a value that has varied, counted from its start and from its end.
     varying_bytes: [u128; 2],
+    /// The same for the other bytes in which the sides have differed among other requests.
+    suspected_bytes: [u128; 2],
+    /// Hashes of the candidate's values that added one of those.
+    suspected_values: Vec<u64>,
+    /// A hash of the candidate's last value among other requests, and how often in a row it had that.
+    streak: (u64, u32),
     /// How many requests have tested whether the candidate's values vary too.
     choice_test_count: u8,
     /// Whether they do not. The empty field has that for any field of its route.

@@ -177,6 +177,10 @@ impl Scope<'_> {
                     return true;
                 }
             }
+            let is_screening = inputs == Inputs::Different && reuse_check == ReuseCheck::Full;
+            if is_random && is_screening && field.is_suspect(deviation) {
+                return true;
+            }
             has_derived_value = true;
             if inputs == Inputs::Equal {
                 findings.noise.push(deviation.clone().into());

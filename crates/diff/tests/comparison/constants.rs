@@ -189,3 +189,36 @@ fn a_random_number_is_no_further_from_the_controls_than_two_of_the_controls_were
     });
     assert_eq!(verdicts, ["mismatch"]);
 }
+
+#[test]
+fn a_choice_that_is_fixed_only_for_later_requests_is_found() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let descriptions = Vec::from_iter((0..150).map(|index| {
+        session.describe_service("POST /a", |execution| {
+            let choice_count = if index < 20 { 2 } else { execution.select(2, 1) };
+            respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
+        })
+    }));
+    assert_eq!(descriptions[140..], ["mismatch; body.plan reused"; 10]);
+}
+
+#[test]
+fn a_rare_wrong_constant_in_a_random_value_needs_no_verification() {
+    let mut session = Session::new();
+    for index in 1..=300 {
+        session.state = Default::default();
+        let (is_affected, round_count) = (index % 100 == 0, session.counters.round_count);
+        let description = session.describe_service("POST /a", |execution| {
+            let currency = execution.select("usd", if is_affected { "eur" } else { "usd" });
+            // The sides see different times among other requests, and equal ones in a round.
+            let (time, id) = (execution.unix_ms, execution.random.draw_text(HEX, 16));
+            respond_with_text("token", &format!("{time}{id}{currency}"))
+        });
+        let expected = if is_affected { "mismatch; body.token changed" } else { "match" };
+        assert_eq!(description, expected, "request {index}");
+        assert!(
+            !(20..100).contains(&index) || session.counters.round_count == round_count,
+            "{index}"
+        );
+    }
+}

@@ -19,26 +19,3 @@ fn a_wrong_signature_of_a_call_is_no_match() {
     });
     assert_ne!(Session::new().describe("POST /a", sides), "match", "M15");
 }
-
-#[test]
-#[should_panic(expected = "M10")]
-fn a_choice_that_is_fixed_only_for_later_requests_is_found() {
-    let mut session = Session { is_verified: true, ..Session::new() };
-    let mut descriptions = (0..60).map(|index| {
-        session.describe_service("POST /a", |execution| {
-            let choice_count = if index < 20 { 2 } else { execution.select(2, 1) };
-            respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
-        })
-    });
-    assert!(descriptions.any(|description| description.starts_with("mismatch")), "M10");
-}
-
-#[test]
-#[should_panic(expected = "VALUE-5")]
-fn another_escape_beside_a_random_value_matches() {
-    let description = Session::new().describe_service("GET /a", |execution| {
-        let (escape, id) = (execution.select("&#39;", "&#x27;"), execution.random.draw_uuid());
-        respond_ok(&format!("<p>Joe{escape}s order {id}</p>"))
-    });
-    assert_eq!(description, "match", "VALUE-5");
-}

@@ -395,3 +395,12 @@ fn an_entity_tag_and_a_request_count_are_compared_with_the_controls() {
     });
     assert_eq!(description, "match");
 }
+
+#[test]
+fn another_escape_beside_a_random_value_matches() {
+    let description = Session::new().describe_service("GET /a", |execution| {
+        let (escape, id) = (execution.select("&#39;", "&#x27;"), execution.random.draw_uuid());
+        respond_ok(&format!("<p>Joe{escape}s order {id}</p>"))
+    });
+    assert_eq!(description, "match");
+}
