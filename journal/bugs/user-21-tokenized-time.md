@@ -6,6 +6,7 @@
 - **Fix:** `masked_time.rs` masks each time within `clock_tolerance` of the candidate's, and looks for production's
   token. Any other time gives `masking`, since a correct computation on a tokenized time looks the same. The test that
   pinned the match of a time that was three hours late now expects that.
+  The case script expected mismatches, which would blame that computation, and now expects `masking` for every request.
 - **Rejected:** `masking` for every different token, which leaves no verdict for a response with a tokenized
   `created_at`.
 - **Cost:** Without a control, a time that is computed from a tokenized one is inconclusive. So is one in milliseconds

@@ -34,15 +34,15 @@ class UserCluster(cluster.Cluster):
             check=True,
         )
 
-    def check_regression(self):
-        """Exit with 0 if every request is a mismatch on v2 and the gate fails. Every request
+    def check_regression(self, expected_outcome="mismatch"):
+        """Exit with 0 if every request has `expected_outcome` on v2 and the gate fails. Every request
         must match on v1."""
         request_count = len(self.labels)
         if sum(counter["match"] for counter in self.replay_traffic("v1").values()) != request_count:
             raise HarnessError("the unchanged version does not match on every request")
         outcomes = sum(self.replay_traffic("v2").values(), collections.Counter())
         exit_with_result(
-            {"mismatch": request_count, "gate_exit_status": 1},
+            {expected_outcome: request_count, "gate_exit_status": 1},
             {**outcomes, "gate_exit_status": self.run_gate()},
         )
 

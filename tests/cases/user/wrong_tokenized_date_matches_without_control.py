@@ -2,8 +2,9 @@
 
 Trigger: the response and the call have a `date_of_birth`, which the policy tokenizes, as every
 draft does. The candidate moves it back by one day (a time zone bug).
-Expected: mismatches. docs/comparison.md admits only a chance of 1 in 9,000 for a tokenized
-number, and the candidate's date is neither production's token nor masks to it.
+Expected: no match, and `report --check` exits with 1. The candidate's date is neither production's
+token nor masks to it. The verdict is `masking`, since only a control tells that from a correct
+computation on a tokenized date.
 Actual: every request is a match, and `report --check` exits with 0.
 Cause: `is_tolerated_time` (crates/diff/src/pair.rs:336-339) accepts any time against production
 if the field is not kept.
@@ -43,7 +44,7 @@ def test_case(cluster):
         cluster.send_request(
             "applicant", "POST", "/applicants", {"date_of_birth": f"{1970 + month}-{month:02}-21"}
         )
-    cluster.check_regression()
+    cluster.check_regression("mismatch" if IS_CONTROL else "inconclusive:masking")
 
 
 case.run_test(test_case)

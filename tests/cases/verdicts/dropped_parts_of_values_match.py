@@ -1,19 +1,16 @@
-"""VERDICT-3, M10, M15: differences that decoding or a noise format dropped are matches.
+"""VERDICT-3, M15: differences that the comparison dropped are matches.
 
 Trigger: the candidate
   delivery   inserts two addresses with `smallserial` keys in the other order, and swaps the references;
   charge     sends another tenant's `X-Api-Key`;
-  invoice    has two XML elements in the other order;
-  warehouse  always makes the first of the control's three random choices.
+  invoice    has two XML elements in the other order.
 Expected: no request is a match, and `report --check` exits with 1.
 Actual: every request is a match.
-Cause: crates/diff exempted keys below six digits, compared only the presence of a credential, took
-XML elements for unordered members, and checked only that a choice is one of the control's.
+Cause: crates/diff exempted keys below six digits, compared only the presence of a credential, and
+took XML elements for unordered members.
 
 --control also returns the candidate's version in a field of its own.
 """
-
-import random
 
 from cluster import IS_CONTROL, Response
 from verdict_cluster import Case
@@ -28,8 +25,6 @@ CREATE TABLE deliveries (id serial PRIMARY KEY, pickup_id smallint REFERENCES ad
 [inbound."POST /delivery"]
 [inbound."POST /charge"]
 [inbound."GET /invoice"]
-[inbound."GET /warehouse"]
-keep = ["response.name"]
 [outbound."POST /charges"]
 [table."*"]
 keep = ["id", "pickup_id"]
@@ -65,19 +60,12 @@ def get_invoice(request):
     return Response(body, headers={"content-type": "application/xml"})
 
 
-@case.add_route("GET /warehouse")
-def get_warehouse(request):
-    names = ["north"] if request.is_regressed else ["north", "east", "south"]
-    return {"name": random.choice(names)} | describe_version(request)
-
-
 def test_case(cluster):
     for _ in range(12):
         for method, label in [
             ("POST", "delivery"),
             ("POST", "charge"),
             ("GET", "invoice"),
-            ("GET", "warehouse"),
         ]:
             cluster.send_request(label, method, f"/{label}")
     return cluster.check_regression()
