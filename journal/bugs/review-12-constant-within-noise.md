@@ -11,6 +11,7 @@
 - **Rejected:** A better alignment of two texts, which cannot tell a constant word from a random one. A learned limit on
   the length of the differing span, since one round that passes by chance makes a match.
   Eight rounds blamed a shuffled array in 1 of 36,000 generated requests.
+  Skipping the bytes of rounds with a running clock left those of one exact round standing for 28 rounds.
 - **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
   is an order. A value that each process draws once costs 14 rounds and a restart, once for each field.
 - **Remains:** The concurrent replay suspects a response or call only for a byte that has never varied. Rows, orders

@@ -104,9 +104,8 @@ fn list_changed_bytes(term: &ChangedTerm) -> impl Iterator<Item = (usize, Origin
     })
 }
 
-/// Lists the features of the changed `terms` of one value. A term may start with a time, whose digits
-/// differ systematically unless `is_clock_exact`.
-fn list_features(terms: &[ChangedTerm], is_clock_exact: bool) -> Vec<Feature<'_>> {
+/// Lists the features of the changed `terms` of one value.
+fn list_features(terms: &[ChangedTerm]) -> Vec<Feature<'_>> {
     let (mut features, mut surplus_counts) = (Vec::new(), HashMap::<&str, isize>::default());
     for term in terms {
         features.push(Feature::Whole(&term.reference, &term.actual));
@@ -116,7 +115,7 @@ fn list_features(terms: &[ChangedTerm], is_clock_exact: bool) -> Vec<Feature<'_>
                 parts.chain([word]).for_each(|it| *surplus_counts.entry(it).or_default() += step);
             }
         }
-        if is_clock_exact && !is_atomic(&term.reference) {
+        if !is_atomic(&term.reference) {
             features.extend(list_changed_bytes(term).map(Feature::Byte));
         }
     }
@@ -206,7 +205,7 @@ impl FieldProfile {
                 continue;
             }
             if !avoids_restarts {
-                let of_terms = list_features(&deviation.terms, round.is_clock_exact);
+                let of_terms = list_features(&deviation.terms);
                 features.extend(of_terms.into_iter().map(|feature| (index, feature)));
                 features.extend(inversions.iter().map(|&hash| (0, Feature::Inversion(hash))));
             } else if round.is_clock_exact {
@@ -224,35 +223,30 @@ impl FieldProfile {
         let is_all_random = self.draw_count >= MIN_DRAW_COUNT
             && !self.has_constant_part
             && !self.has_repeated_value;
-        if samples.len() == 1 && is_all_random {
+        if samples.is_empty() || (samples.len() == 1 && is_all_random) {
             return Finding::Chance;
         }
         let mut features: Option<HashSet<_>> = None;
-        let mut exact_count = 0;
-        for (index, (round, result)) in samples.iter().enumerate() {
-            let mut found = self.collect_features(at, (round, result));
-            if let Some(known) = features {
-                let is_byte =
-                    |(_, feature): &(usize, Feature)| matches!(feature, Feature::Byte(..));
-                found.retain(|it| known.contains(it) || (is_byte(it) && exact_count == 0));
-                found.extend(known.into_iter().filter(|it| is_byte(it) && !round.is_clock_exact));
-            }
-            exact_count += usize::from(round.is_clock_exact);
+        for (index, &sample) in samples.iter().enumerate() {
+            let mut found = self.collect_features(at, sample);
+            found.retain(|feature| features.as_ref().is_none_or(|known| known.contains(feature)));
             if found.is_empty() {
                 self.has_process_part |= index >= CONSTANT_ROUND_COUNT;
                 return Finding::Chance;
             }
             features = Some(found);
         }
-        let is_confirmed = |(_, feature): &(usize, Feature)| match feature {
-            Feature::Byte(..) => exact_count >= CONSTANT_ROUND_COUNT,
-            _ => samples.len() >= CONSTANT_ROUND_COUNT,
-        };
-        match features.iter().flatten().any(is_confirmed) {
-            true => Finding::Regression(at.kind),
-            false if samples.len() >= 2 * CONSTANT_ROUND_COUNT => Finding::Chance,
-            false => Finding::Undecided { needs_new_processes: self.has_process_part },
+        if samples.len() < CONSTANT_ROUND_COUNT {
+            return Finding::Undecided { needs_new_processes: self.has_process_part };
         }
+        // A term may start with a time, whose digits differ systematically while the clock runs.
+        let has_exact_clock = samples.iter().any(|(round, _)| round.is_clock_exact);
+        let mut features = features.into_iter().flatten();
+        if features.any(|(_, feature)| has_exact_clock || !matches!(feature, Feature::Byte(_))) {
+            return Finding::Regression(at.kind);
+        }
+        self.has_process_part = true;
+        Finding::Chance
     }
 
     /// Tests whether the candidate has one value while the control has several. A field that passes

@@ -222,3 +222,17 @@ fn a_rare_wrong_constant_in_a_random_value_needs_no_verification() {
         );
     }
 }
+
+#[test]
+fn rounds_with_a_running_clock_need_no_further_rounds_and_hide_no_constant() {
+    let mut session = Session { is_verified: true, has_slow_rounds: true, ..Session::new() };
+    for index in 0..40 {
+        let (is_wrong, round_count) = (index >= 30, session.counters.round_count);
+        let description = session.describe_service("POST /a", |execution| {
+            let amount = execution.select(1000, 1000 + u64::from(is_wrong));
+            respond_with_text("id", &format!("{}{amount}", execution.random.draw_text(HEX, 24)))
+        });
+        assert_eq!(description, if is_wrong { "mismatch; body.id changed" } else { "match" });
+        assert!(is_wrong || session.counters.round_count - round_count <= 5, "request {index}");
+    }
+}

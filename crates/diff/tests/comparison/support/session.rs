@@ -35,6 +35,8 @@ pub struct Session {
     pub strategy: Strategy,
     /// Whether a request is executed alone even if its screening shows a match.
     pub is_verified: bool,
+    /// Whether the clock runs in seven of eight rounds, as on a busy machine.
+    pub has_slow_rounds: bool,
     pub seed: u64,
     /// The memory that the last request held during its call window.
     pub screening_byte_count: usize,
@@ -69,6 +71,7 @@ impl Session {
             has_control: true,
             strategy: Strategy::Lane,
             is_verified: false,
+            has_slow_rounds: false,
             seed: 0,
             screening_byte_count: 0,
             is_screened_match: false,
@@ -187,7 +190,7 @@ impl Session {
             control: self.has_control.then(|| observe(Role::Control)),
             input_id,
             has_new_processes: repetition.needs_new_processes,
-            is_clock_exact: true,
+            is_clock_exact: !(self.has_slow_rounds && round_count % 8 != 1),
             has_full_wait: repetition.needs_full_wait,
             follows_requests: false,
             has_running_clock: repetition.needs_running_clock,
