@@ -60,6 +60,14 @@ impl Key {
     }
 }
 
+/// Returns `value`, and its spellings in JSON, a form, a URL, Base64 and hexadecimal.
+fn list_spellings(value: &str) -> [String; 6] {
+    let json = serde_json::Value::from(value).to_string();
+    let form = String::from_iter(form_urlencoded::byte_serialize(value.as_bytes()));
+    let (json, url) = (json[1..json.len() - 1].into(), form.replace('+', "%20"));
+    [value.into(), json, form, url, STANDARD.encode(value), hex::encode(value)]
+}
+
 /// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
 /// of one. A path of this host and an address stay, since they are no secrets.
 pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
@@ -71,9 +79,13 @@ pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) ->
     };
     let lines =
         environment.iter().flat_map(|(name, value)| value.lines().map(move |line| (name, line)));
-    let mut secrets = Vec::from_iter(lines.filter(|(_, line)| {
-        line.len() >= MIN_HIDDEN_LENGTH && output.contains(line) && !is_public(line)
-    }));
+    let mut secrets = Vec::new();
+    for (name, line) in lines.filter(|it| (MIN_HIDDEN_LENGTH..=output.len()).contains(&it.1.len()))
+    {
+        let spellings = list_spellings(line).into_iter();
+        let printed = spellings.filter(|text| output.contains(text) && !is_public(line));
+        secrets.extend(printed.map(|text| (name, text)));
+    }
     secrets.sort_by_key(|(_, line)| std::cmp::Reverse(line.len()));
     secrets
         .iter()

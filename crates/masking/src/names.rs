@@ -212,10 +212,11 @@ pub fn is_dictionary_name(name: &str) -> bool {
     })
 }
 
-/// Whether the plain `key` can be a person's name, as `margaret_lee` can and `klarna_fee` cannot.
+/// Whether the plain `key` can be a person's name, as `margaret_lee` and `user_margaret` can and
+/// `klarna_fee` cannot.
 pub fn may_be_proper_name(key: &str) -> bool {
-    !split_name_words(key).any(|word| word.len() > 1 && is_common_word(word))
-        && !is_dictionary_name(key)
+    let mut words = split_name_words(key).skip_while(|word| PEOPLE.contains(word));
+    !words.any(|word| word.len() > 1 && is_common_word(word)) && !is_dictionary_name(key)
 }
 
 /// Whether the ASCII `identifier` has a word that is neither random nor in a dictionary.

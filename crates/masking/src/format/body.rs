@@ -93,7 +93,7 @@ impl<'a> Walker<'a> {
             return self.mask_multipart(cursor, content, content_type).map(Into::into);
         }
         let (encoding, mark_length) = find_encoding(content, content_type, format)?;
-        let utf8_text = decode_mislabeled_utf8(content, encoding);
+        let utf8_text = decode_mislabeled_utf8(content, encoding, self.tokenizer.version);
         let encoding = if utf8_text.is_some() { UTF_8 } else { encoding };
         let text = utf8_text
             .or_else(|| {

@@ -8,8 +8,9 @@ use crate::error::Result;
 use crate::format::percent::has_escapes;
 use crate::names::{has_proper_name, is_plain_name};
 use crate::policy::Version;
+use crate::sensitivity::is_listed;
 use crate::token::{SpanKind, is_hex_word, is_uuid};
-use crate::vocabulary::{NEUTRAL, PROTOCOL};
+use crate::vocabulary::{NEUTRAL, PROTOCOL, split_name_words};
 use crate::walker::Walker;
 
 const MEDIA_TYPES: &[&str] =
@@ -102,9 +103,10 @@ impl Walker<'_> {
         {
             return self.mask_text(text, false, output);
         }
-        let mut sensitive_spans = find_sensitive_spans(text, self.tokenizer.version).peekable();
+        let version = self.tokenizer.version;
+        let mut sensitive_spans = find_sensitive_spans(text, version).peekable();
         let spans = self.tokenizer.split_spans(text).filter(|span| {
-            sensitive_spans.next_if_eq(span).is_some() || !grammar.allows_span(text, span)
+            sensitive_spans.next_if_eq(span).is_some() || !grammar.allows_span(text, span, version)
         });
         let is_replaced = self.mask_spans(text, spans, output)?;
         if let (Some(caches), false) = (&mut self.caches, is_replaced) {
@@ -172,18 +174,30 @@ fn follows_coordinate(before: &str) -> bool {
     numbers.next().is_some_and(is_coordinate)
 }
 
-/// Whether the byte of `text` at `index` starts a group of a MAC address with hyphens.
-fn is_in_mac_address(text: &str, index: usize) -> bool {
-    const SHAPE: &[u8] = b"00-00-00-00-00-00";
-    let mut starts = (0..SHAPE.len()).step_by(3).filter_map(|offset| index.checked_sub(offset));
-    starts.any(|start| {
-        text.as_bytes().get(start..start + SHAPE.len()).is_some_and(|bytes| {
-            bytes.iter().zip(SHAPE).all(|(byte, expected)| match expected {
-                b'0' => byte.is_ascii_hexdigit(),
-                _ => byte == expected,
+/// Whether the last word of `before` names an address or a coordinate, and so no product.
+fn follows_location_label(before: &str) -> bool {
+    const LABELS: &str =
+        "addr address geo gps host ip lat latitude lng location lon long longitude";
+    let name = before.trim_end_matches('/').rsplit(|it: char| !it.is_ascii_alphanumeric()).next();
+    let name = name.unwrap_or_default().trim_end_matches("v4");
+    split_name_words(name).last().is_some_and(|word| is_listed(LABELS, word))
+}
+
+/// Whether the byte of `text` at `index` starts a group of a MAC address with hyphens or dots.
+fn is_in_mac_address(text: &str, index: usize, version: Version) -> bool {
+    let has_shape = |shape: &[u8], stride: usize| {
+        let offsets = (0..shape.len()).step_by(stride);
+        offsets.filter_map(|offset| index.checked_sub(offset)).any(|start| {
+            text.as_bytes().get(start..start + shape.len()).is_some_and(|bytes| {
+                bytes.iter().zip(shape).all(|(byte, expected)| match expected {
+                    b'0' => byte.is_ascii_hexdigit(),
+                    _ => byte == expected,
+                })
             })
         })
-    })
+    };
+    has_shape(b"00-00-00-00-00-00", 3)
+        || (version >= Version::V5 && has_shape(b"0000.0000.0000", 5))
 }
 
 /// Whether the decimal `word` has the range and the precision of a latitude or a longitude.
@@ -195,11 +209,18 @@ fn is_coordinate(word: &str) -> bool {
 impl Grammar {
     pub const COUNT: usize = 5;
 
-    fn allows_span(self, text: &str, (range, kind): &(Range<usize>, SpanKind)) -> bool {
+    fn allows_span(
+        self,
+        text: &str,
+        (range, kind): &(Range<usize>, SpanKind),
+        version: Version,
+    ) -> bool {
         let word = &text[range.clone()];
         let (before, after) = (&text[..range.start], &text[range.end..]);
-        let is_version =
-            self == Self::Products && before.ends_with('/') && !follows_coordinate(before);
+        let is_version = self == Self::Products
+            && before.ends_with('/')
+            && !follows_coordinate(before)
+            && (version < Version::V5 || !follows_location_label(before));
         match kind {
             SpanKind::Word if self == Self::TraceContext => is_hex_word(word),
             // Part of a MAC address, which can also read as a time.
@@ -212,7 +233,7 @@ impl Grammar {
                 false
             }
             SpanKind::IntegerGroups if self == Self::Products && word.contains(':') => false,
-            _ if self == Self::Products && is_in_mac_address(text, range.start) => false,
+            _ if self == Self::Products && is_in_mac_address(text, range.start, version) => false,
             SpanKind::Integer if self == Self::Products => {
                 !is_identifier(word)
                     || (is_version && (is_build_date(word) || is_app_build(before, word)))

@@ -347,3 +347,14 @@ fn a_form_becomes_utf8_if_its_charset_lacks_a_character_of_a_token() {
     let values = Vec::from_iter(form_urlencoded::parse(&masked.body).map(|(_, value)| value));
     assert_eq!(values, [&*tokenize("Małgorzata Żuk Grażyna Ślązak"), "Łódź"]);
 }
+
+#[test]
+fn a_short_utf8_name_in_a_body_with_a_single_byte_label_is_tokenized() {
+    for (charset, name) in [("iso-8859-15", "李"), ("iso-8859-2", "דן"), ("windows-1250", "李明")]
+    {
+        let headers = [("content-type", &*format!("text/plain; charset={charset}"))];
+        let body = [name.as_bytes(), b" \xa7"].concat();
+        let masked = mask_request("", "POST /", &headers, &body).unwrap();
+        assert!(masked.body.starts_with(tokenize(name).as_bytes()), "{name} in {charset}");
+    }
+}

@@ -26,3 +26,17 @@ fn a_printed_value_is_replaced_by_its_name() {
     let output = hide_environment("correct-horse for http://127.0.0.1:8081", &create_environment());
     assert_eq!(output, "${SIGNING} for http://127.0.0.1:8081");
 }
+
+#[test]
+fn a_value_that_is_printed_with_escapes_is_replaced_too() {
+    let environment = [("KEY".into(), r#"open "sesame"/17"#.into())].into();
+    for printed in [
+        r#"open \"sesame\"/17"#,
+        "open%20%22sesame%22%2F17",
+        "open+%22sesame%22%2F17",
+        "b3BlbiAic2VzYW1lIi8xNw==",
+        "6f70656e2022736573616d65222f3137",
+    ] {
+        assert_eq!(hide_environment(&format!("<{printed}>"), &environment), "<${KEY}>");
+    }
+}

@@ -48,19 +48,9 @@ fn a_landline_number_has_one_token_with_and_without_its_plus() {
 }
 
 #[test]
-#[should_panic(expected = "203.0.113.77")]
-fn an_address_after_a_slash_in_a_user_agent_is_tokenized() {
-    let headers = [("user-agent", "Shop/1.2 (ip/203.0.113.77)")];
-    let masked = mask_request("", "GET /", &headers, b"").unwrap();
-    let value = str::from_utf8(masked.headers.get("user-agent").unwrap()).unwrap();
-    assert!(!value.contains("203.0.113.77"), "{value}");
-}
-
-#[test]
-#[should_panic(expected = "read by its label")]
-fn a_short_utf8_name_in_a_body_with_a_single_byte_label_is_tokenized() {
-    let headers = [("content-type", "text/plain; charset=iso-8859-15")];
-    let body = ["李明 ".as_bytes(), b"\xa7"].concat();
-    let masked = mask_request("", "POST /", &headers, &body).unwrap();
-    assert!(masked.body.starts_with(tokenize("李明").as_bytes()), "it is read by its label");
+#[should_panic(expected = "correct-horse")]
+fn a_printed_part_of_an_environment_value_is_hidden() {
+    let environment = [("KEYS".into(), "correct-horse,battery-staple".into())].into();
+    let output = shadowtee_masking::hide_environment("signing with correct-horse", &environment);
+    assert!(!output.contains("correct-horse"), "{output}");
 }

@@ -197,6 +197,12 @@ fn a_user_agent_keeps_no_identifier_of_a_device() {
         "«37.77493»/«122.41942»",
         "at «51.50735».",
         "«51.507412»,-«0.127823»",
+        "ip/«203.0.113.77»",
+        "clientIP/«203.0.113.77»",
+        "lat/«51.507412» lng/«0.127823»",
+        "«a483.e712.3456»",
+        "«0011.2233.44af»",
+        "Shop/5.1.0.2",
     ] {
         assert_header("", "user-agent", &format!("Shop/5.2 (Mobile; {identifier})"));
     }
@@ -267,7 +273,8 @@ fn a_login_a_health_record_and_a_code_in_an_envelope_are_not_safe() {
 
 #[test]
 fn a_key_that_is_one_name_is_tokenized_without_known_keys() {
-    for name in ["margaret", "Okafor", "margaret_lee", "annFairweather", "tregarthen85"] {
+    let names = "margaret Okafor margaret_lee annFairweather tregarthen85 user_margaret";
+    for name in names.split(' ') {
         assert_body("", JSON, &format!(r#"{{"«{name}»":null,"likes":{{"«{name}»":null}}}}"#));
         assert_body("", JSON, &format!(r#"{{"query":null,"«{name}»":null}}"#));
         assert_body("", FORM, &format!("likes[«{name}»]="));
@@ -277,6 +284,7 @@ fn a_key_that_is_one_name_is_tokenized_without_known_keys() {
         JSON,
         r#"{"sprocket":{"klarna_fee":null,"qty":null,"signup":null,"unreported":null}}"#,
     );
+    assert_body("", JSON, r#"{"user_uuid":null,"customer_klarna_id":null,"userAgent":null}"#);
     assert_body("shared.tokenize = ['body.vorname']", JSON, r#"{"a":{"vorname":null}}"#);
     assert_body("", FORM, "vorname=");
 }
