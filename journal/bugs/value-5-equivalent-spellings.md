@@ -7,7 +7,9 @@
 - **Fix:** `escape.rs` compares the decoded parts between unescaped delimiters, so a missing escape is still a
   difference. Where the sides have different numbers of updates of a table without a key, each counts as a delete and an
   insert.
-- **Remains:** Beside a random value, only one escape for another is recognized, and not a character for its escape.
-- **Test:** `the_spelling_of_an_escape_is_no_difference_but_its_absence_can_be` in
+  Where the rest differs too, as by a random value, the candidate's text gets the control's spelling of each character, if
+  that leaves its meaning unchanged.
+- **Test:** `an_equivalent_escape_beside_a_random_value_matches` and
+  `the_spelling_of_an_escape_is_no_difference_but_its_absence_can_be` in
   `crates/diff/tests/comparison/responses.rs`, and `an_update_equals_a_delete_and_an_insert_in_a_table_without_a_key` in
   `rows.rs`

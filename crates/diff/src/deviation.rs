@@ -38,6 +38,8 @@ pub(crate) struct Deviation {
     pub(crate) terms: Vec<ChangedTerm>,
     /// Whether masking may have cleared production's boolean, in a run without a control.
     pub(crate) is_cleared_boolean: bool,
+    /// Whether it may be a correct digest of masked data, in a run without a control.
+    pub(crate) is_unverified_digest: bool,
 }
 
 impl Deviation {

@@ -1,10 +1,14 @@
 //! Compares texts that may spell a character with different escapes.
 
-use foldhash::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
 use html_escape::decode_html_entities;
 use percent_encoding::percent_decode_str;
 
 const MAX_ENTITY_LENGTH: usize = 12;
+/// Each respelled character costs a pass over the text.
+const MAX_CHARACTER_COUNT: usize = 32;
 
 /// Whether both texts have the same unescaped `delimiters`, and `are_equal` parts between them.
 fn compare_parts(
@@ -59,22 +63,11 @@ impl Escaping {
         (has_html_body && !is_raw).then_some(Self::Html)
     }
 
-    /// Iterates over the escapes in `text`, each with the bytes that it stands for.
-    fn list_escapes(self, text: &str) -> impl Iterator<Item = (&str, Vec<u8>)> {
-        let introducer = if matches!(self, Self::Html) { '&' } else { '%' };
-        text.match_indices(introducer).filter_map(move |(start, _)| {
-            let rest = &text[start..];
-            let (escape, decoded) = match self {
-                Self::Html => {
-                    let length =
-                        rest.bytes().take(MAX_ENTITY_LENGTH).position(|it| it == b';')? + 1;
-                    (&rest[..length], decode_html_entities(&rest[..length]).as_bytes().to_vec())
-                }
-                Self::Url => (rest.get(..3)?, percent_decode_str(rest.get(..3)?).collect()),
-            };
-            (decoded != escape.as_bytes() && escape.rfind(introducer) == Some(0))
-                .then_some((escape, decoded))
-        })
+    fn are_texts_equal(self, texts: [&str; 2]) -> bool {
+        match self {
+            Self::Html => are_html_pieces_equal(texts),
+            Self::Url => are_urls_equal(texts),
+        }
     }
 
     /// Returns `actual` with the spellings of `reference`, or `None` if it has those already.
@@ -82,22 +75,53 @@ impl Escaping {
         if reference == actual || ![reference, actual].iter().any(|it| it.contains(['%', '&'])) {
             return None;
         }
-        let is_equal = match self {
-            Self::Html => are_html_pieces_equal([reference, actual]),
-            Self::Url => are_urls_equal([reference, actual]),
-        };
-        if is_equal {
+        if self.are_texts_equal([reference, actual]) {
             return Some(reference.into());
         }
         // The rest differs too, perhaps only by noise.
-        let spellings = HashMap::from_iter(self.list_escapes(reference).map(|it| (it.1, it.0)));
-        let mut changes = HashMap::from_iter(
-            self.list_escapes(actual)
-                .filter_map(|(escape, decoded)| Some((escape, *spellings.get(&decoded)?))),
-        );
-        changes.retain(|escape, _| !reference.contains(escape));
-        let text =
-            changes.iter().fold(actual.to_owned(), |text, (old, new)| text.replace(old, new));
+        let mut text = actual.to_owned();
+        for (character, escapes) in collect_escapes([reference, actual]) {
+            let spellings = escapes.into_iter().chain([&*character]);
+            let spellings = Vec::from_iter(spellings.chain((character == " ").then_some("+")));
+            let find_surplus = |left: &str, right: &str| {
+                spellings.iter().find(|it| left.matches(**it).count() > right.matches(**it).count())
+            };
+            if let Some((old, new)) =
+                find_surplus(&text, reference).zip(find_surplus(reference, &text))
+            {
+                let respelled = text.replace(old, new);
+                if self.are_texts_equal([&text, &respelled]) {
+                    text = respelled;
+                }
+            }
+        }
         (text != actual).then_some(text)
     }
+}
+
+/// Returns the escape that starts `text`, and the character that it stands for.
+fn parse_escape(text: &str) -> Option<(&str, Cow<'_, str>)> {
+    let (escape, character) = if text.starts_with('&') {
+        let length = text.bytes().take(MAX_ENTITY_LENGTH).position(|it| it == b';')? + 1;
+        (&text[..length], decode_html_entities(&text[..length]))
+    } else {
+        // A character has up to four bytes.
+        let mut escapes = (1..=4).filter_map(|byte_count| text.get(..3 * byte_count));
+        escapes.find_map(|escape| Some((escape, percent_decode_str(escape).decode_utf8().ok()?)))?
+    };
+    (character.chars().count() == 1).then_some((escape, character))
+}
+
+/// Returns the escapes in `texts`, by the character that they stand for.
+fn collect_escapes(texts: [&str; 2]) -> BTreeMap<Cow<'_, str>, BTreeSet<&str>> {
+    let mut escapes = BTreeMap::<_, BTreeSet<_>>::new();
+    for text in texts {
+        let starts = text.match_indices(['%', '&']).map(|(start, _)| start);
+        for (escape, character) in starts.filter_map(|start| parse_escape(&text[start..])) {
+            if escapes.len() < MAX_CHARACTER_COUNT || escapes.contains_key(&character) {
+                escapes.entry(character).or_default().insert(escape);
+            }
+        }
+    }
+    escapes
 }

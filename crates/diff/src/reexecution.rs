@@ -195,7 +195,7 @@ impl Reexecution {
         scope.notes.take();
         let result = round.assess(&scope);
         if is_repeated_exactly && !self.is_reproduced() && result.is_control_usable {
-            scope.learn_digests(&round.production, &result.reference);
+            scope.learn_digests(&round, &result.reference);
         }
         let has_other_inputs = |earlier: &RoundResult| {
             earlier.input_id != result.input_id && earlier.is_candidate_reproduced()
@@ -431,7 +431,7 @@ impl Reexecution {
         };
         let is_masked = |deviation: &Deviation| match deviation.kind {
             DifferenceKind::Reordered => true,
-            _ if deviation.is_cleared_boolean => true,
+            _ if deviation.is_cleared_boolean || deviation.is_unverified_digest => true,
             _ if deviation.field == "status" => {
                 matches!(get_status(&reference.outcome), Some(400 | 422))
             }
@@ -484,6 +484,11 @@ impl Reexecution {
             Decision::Mismatch(..) => return VerdictKind::Mismatch,
             Decision::Match(_) => return self.get_matching_verdict(round),
             Decision::Unreproduced(_) => self.find_reason(&scope, round, result),
+            Decision::Uncheckable(_)
+                if result.reference.iter().any(|it| it.is_unverified_digest) =>
+            {
+                self.find_reason(&scope, round, result)
+            }
             Decision::Inconsistent(_) if self.results.iter().all(RoundResult::is_reproduced) => {
                 InconclusiveReason::NotReproduced
             }

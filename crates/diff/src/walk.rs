@@ -71,6 +71,7 @@ impl Delta<'_> {
             actual: self.actual.as_deref().map(render_value),
             terms,
             is_cleared_boolean: false,
+            is_unverified_digest: false,
         }
     }
 }

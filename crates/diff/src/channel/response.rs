@@ -68,6 +68,7 @@ impl Pair<'_> {
         {
             self.findings.deviations.push(Deviation {
                 is_cleared_boolean: false,
+                is_unverified_digest: false,
                 channel: Channel::Response,
                 field: "status".into(),
                 kind: actual.response().map_or(DifferenceKind::Failed, |_| DifferenceKind::Changed),

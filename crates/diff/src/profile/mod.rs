@@ -70,6 +70,8 @@ struct FieldProfile {
     choice_test_count: u8,
     /// Whether they do not. The empty field has that for any field of its route.
     has_fixed_choice: bool,
+    /// Whether it has a digest, and the run has no control that could confirm one.
+    has_unverified_digest: bool,
     /// Whether it reports the time that the request took.
     is_duration: bool,
     /// How many new random values the candidate has had.
@@ -156,10 +158,12 @@ impl Profile {
         })
     }
 
-    /// Whether executions of the control differ as in `deviation`, in a way that no format describes.
+    /// Whether a second control would have `deviation` too, and nothing tells a wrong value from it.
     pub fn is_uncheckable(&self, route: &str, deviation: &Deviation) -> bool {
-        self.get_field(route, &deviation.field)
-            .is_some_and(|field| field.uncheckable_kinds.contains(&deviation.kind))
+        deviation.is_unverified_digest
+            || self
+                .get_field(route, &deviation.field)
+                .is_some_and(|field| field.uncheckable_kinds.contains(&deviation.kind))
     }
 
     pub fn record_uncheckable(&mut self, route: &str, deviation: &Deviation) {

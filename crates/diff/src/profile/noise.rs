@@ -8,10 +8,10 @@ use super::reuse::{Occurrence, ReuseCheck};
 use super::{FieldProfile, Inputs, Profile, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::identifier::{Generated, are_independent, looks_random, names_new_resource};
-use crate::input::Production;
 use crate::pair::{
     Findings, MIN_DISTINCTIVE_LENGTH, contains_field, has_production_value, is_cookie_value,
 };
+use crate::round::Round;
 use crate::scope::Scope;
 use crate::timestamp::Time;
 use crate::value::is_digits;
@@ -58,7 +58,7 @@ impl Scope<'_> {
     pub(crate) fn remove_production_noise(&self, findings: &mut Findings) {
         let Findings { deviations, generated_terms, element_counts, .. } = findings;
         let profile = self.profile();
-        deviations.retain(|deviation| {
+        deviations.retain_mut(|deviation| {
             let Some(field) = profile.get_field(self.route, &deviation.field) else { return true };
             // Masking gives production's value other separators, so a token may not be split alike.
             let is_described = |term: &ChangedTerm| {
@@ -68,6 +68,10 @@ impl Scope<'_> {
                     || (field.has_unaligned_text && term.is_whole)
             };
             if deviation.terms.is_empty() || !deviation.terms.iter().all(is_described) {
+                return true;
+            }
+            if field.has_unverified_digest && field.variation == Some(Variation::Digest) {
+                deviation.is_unverified_digest = true;
                 return true;
             }
             for term in &deviation.terms {
@@ -284,14 +288,15 @@ impl Scope<'_> {
     }
 
     /// Learns the `deviations` from production that the control repeats, and that cannot be expected
-    /// to equal production's. The candidate must still equal the control there.
-    pub(crate) fn learn_digests(&self, production: &Production, deviations: &[Deviation]) {
+    /// to equal production's. The candidate must still equal the control there, so a `round` without
+    /// one shows no match.
+    pub(crate) fn learn_digests(&self, round: &Round, deviations: &[Deviation]) {
         for deviation in deviations {
             let is_digest = |term: &ChangedTerm| {
                 let name = deviation.get_name(term);
                 match Generated::classify(name, &term.reference, &term.actual) {
                     Some(Generated::Serial) => true,
-                    Some(Generated::Token) => !production.has_input(&term.actual),
+                    Some(Generated::Token) => !round.production.has_input(&term.actual),
                     // A random UUID that the control repeats was read from another entity's row.
                     Some(Generated::Uuid) => matches!(term.actual.as_bytes()[14], b'3' | b'5'),
                     _ if is_digits(&term.actual) => names_new_resource(self, name),
@@ -307,6 +312,15 @@ impl Scope<'_> {
             {
                 let mut profile = self.settings.profile.borrow_mut();
                 profile.record_variation(self.route, deviation, Variation::Digest);
+                // Any serial is right, and the session's later requests show whether a cookie is.
+                if round.control.is_none()
+                    && !is_cookie_value(&deviation.field)
+                    && !deviation.terms.iter().all(|term| is_digits(&term.actual))
+                {
+                    profile.update_field(self.route, &deviation.field, |field| {
+                        field.has_unverified_digest = true
+                    });
+                }
             }
         }
     }

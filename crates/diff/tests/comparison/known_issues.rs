@@ -3,14 +3,6 @@
 use crate::support::*;
 
 #[test]
-#[should_panic(expected = "M13")]
-fn without_a_control_a_wrong_digest_is_no_match() {
-    let digests = [1, 2, 3].map(|seed| Random(seed).draw_text(HEX, 64));
-    let sides = digests.map(|digest| respond_with_text("signature", &digest));
-    assert_ne!(Session::new().without_control().describe("GET /a", sides), "match", "M13");
-}
-
-#[test]
 #[should_panic(expected = "M15")]
 fn a_wrong_signature_of_a_call_is_no_match() {
     let sides = ["0a", "1b", "2c"].map(|signature| {
@@ -18,4 +10,38 @@ fn a_wrong_signature_of_a_call_is_no_match() {
         respond_ok("{}").with_call("POST /a", "").with_call_header("authorization", &value)
     });
     assert_ne!(Session::new().describe("POST /a", sides), "match", "M15");
+}
+
+#[test]
+#[should_panic(expected = "M13")]
+fn without_a_control_a_wrong_row_is_no_match() {
+    let sides = [5, 5, 6].map(|total| write(&[("orders", "", &format!("id=1,total={total}"))]));
+    assert_ne!(Session::new().without_control().describe("POST /a", sides), "match", "M13");
+}
+
+#[test]
+#[should_panic(expected = "M10")]
+fn a_choice_that_is_fixed_for_every_other_request_is_found() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut descriptions = (0..100).map(|index| {
+        session.describe_service("POST /a", |execution| {
+            let choice_count = if index < 9 || index % 2 == 0 { 2 } else { execution.select(2, 1) };
+            respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
+        })
+    });
+    assert!(descriptions.any(|description| description != "match"), "M10");
+}
+
+#[test]
+#[should_panic(expected = "VALUE-2")]
+fn a_code_from_too_few_values_is_found_in_a_short_run() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut descriptions = (0..12).map(|_| {
+        session.describe_service("POST /a", |execution| {
+            let step = execution.select(1, 1000);
+            let code = execution.random.draw_below(1_000_000) / step * step;
+            respond_with_text("pin", &format!("{code:06}"))
+        })
+    });
+    assert!(descriptions.any(|description| description != "match"), "VALUE-2");
 }

@@ -251,3 +251,18 @@ fn without_a_control_a_boolean_that_masking_clears_is_no_match_and_no_mismatch()
     let description = Session::with_policy(POLICY).without_control().describe("GET /me", sides);
     assert!(description.starts_with("masking; body.has_lupus changed"), "{description}");
 }
+
+#[test]
+fn without_a_control_a_digest_that_is_not_productions_is_inconclusive() {
+    let mut session = Session::new().without_control();
+    for (index, total) in [5, 5, 6, 5].into_iter().enumerate() {
+        let description = session.describe_service("GET /a", |execution| {
+            let digest = Random(execution.select(1, 2)).fork(index as u64).draw_text(HEX, 64);
+            let total = execution.select(5, total);
+            respond_ok(&format!(r#"{{"signature":"{digest}","total":{total}}}"#))
+        });
+        let expected = if total == 5 { "masking;" } else { "mismatch;" };
+        assert!(description.starts_with(expected), "request {index}: {description}");
+        assert!(description.contains("body.signature changed (unattributed)"), "{description}");
+    }
+}

@@ -397,10 +397,21 @@ fn an_entity_tag_and_a_request_count_are_compared_with_the_controls() {
 }
 
 #[test]
-fn another_escape_beside_a_random_value_matches() {
-    let description = Session::new().describe_service("GET /a", |execution| {
-        let (escape, id) = (execution.select("&#39;", "&#x27;"), execution.random.draw_uuid());
-        respond_ok(&format!("<p>Joe{escape}s order {id}</p>"))
-    });
-    assert_eq!(description, "match");
+fn an_equivalent_escape_beside_a_random_value_matches() {
+    for (spellings, is_match) in [
+        (["<p>Joe&#39;s order ID</p>", "<p>Joe&#x27;s order ID</p>"], true),
+        (["<p>Joe&#39;s caf&eacute; ID</p>", "<p>Joe's café ID</p>"], true),
+        (["<a href='/%7Ejoe/ID?q=a+b'>", "<a href='/~joe/ID?q=a%20b'>"], true),
+        (["<a href='/a%2Fb/ID'>", "<a href='/a/b/ID'>"], false),
+        (["<i title='a&#39; b ID'>", "<i title='a' b ID'>"], false),
+        (["<p>&amp;lt; ID</p>", "<p>&lt; ID</p>"], false),
+    ] {
+        for [reference, candidate] in [spellings, [spellings[1], spellings[0]]] {
+            let description = Session::new().describe_service("GET /a", |execution| {
+                let template = execution.select(reference, candidate);
+                respond_ok(&template.replace("ID", &execution.random.draw_uuid()))
+            });
+            assert_eq!(description == "match", is_match, "{candidate}: {description}");
+        }
+    }
 }
