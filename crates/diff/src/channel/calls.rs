@@ -211,6 +211,38 @@ fn fold_retries<'a>(
     calls
 }
 
+/// Gives one label to the shared calls whose own label the other side lacks, if they differ only in path
+/// segments. Their route's template is unknown here, so any segment may be a parameter.
+fn merge_shared_labels(sides: &mut [Vec<Call>; 2]) {
+    let [left, right] = sides
+        .each_ref()
+        .map(|calls| BTreeSet::from_iter(calls.iter().map(|call| call.label.clone())));
+    let mut groups = HashMap::<_, Vec<&mut Call>>::new();
+    for call in sides.iter_mut().flatten() {
+        if left.contains(&call.label) != right.contains(&call.label) {
+            let request = call.request;
+            let key = (&request.method, &request.authority, request.path().split('/').count());
+            groups.entry(key).or_default().push(call);
+        }
+    }
+    for calls in groups.into_values() {
+        let mut template = Vec::from_iter(calls[0].request.path().split('/'));
+        for call in &calls {
+            for (known, segment) in template.iter_mut().zip(call.request.path().split('/')) {
+                if *known != segment || is_data_segment(segment) {
+                    *known = "{}";
+                }
+            }
+        }
+        let label = format_label(calls[0].request, &template.join("/")) + SHARED_CALL_SUFFIX;
+        calls.into_iter().for_each(|call| call.label.clone_from(&label));
+    }
+}
+
+fn is_data_segment(segment: &str) -> bool {
+    segment.len() > 3 && segment.contains(|character: char| character.is_ascii_digit())
+}
+
 pub(crate) fn format_label(request: &Request, template: &str) -> String {
     [&request.method, " ", &request.authority, template].concat()
 }
@@ -232,11 +264,9 @@ fn find_label(request: &Request, recordings: &[Capture]) -> String {
         .find(|recording| has_same_route(recording))
         .map(|recording| format_label(&recording.exchange.request, &recording.route))
         .unwrap_or_else(|| {
-            let is_data = |segment: &str| {
-                segment.len() > 3 && segment.contains(|character: char| character.is_ascii_digit())
-            };
-            let template: Vec<_> =
-                segments().map(|segment| if is_data(segment) { "{}" } else { segment }).collect();
+            let template: Vec<_> = segments()
+                .map(|segment| if is_data_segment(segment) { "{}" } else { segment })
+                .collect();
             format_label(request, &template.join("/"))
         })
 }
@@ -253,7 +283,9 @@ impl Pair<'_> {
         if reference.effects.is_none() {
             actual_calls.iter_mut().for_each(Call::remove_unended_stream_header);
         }
-        let [expected_shared, actual_shared] = [reference, actual].map(Calls::fold_shared);
+        let mut shared_calls = [reference, actual].map(Calls::fold_shared);
+        merge_shared_labels(&mut shared_calls);
+        let [expected_shared, actual_shared] = shared_calls;
         let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
         self.walk(Channel::Calls, |walker| {
             walk_calls(walker, &expected_calls, &actual_calls, true);

@@ -117,9 +117,12 @@ pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
         (Cow::Borrowed(name), value)
     };
     let mut members: Vec<_> = fields.map(to_member).collect();
-    members.extend(headers.iter().filter(|(name, _)| is_credential(name)).map(|(name, value)| {
-        ([name, CREDENTIAL_SUFFIX].concat().into(), Value::String(hash_credential(value).into()))
-    }));
+    for (name, value) in headers.iter().filter(|(name, _)| is_credential(name)) {
+        members.extend(hash_credential(value).into_iter().map(|(part, hash)| {
+            let field = [name, &part, CREDENTIAL_SUFFIX].concat();
+            (field.into(), Value::String(format!("{hash:016x}").into()))
+        }));
+    }
     members.sort_by(|left, right| left.0.cmp(&right.0));
     members.dedup_by(|next, first| match (&mut first.1, &next.1) {
         (Value::String(joined), Value::String(text)) if first.0 == next.0 => {

@@ -262,7 +262,14 @@ impl FieldProfile {
             })
         };
         let hashes = Vec::from_iter(samples.iter().map(|(_, result)| hash_values(result)));
-        if HashSet::from_iter(hashes.iter().flatten()).len() > 1 {
+        // The rest of a value can follow from the round's inputs, as a serial does.
+        let choices = samples.iter().map(|(_, result)| {
+            let terms = result.list_differences(at).flat_map(|(deviation, _)| &deviation.terms);
+            Vec::from_iter(terms.map(|term| &term.actual))
+        });
+        if HashSet::from_iter(hashes.iter().flatten()).len() > 1
+            && HashSet::from_iter(choices.filter(|terms| !terms.is_empty())).len() != 1
+        {
             if !self.has_fixed_choice {
                 self.choice_test_count = MAX_CHOICE_TEST_COUNT;
             }

@@ -181,17 +181,39 @@ fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
         ("authorization", "Bearer tenant-a", "Bearer tenant-b", false),
         ("authorization", "Bearer tenant-a", "Basic tenant-a", false),
         ("authorization", &token, &build_token(r#"{"iat":2,"sub":"tenant-a"}"#), true),
-        ("authorization", &token, &build_token(r#"{"sub":"tenant-b","iat":1}"#), false),
+        ("authorization.sub", &token, &build_token(r#"{"sub":"tenant-b","iat":1}"#), false),
+        ("authorization", &token, &build_token(r#"{"iat":1}"#), false),
+        ("authorization", "AccessKey tenant-a", "AccessKey None", false),
+        ("authorization", "HMAC 0a", "HMAC 1b", true),
+        ("authorization", "OAuth key=a, signature=0a", "OAuth key=a, signature=1b", true),
         ("authorization", signature, &signature.replace("=0a", "=1b"), true),
         ("authorization", signature, &signature.replace("-a", "-b"), false),
     ] {
+        let header = name.trim_end_matches(".sub");
         let sides = ["Bearer secret", control, candidate]
-            .map(|value| respond_ok("{}").with_call("POST /a", "").with_call_header(name, value));
+            .map(|value| respond_ok("{}").with_call("POST /a", "").with_call_header(header, value));
         let verdict = Session::new().compare("POST /a", sides).verdict;
         let fields = Vec::from_iter(verdict.differences.iter().map(|it| it.field.clone()));
         let expected = (!is_match).then(|| format!("POST pay.test/a headers.{name}.(credential)"));
         assert_eq!(fields, Vec::from_iter(expected), "{candidate}");
         assert_eq!(verdict.kind.as_str(), if is_match { "match" } else { "mismatch" });
         assert!(!format!("{verdict:?}").contains("tenant"));
+    }
+}
+
+#[test]
+fn a_path_parameter_of_a_shared_call_is_compared() {
+    for (currencies, expected) in [
+        (&["EUR"][..], "match"),
+        (&["USD", "EUR"], "match"),
+        (&[], "match"),
+        (&["USD"], "mismatch; GET pay.test/stub/{}#shared path changed"),
+    ] {
+        let sides = [&[], &["EUR"][..], currencies].map(|currencies| {
+            currencies.iter().fold(respond_ok("{}"), |behavior, currency| {
+                behavior.with_call(&format!("GET /stub/{currency}"), "")
+            })
+        });
+        assert_eq!(Session::new().describe("GET /a", sides), expected);
     }
 }

@@ -236,3 +236,15 @@ fn rounds_with_a_running_clock_need_no_further_rounds_and_hide_no_constant() {
         assert!(is_wrong || session.counters.round_count - round_count <= 5, "request {index}");
     }
 }
+
+#[test]
+fn a_fixed_choice_beside_a_serial_is_a_mismatch() {
+    for (candidate_count, expected) in [(3, "match"), (1, "mismatch")] {
+        let verdicts = list_verdicts(10, |execution, _| {
+            let choice = execution.random.draw_below(execution.select(3, candidate_count));
+            let warehouse = ["north", "east", "south"][choice];
+            respond_with_text("location", &format!("{warehouse}/{}", execution.serial))
+        });
+        assert_eq!(verdicts.last().unwrap(), expected, "{verdicts:?}");
+    }
+}

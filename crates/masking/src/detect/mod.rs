@@ -12,6 +12,7 @@ use encoded::{MIN_ENCODED_LENGTH, find_sensitive_runs};
 
 use crate::names::{NameClass, classify_name};
 use crate::policy::Version;
+use crate::sensitivity::is_listed;
 use crate::token::{SpanKind, is_uuid, split_versioned_spans};
 
 const MIN_CREDENTIAL_LENGTH: usize = 16;
@@ -118,7 +119,8 @@ fn find_spans(
         }
         kind.is_sensitive()
             || range.start < sensitive_end
-            || marked.as_ref().is_some_and(|value| value.start < range.end)
+            || (marked.as_ref().is_some_and(|value| value.start < range.end)
+                && (version < Version::V5 || !is_tag_name(text, range)))
             || runs.peek().is_some_and(|run| run.start < range.end)
             || (*kind == SpanKind::Word
                 && decode_word(span).is_some_and(|decoded| {
@@ -126,6 +128,14 @@ fn find_spans(
                         && find_spans(&decoded, nesting, version).next().is_some()
                 }))
     })
+}
+
+/// Whether the word at `range` names an HTML element, as it does in `Password:</label><input>`.
+fn is_tag_name(text: &str, range: &Range<usize>) -> bool {
+    const NAMES: &str = "a b br button code dd div dl dt em fieldset form h1 h2 h3 h4 h5 h6 i input \
+        label legend li p select small span strong table tbody td textarea th thead tr ul";
+    let before = &text[..range.start];
+    (before.ends_with('<') || before.ends_with("</")) && is_listed(NAMES, &text[range.clone()])
 }
 
 /// Returns the length of the space and the credential that start `text`, or 0.

@@ -26,6 +26,7 @@ fn finds_values_by_their_context() {
         "Tel. «555 2671» or SSN «123456789»",
         "/next?first_name=«Margaret»&page=2&userPhone=«5552671»&hotel=Ritz",
         "login failed: password=«hunter2» user_id=7",
+        "<label>Password:</label><input name=p> <td>Surname:</td><td>«Lee»</td>",
         r#"got {"last_name": "«van der Berg»", "pin":«4821», "address":{"id": 7"#,
         r#"body="{\"dob\":\"«21/03/1985»\"}""#,
         "token: «a8f3c2» but invalid token: expired",

@@ -190,9 +190,10 @@ impl Behavior {
             let index = unused.iter().position(|(_, call)| {
                 call.exchange.request.path().split('/').nth(1) == request.path().split('/').nth(1)
             });
-            let answer = index.map_or(CallAnswer::Unanswered, |index| {
-                CallAnswer::Recording(unused.remove(index).0)
-            });
+            let is_stub = request.path().starts_with("/stub/");
+            let default = if is_stub { CallAnswer::Shared } else { CallAnswer::Unanswered };
+            let answer =
+                index.map_or(default, |index| CallAnswer::Recording(unused.remove(index).0));
             Effect::Call(ObservedCall { request: request.clone(), answer })
         });
         let refusals = self.refusals.iter().cloned().map(Effect::Refusal);
