@@ -7,6 +7,5 @@
   is a wrapper that also emits a logical message. A `NOTIFY` statement cannot be wrapped, so its channel is read from the
   server's `trace_notify` log. The first fix had no payload for it, because `LISTEN` seemed to need the channel in advance.
   But a session in a transaction does not read the queue, so it can listen afterwards and still get the payload.
-- **Cost:** A shadow server logs at `debug1`, and has one more session for each database. A notification that commits just
-  as it is read has no payload, which makes its request a suspect.
+- **Cost:** A shadow server logs at `debug1`, and has one more session for each database.
 - **Test:** `changes::reports_notifications_messages_and_refreshes_on_the_system_release`, and on the newest.

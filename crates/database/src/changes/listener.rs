@@ -19,6 +19,8 @@ pub(crate) type NotifySource = (i32, String);
 const RESET_CHANNELS: &str = "UNLISTEN *; LISTEN shadowtee_listener";
 /// Above this, the session stops listening on the channels of earlier reads.
 const MAX_CHANNEL_COUNT: usize = 256;
+/// Above this, the sources of earlier reads are forgotten.
+const MAX_SOURCE_COUNT: usize = 1 << 16;
 
 pub(super) struct Listener {
     client: Client,
@@ -26,6 +28,8 @@ pub(super) struct Listener {
     channels: BTreeSet<String>,
     /// What the log has reported since the last read.
     pub(super) sources: BTreeSet<NotifySource>,
+    /// What it has reported at any time. The log precedes the commit, and can trail the notification.
+    known_sources: BTreeSet<NotifySource>,
     /// What the last read received before the log had reported it.
     early_notifications: Vec<Notification>,
 }
@@ -36,8 +40,8 @@ impl Listener {
         for statement in [RESET_CHANNELS, "BEGIN"] {
             client.batch_execute(statement).await.describe_sql("listen for notifications")?;
         }
-        let (channels, sources, early_notifications) = Default::default();
-        Ok(Self { client, receiver, channels, sources, early_notifications })
+        let (channels, sources, known_sources, early_notifications) = Default::default();
+        Ok(Self { client, receiver, channels, sources, known_sources, early_notifications })
     }
 
     /// Returns the notifications of `sources`, except those of `pg_notify`, which are in `known_events`.
@@ -48,7 +52,7 @@ impl Listener {
     ) -> Result<Vec<DatabaseEvent>> {
         let known_events = known_events.iter().filter(|event| event.operation == "notify");
         let mut known_events = Vec::from_iter(known_events);
-        if self.sources.is_empty() && known_events.is_empty() {
+        if self.sources.is_empty() && self.known_sources.is_empty() && known_events.is_empty() {
             return Ok(Vec::new());
         }
         let mut script = String::new();
@@ -66,25 +70,25 @@ impl Listener {
             .describe_sql("read the notifications")?;
 
         let mut notifications = std::mem::take(&mut self.early_notifications);
-        let (early_count, sources) = (notifications.len(), std::mem::take(&mut self.sources));
+        let early_count = notifications.len();
+        if self.known_sources.len() > MAX_SOURCE_COUNT {
+            self.known_sources.clear();
+        }
+        self.known_sources.extend(std::mem::take(&mut self.sources));
         notifications.extend(std::iter::from_fn(|| self.receiver.try_recv().ok()));
-        let (mut events, mut silent_sources) = (Vec::new(), sources.clone());
+        let mut events = Vec::new();
         for (index, notification) in notifications.into_iter().enumerate() {
             let source = (notification.process_id(), notification.channel().to_owned());
             let payload = Some(notification.payload().to_owned());
             let event = DatabaseEvent::from_notification(source.1.clone(), payload);
             if let Some(position) = known_events.iter().position(|known| **known == event) {
                 known_events.remove(position);
-                silent_sources.remove(&source);
-            } else if sources.contains(&source) {
-                silent_sources.remove(&source);
+            } else if self.known_sources.contains(&source) {
                 events.push(event);
             } else if index >= early_count {
                 self.early_notifications.push(notification);
             }
         }
-        let channels = silent_sources.into_iter().map(|source| source.1);
-        events.extend(channels.map(|channel| DatabaseEvent::from_notification(channel, None)));
         Ok(events)
     }
 }

@@ -12,8 +12,7 @@ pub struct DatabaseEvent {
     pub operation: &'static str,
     /// The channel, the message's prefix, the view or the sequence.
     pub target: String,
-    /// Absent for a refresh, and for a `NOTIFY` statement that was committing as it was read. For
-    /// `setval`, the next value.
+    /// Absent for a refresh. For `setval`, the next value.
     pub payload: Option<String>,
 }
 
