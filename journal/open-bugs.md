@@ -13,6 +13,7 @@ An empty cell means that no test shows what is open.
 | LOGBUG-8, in part | The last entry, or one of the 30 s before a power loss of every replica, looks like a torn write if it is corrupt everywhere, and ends the log. The file `committed` is not synced. |  |
 | ADMIN-13, in part | If only a split's parent is restored to before the split, the child's captures are unreadable. `status` names the child. | `operations/restored_parent_shard_breaks_log.py` |
 | ADMIN-2, in part | A run that was running at a split that a restore has undone keeps its partitions, so its skipped captures stay pending. A running tee is written off as `gateway_lost`. |  |
+| MAINT-1, in part | After a restore of the log, a finished run's requests stay pending, because the controller never reopens a run. The gate fails. |  |
 | REVIEW-23, in part | A controller whose file lists only the nodes of a duplicate group cannot detect it. `capture export` and `ledger` read the duplicate if they reach it first. |  |
 | L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. | `promises/known_l2_generation_of_other_worker.py` |
 | L3 | A failover drops a session whose earlier requests exceed 32 MiB or were purged (`replay/src/history.rs`). | `promises/known_l3_long_session_after_failover.py` |
@@ -37,33 +38,26 @@ An empty cell means that no test shows what is open.
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. | `verdicts/unlinked_late_row_matches.py` |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. | `verdicts/repeated_late_write_matches.py` |
 | TABLE-9, in part | As M3, for a late Kafka message. |  |
-| REVIEW-12, M9, VALUE-1, in part | The concurrent replay checks only a random value's format, so a wrong constant or order within it is found only in requests that are executed again (M5). |  |
-| M10, in part | A field that has passed the test for a fixed choice is not tested again, and requests before a finding stay matches. | `a_choice_that_is_fixed_only_for_later_requests_is_found` |
-| FIELD-4 | `check_choice` (`diff/src/profile/invariants.rs`) hashes the whole text, so a serial beside a fixed choice hides it. |  |
-| VALUE-2, in part | A code from too few values shows only after 22 repeats. |  |
-| M13 | A run without a control compares no rows, accepts any cookie or digest, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_digest_is_no_match` |
+| REVIEW-12, M9, VALUE-1, in part | Within a random value, the concurrent replay suspects only a byte of a response or call that has never varied. Rows, orders and constants between parts of varying length depend on sampling (M5). |  |
+| M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
+| VALUE-2, in part | A code from too few values shows only after 22 repeats. | `a_code_from_too_few_values_is_found_in_a_short_run` |
+| M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | M14, in part | With an unsafe method or without a control, a token that production rejected is replayed with an invalid signature, so a removed revocation check matches. | `connectors/removed_revocation_check_of_write_matches.py` |
 | WIRE-8 | `sign_request` (`replay/src/credentials/jwt/mod.rs`) always gives an expired token a valid signature. |  |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization`, the number of calls that a stub or a context-free recording answers, and such calls without `baggage` or a control. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
-| WIRE-1 | `fold_shared` (`diff/src/channel/calls.rs`) labels such a call by its literal path, so one with a wrong path parameter is not paired. |  |
-| FIELD-2 | `hash_credential` (`diff/src/channel/credential.rs`) ignores the key of every scheme outside `STATIC_SCHEMES`. |  |
-| FIELD-3 | `hash_claims` makes one hash of a call's JWT, so one random claim hides the others. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
-| MAINT-1 | After a restore of the log, `synchronize_runs` (`controller/src/reconcile.rs`) reopens no finished partition, and the gate ignores a finished run's pending requests. |  |
 
 ## Sensitive values
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| MAINT-3 | A restored controller sends its older settings, which undoes `apply --disable`. |  |
+| MAINT-3 | A restored controller sends its older settings, which undoes `apply --disable`. | `operations/restored_controller_undoes_kill_switch.py` |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |
 | S4, in part | Emails, names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
-| S6, in part | Not hidden: a secret in `command` or a mount, one that a service prints in another form, and a second link to the key file. |  |
+| S6, in part | Not hidden: a secret in `command` or a mount, one that a service prints only in part, and a second link to the key file. | `a_printed_part_of_an_environment_value_is_hidden` |
 | MASK-4, in part | `setup` takes a customer's own domain, or one or two subdomains that are English words, for a provider's. | `a_draft_names_no_customers_own_domain` |
-| CLIENT-5, in part | `ip/203.0.113.77` and `a483.e712.3456` in `User-Agent` are stored. | `an_address_after_a_slash_in_a_user_agent_is_tokenized` |
-| CLIENT-8, in part | UTF-8 with the label of a rare single-byte charset, an invalid byte and only names of two characters is read by its label. | `a_short_utf8_name_in_a_body_with_a_single_byte_label_is_tokenized` |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. | `no_short_value_is_its_own_token` |
 | S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. |  |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
@@ -96,9 +90,9 @@ An empty cell means that no test shows what is open.
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
 | AUDIT-10, in part | `reorder_window` lets a read overlap an earlier write, and only the slower side sees the row. The sign test counts that unless the two share a rare value. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. |  |
-| VALUE-5, in part | A text that has both another spelling of an escape and a random value is a mismatch. | `another_escape_beside_a_random_value_matches` |
-| FIELD-5 | In a kept HTML page, the detector tokenizes the tag names after `Password:`, so every request is `state`. |  |
-| GROUP-1 | `Listener::read_events` (`database/src/changes/listener.rs`) reports a `NOTIFY` that has not arrived with a null payload, which is an uncompared effect. |  |
+| FIELD-5, in part | By the code, a kept HTML page with a name in the element after its label, as in `<td>Surname:</td><td>Lee</td>`, is inconclusive. The comparison masks each text without its label. |  |
+| GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
+| REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent. | `connectors/drop_before_first_agent_is_mismatch.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. |  |
@@ -126,8 +120,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `core/store_outage_stalls_live_run.py` |
-| MAINT-2 | `build_options` (`log/src/server/shard_set.rs`) keeps a replaced sole log node in an added shard's `initial_members`, so that shard waits for it after a reboot. |  |
-| MAINT-4 | `find_cluster_directory` takes `lost+found` for a cluster's data, so the first `init` writes no key or policy. |  |
+| MAINT-2 | `build_options` (`log/src/server/shard_set.rs`) keeps a replaced sole log node in an added shard's `initial_members`, so that shard waits for it after a reboot. | `operations/added_shard_waits_for_removed_node.py` |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
@@ -172,6 +165,7 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - A database crash that only the candidate causes is `unreplayable`, and passes the gate.
 - Any request that fails alone explains every crash that it contends for.
 - A suspect can match in a session replay while the change log stands still.
+- Without a control, 1 of 12 wrong tokenized dates matched in one of three runs of USER-21's script. Inferred: under that run's key, the wrong date was the real one.
 - Pausing the candidate for 7 s before a late charge gave a match.
 - Production's 429 or degraded 200 responses feed the lanes' backoff.
 - `remove_dominated` (`replay/src/concurrent/windows.rs`) can remove the owner of an extra row that has a concurrent request's identifiers.
