@@ -268,6 +268,7 @@ impl Partition {
     ) {
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
+        let has_added_value = routes.has_added_value;
         let history = routes.get_mut(screened.route);
         reexecution.list_explained_rounds().iter().for_each(|round| history.add_surplus(round));
         let round = reexecution.get_deciding_round();
@@ -292,7 +293,9 @@ impl Partition {
         let has_unreached_effect = screened
             .list_own_effects()
             .any(|effect| !effect.targets.iter().any(|target| targets.contains(target)));
-        let is_unreproduced = (history.has_unlogged_access || lacks_other_rows)
+        let is_unreproduced = (history.has_unlogged_access
+            || lacks_other_rows
+            || has_added_value && !screened.has_artificial_race)
             && !history.has_unreproduced_control
             && (lone_side == Some(Side::Candidate) || has_unreached_effect)
             && verdict == VerdictKind::Match;
@@ -300,9 +303,16 @@ impl Partition {
             let effect = &*contention.effect;
             // That the request failed with its process does not make it the cause.
             if effect.is_crash {
-                let side = round.list_observations().nth(effect.side as usize);
-                let has_failed = side.is_some_and(Observation::has_failed);
-                effect.is_explained.update(|is_explained| is_explained || has_failed);
+                let has_failed = |side: Side| {
+                    round
+                        .list_observations()
+                        .nth(side as usize)
+                        .is_some_and(Observation::has_failed)
+                };
+                // An inconclusive verdict would not tell the gate that the candidate alone crashes.
+                let is_reported =
+                    !matches!(verdict, VerdictKind::Inconclusive(_)) || has_failed(Side::Control);
+                effect.is_explained.update(|was| was || has_failed(effect.side) && is_reported);
                 continue;
             }
             let has_target = effect.targets.iter().any(|target| targets.contains(target));
