@@ -30,4 +30,4 @@ acceptance. The masked signature now has 48 bits of a keyed digest, which cannot
 
 A valid token that is rejected at its first use on a route is replayed with an invalid signature. If the
 service answers both cases identically, the request matches without running the check that rejected it.
-[M14](bugs/m14-revoked-token.md) later fixed that for safe methods.
+[M14](bugs/m14-revoked-token.md) later fixed that for runs with a control.

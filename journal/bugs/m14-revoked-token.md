@@ -7,6 +7,11 @@
 - **Fix:** With a control, a rejected request with a safe method gets a valid signature first. If the control rejects it
   as production did, that round counts. Otherwise the round is repeated with an invalid signature.
 - **Cost:** A safe request with a forged token is always executed again, twice in each round.
-- **Not fixed:** With another method, an accepted forgery would write, in the concurrent replay's shared overlay too.
-  `connectors/removed_revocation_check_of_write_matches.py` shows it.
-- **Test:** `connectors/removed_revocation_check_matches.py`.
+- **Second fix:** With another method, an accepted forgery writes. So the concurrent replay keeps the invalid signature,
+  and the request is always executed again. There the writes of an accepted forgery are undone. Memory cannot be, so a
+  session replay continues in new sandboxes.
+- **Its cost:** Each such rejected write takes a lane's round or a session replay. In a session replay, a forged one also
+  costs a start of the sandboxes if its session has a later target.
+- **Not fixed:** Without a control, nothing tells a revoked token from a forged one. A lane's processes and sandbox
+  services keep what an accepted forgery wrote to them, as they do after any repeated round.
+- **Test:** `connectors/removed_revocation_check_matches.py` and `connectors/removed_revocation_check_of_write_matches.py`.

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use shadowtee_capture::{CallContext, Capture, Request};
-use shadowtee_diff::{SessionState, Sides, is_safe_method};
+use shadowtee_diff::{SessionState, Sides};
 
 use crate::context::RunContext;
 use crate::credentials::{AssumedSignature, restore_expired_tokens};
@@ -20,14 +20,14 @@ impl RunContext {
     /// Gives the request each side's `identifiers` and new signatures. Returns `None` if it cannot be sent.
     ///
     /// Production refuses a revoked token as it does a forged one. So a refused request gets a valid
-    /// signature first, if it is safe to accept and a control can show which of the two it was.
+    /// signature first, if `allows_acceptance` and a control can show which of the two it was.
     pub fn prepare_request(
         &self,
         capture: &Capture,
         identifiers: &mut SessionState,
+        allows_acceptance: bool,
     ) -> Option<PreparedRequest> {
-        let tries_valid =
-            self.run.spec.control.is_some() && is_safe_method(&capture.exchange.request.method);
+        let tries_valid = self.run.spec.control.is_some() && allows_acceptance;
         self.rewrite_and_sign(capture, identifiers, tries_valid)
     }
 

@@ -27,6 +27,7 @@ use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::credentials::AssumedSignature;
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, UnownedEffect, start_instances};
 use crate::intake::RecordedRequest;
 use crate::recordings::RecordingSearch;
@@ -77,6 +78,8 @@ pub(crate) struct ScreenedRequest {
     pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
     pub may_lack_call: bool,
+    /// Whether it got an invalid signature, and a control can show whether a valid one is refused too.
+    pub needs_valid_signature: bool,
     /// Whether a side may have been executing an earlier request of its session, or have lost that one.
     pub follows_failure: bool,
     /// Whether it lacks a response together with an earlier request, so that both have one cause.
@@ -280,8 +283,9 @@ impl Environment {
         initial_lag: Duration,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let (context, capture) = (&self.context, &production.capture);
+        let is_safe = is_safe_method(&capture.exchange.request.method);
         let Some(prepared) =
-            context.prepare_request(capture, &mut session.identifiers.borrow_mut())
+            context.prepare_request(capture, &mut session.identifiers.borrow_mut(), is_safe)
         else {
             return Ok(Err(DropReason::Unreplayable));
         };
@@ -418,6 +422,8 @@ impl Environment {
                 .unwrap_or_default(),
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
+            needs_valid_signature: control.is_some()
+                && prepared.assumed_signature == Some(AssumedSignature::Invalid),
             follows_failure,
             shares_failure,
             call_delay: None,

@@ -49,6 +49,8 @@ pub(super) struct RoundOptions {
     pub awaits_late_calls: bool,
     /// Whether the clock runs from the start.
     pub has_running_clock: bool,
+    /// Whether a request that production refused gets a valid signature first.
+    pub tries_valid_signature: bool,
 }
 
 pub(super) struct Execution {
@@ -56,6 +58,8 @@ pub(super) struct Execution {
     pub caveats: Vec<Caveat>,
     /// How long another round must wait to see the effects that came after the sandboxes were idle.
     pub required_wait: Duration,
+    /// Whether the sides first executed a write that production refused. Their memory may still have it.
+    pub has_accepted_forgery: bool,
 }
 
 /// Whether a side gave no response in `round`. A stalled sandbox looks like a service that hangs, so
@@ -238,12 +242,16 @@ impl Executor {
         self.sides.iter().map(|side| &side.instance.stores)
     }
 
-    /// Undoes the writes, and returns what restores them.
-    pub async fn suspend_writes(&mut self) -> Result<SuspendedWrites, ReplayError> {
+    fn save_writes(&self) -> SuspendedWrites {
         let sides = self
             .list_stores()
             .map(|stores| stores.iter().map(Store::save_writes).map(Some).collect());
-        let writes = SuspendedWrites(sides.collect());
+        SuspendedWrites(sides.collect())
+    }
+
+    /// Undoes the writes, and returns what restores them.
+    pub async fn suspend_writes(&mut self) -> Result<SuspendedWrites, ReplayError> {
+        let writes = self.save_writes();
         self.undo_writes().await.map(|()| writes)
     }
 
@@ -283,23 +291,34 @@ impl Executor {
         options: RoundOptions,
     ) -> Result<Option<Execution>, ReplayError> {
         let (context, capture) = (self.context.clone(), &subject.production.capture);
-        let Some(prepared) = context.prepare_request(capture, &mut identifiers.messages) else {
+        let Some(prepared) = context.prepare_request(
+            capture,
+            &mut identifiers.messages,
+            options.tries_valid_signature,
+        ) else {
             return Ok(None);
         };
+        let earlier_writes = (prepared.assumed_signature == Some(AssumedSignature::Valid))
+            .then(|| self.save_writes());
         let execution = self.execute_prepared(subject, &prepared, identifiers, options).await?;
         let round = &execution.round;
-        if prepared.assumed_signature != Some(AssumedSignature::Valid)
-            || is_refused_despite_signature(&context, round)
-        {
+        let Some(earlier_writes) =
+            earlier_writes.filter(|_| !is_refused_despite_signature(&context, round))
+        else {
             return Ok(Some(execution));
-        }
+        };
         let mut identifiers = round.identifiers.clone();
         let Some(prepared) = context.prepare_invalid_request(capture, &mut identifiers.messages)
         else {
             return Ok(Some(execution));
         };
         self.has_new_processes = round.has_new_processes;
-        Box::pin(self.execute_prepared(subject, &prepared, identifiers, options)).await.map(Some)
+        self.undo_writes().await?;
+        self.resume_writes(earlier_writes).await?;
+        let execution =
+            Box::pin(self.execute_prepared(subject, &prepared, identifiers, options)).await?;
+        let has_accepted_forgery = !is_safe_method(&capture.exchange.request.method);
+        Ok(Some(Execution { has_accepted_forgery, ..execution }))
     }
 
     async fn execute_prepared(
@@ -402,7 +421,7 @@ impl Executor {
         let call_window = context.run.spec.replay.call_window;
         let required_wait =
             late_delay.map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(call_window));
-        Ok(Execution { round, caveats, required_wait })
+        Ok(Execution { round, caveats, required_wait, has_accepted_forgery: false })
     }
 }
 

@@ -385,6 +385,7 @@ impl Lane {
             input_id: self.input_id,
             min_wait: min_wait.max(subject.next_wait.take()).max(subject.min_wait.get()),
             awaits_late_calls: false,
+            tries_valid_signature: true,
         };
         self.has_sent_request = true;
         let execution =

@@ -61,6 +61,8 @@ pub(crate) struct SessionJob {
     failure_count: usize,
     /// The requests that have lacked a response in some pass.
     pub(super) unanswered_requests: HashSet<CaptureId>,
+    /// The refused writes that the sides have accepted with a valid signature in some pass.
+    pub(super) forged_requests: HashSet<CaptureId>,
     discarded_pass_count: usize,
     /// The version of the background jobs that the rounds exclude.
     background_version: usize,
@@ -93,6 +95,7 @@ impl SessionJob {
             pass_count: 0,
             failure_count: 0,
             unanswered_requests: HashSet::default(),
+            forged_requests: HashSet::default(),
             discarded_pass_count: 0,
             background_version: context.routes.borrow().background_jobs.version(),
             stop_reason: None,

@@ -45,6 +45,8 @@ struct Checkpoint {
     /// What its requests have left imperfect.
     caveats: Vec<Caveat>,
     has_inexact_clock: bool,
+    /// Whether the services' memory may have a write that production refused.
+    has_accepted_forgery: bool,
     /// Empty while its rows are in the databases.
     writes: [SuspendedWrites; 2],
     /// The number of its last pass on these sandboxes.
@@ -56,7 +58,8 @@ struct Sandboxes {
     executors: [Executor; 2],
     input_id: u64,
     pass_count: u64,
-    /// Whether a request has lacked a response for the first time, so that nothing further counts.
+    /// Whether a request has lacked a response for the first time or has followed an accepted forgery, so
+    /// that nothing further counts.
     is_discarded: bool,
     seen_sessions: HashSet<SessionId>,
     checkpoints: HashMap<SessionId, Checkpoint>,
@@ -278,7 +281,7 @@ impl Pass<'_> {
         }
         sandboxes.pass_count += 1;
         checkpoint.pass_number = sandboxes.pass_count;
-        if !context.is_keyless(&job.targets[0].request) {
+        if !context.is_keyless(&job.targets[0].request) && !checkpoint.has_accepted_forgery {
             sandboxes.checkpoints.insert(session, checkpoint);
         }
         Ok(())
@@ -331,6 +334,11 @@ impl Pass<'_> {
         {
             sandboxes.checkpoints.clear();
             sandboxes.suspended_row_count = 0;
+        }
+        sandboxes.is_discarded |= checkpoint.has_accepted_forgery;
+        if left.has_accepted_forgery || right.has_accepted_forgery {
+            checkpoint.has_accepted_forgery = true;
+            job.forged_requests.insert(step.request.record.header.id);
         }
         checkpoint.has_inexact_clock |= !left.round.is_clock_exact || !right.round.is_clock_exact;
         for (pair_index, execution) in [left, right].into_iter().enumerate() {
@@ -395,6 +403,8 @@ impl Pass<'_> {
         RoundOptions {
             has_running_clock: (reexecution.and_then(Reexecution::get_repetition))
                 .is_some_and(|repetition| repetition.needs_running_clock),
+            tries_valid_signature: steps[0].target_index.is_some()
+                && !job.forged_requests.contains(&steps[0].request.record.header.id),
             time: steps[0].position.0,
             input_id,
             min_wait: think_time.max(own_wait.unwrap_or_default()),
