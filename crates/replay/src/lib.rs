@@ -43,6 +43,7 @@ mod run_log;
 mod scheduler;
 mod session;
 mod session_table;
+mod slow_calls;
 mod values;
 mod worker;
 

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::background::{BackgroundJobs, hash_value};
 use crate::intake::RecordedRequest;
+use crate::slow_calls::TestedLatencies;
 
 /// Further routes share one entry.
 const MAX_ROUTE_COUNT: usize = 1 << 14;
@@ -107,6 +108,7 @@ pub(crate) struct RouteHistory {
     pub raced_rows: HashSet<u64>,
     /// How long after its response a request is awaited.
     pub settle_time: Duration,
+    pub tested_latencies: TestedLatencies,
     /// The longest time from one of its requests to a Kafka message, once an execution has awaited one.
     producer_delay: Option<Duration>,
     /// Whether the concurrent replay has missed one of its mismatches.

@@ -1,6 +1,8 @@
 //! Converts what a sandboxed service sends and receives over gRPC, gRPC-Web and Connect. Inside the
 //! worker, a call has the decoded form that masking gave production's.
 
+use std::time::Duration;
+
 use shadowtee_capture::{Capture, Headers, Outcome, Request, Response};
 use shadowtee_codec::CodecError;
 use shadowtee_grpc::Call;
@@ -13,6 +15,7 @@ use crate::content_coding::decode_body;
 pub(crate) struct CallResponder {
     responder: Responder,
     call: Option<Call>,
+    delay: Option<Duration>,
 }
 
 impl CallResponder {
@@ -32,7 +35,14 @@ impl CallResponder {
             Ok(None) => decode_body(&mut request.headers, &mut request.body),
             Err(error) => mark_undecodable(error, &mut request.headers),
         }
-        Some((request, Self { responder, call }))
+        Some((request, Self { responder, call, delay: None }))
+    }
+
+    /// Makes [`Self::answer`] take effect after `delay`. The sandbox is not idle until then.
+    pub fn with_delay(self, delay: Option<Duration>) -> Self {
+        // A two-way stream is answered twice.
+        let is_stream = self.call.as_ref().is_some_and(Call::is_bidirectional);
+        Self { delay: delay.filter(|_| !is_stream), ..self }
     }
 
     /// Sends `outcome` of `recording`. A response that was redacted whole stays as it is.
@@ -42,7 +52,13 @@ impl CallResponder {
         {
             *response = encoded;
         }
-        self.responder.answer(recording.header.id, &outcome, recording.latency);
+        let (id, latency) = (recording.header.id, recording.latency);
+        let send_answer = move || self.responder.answer(id, &outcome, latency);
+        let Some(delay) = self.delay else { return send_answer() };
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            send_answer();
+        });
     }
 
     pub fn refuse(self, reason: RefusalReason) {

@@ -34,6 +34,7 @@ use crate::recordings::RecordingSearch;
 use crate::routes::{RouteKey, add_wait_margin, get_route_key, list_targets};
 use crate::scheduler::Sequence;
 use crate::session::Session;
+use crate::slow_calls::{SlowCall, list_slow_calls};
 use crate::values::{Values, Words};
 
 /// The clock stops this far past the newest request, so that a slow replay does not run ahead of it.
@@ -80,6 +81,7 @@ pub(crate) struct ScreenedRequest {
     pub may_lack_call: bool,
     /// Whether it got an invalid signature, and a control can show whether a valid one is refused too.
     pub needs_valid_signature: bool,
+    pub slow_calls: Vec<SlowCall>,
     /// Whether a side may have been executing an earlier request of its session, or have lost that one.
     pub follows_failure: bool,
     /// Whether it lacks a response together with an earlier request, so that both have one cause.
@@ -389,6 +391,7 @@ impl Environment {
         };
         // The recordings, and the calls that the sides make in their place.
         byte_count += production.calls.iter().map(Capture::estimate_size).sum::<usize>() * 2;
+        let slow_calls = list_slow_calls(&production);
         let screening = catch_unwind(AssertUnwindSafe(|| {
             let identifiers = &mut session.identifiers.borrow_mut();
             context.comparator.screen_request(identifiers, production, &candidate, control.as_ref())
@@ -422,6 +425,7 @@ impl Environment {
                 .unwrap_or_default(),
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
+            slow_calls,
             needs_valid_signature: control.is_some()
                 && prepared.assumed_signature == Some(AssumedSignature::Invalid),
             follows_failure,

@@ -51,6 +51,8 @@ pub(super) struct RoundOptions {
     pub has_running_clock: bool,
     /// Whether a request that production refused gets a valid signature first.
     pub tries_valid_signature: bool,
+    /// Whether a call with an untested latency waits for its answer.
+    pub delays_slow_calls: bool,
 }
 
 pub(super) struct Execution {
@@ -332,8 +334,16 @@ impl Executor {
         let wait = options.min_wait.max(context.routes.borrow().get_settle_time(subject.route));
         let options = RoundOptions { min_wait: wait, ..options };
         let shared_identifiers = Rc::new(RefCell::new(identifiers.messages.clone()));
+        let answer_delays = options.delays_slow_calls.then(|| {
+            let mut routes = context.routes.borrow_mut();
+            let latencies = &routes.get_mut(subject.route).tested_latencies;
+            latencies.plan_delays(&subject.production, context.run.spec.replay.request_timeout)
+        });
         let open_request = |recordings: &[Capture]| {
-            OpenRequest::new(capture, recordings.to_vec(), shared_identifiers.clone())
+            let mut request =
+                OpenRequest::new(capture, recordings.to_vec(), shared_identifiers.clone());
+            request.answer_delays = answer_delays.clone().unwrap_or_default();
+            request
         };
         let execute = async |side: &mut UndoableSide, request| {
             let (_, encoded) = &prepared.sides[side.instance.side as usize];

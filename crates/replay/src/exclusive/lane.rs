@@ -386,6 +386,7 @@ impl Lane {
             min_wait: min_wait.max(subject.next_wait.take()).max(subject.min_wait.get()),
             awaits_late_calls: false,
             tries_valid_signature: true,
+            delays_slow_calls: true,
         };
         self.has_sent_request = true;
         let execution =

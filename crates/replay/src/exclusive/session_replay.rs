@@ -405,6 +405,7 @@ impl Pass<'_> {
                 .is_some_and(|repetition| repetition.needs_running_clock),
             tries_valid_signature: steps[0].target_index.is_some()
                 && !job.forged_requests.contains(&steps[0].request.record.header.id),
+            delays_slow_calls: steps[0].target_index.is_some(),
             time: steps[0].position.0,
             input_id,
             min_wait: think_time.max(own_wait.unwrap_or_default()),

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CallContext, Capture, CaptureId, Outcome, Request, Timestamp};
@@ -50,6 +50,8 @@ pub(crate) struct OpenRequest {
     /// Production's calls with the request's context, then those without that the side has used.
     pub recordings: Vec<Capture>,
     is_used: Vec<bool>,
+    /// How long the answers from some of `recordings` wait, by index.
+    pub answer_delays: HashMap<usize, Duration>,
     /// The features of the unused `recordings`.
     feature_cache: FeatureCache,
     identifiers: Rc<RefCell<SessionState>>,
@@ -414,7 +416,8 @@ impl EffectRecorder {
                     &recording.exchange,
                     &request,
                 );
-                self.send_answer(recording, outcome, responder);
+                let delay = owner.answer_delays.get(&index).copied();
+                self.send_answer(recording, outcome, responder.with_delay(delay));
             }
             None => responder.refuse(RefusalReason::NoRecording),
         }

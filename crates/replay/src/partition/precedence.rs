@@ -240,6 +240,10 @@ impl Partition {
 
     /// Settles a request with the result of the concurrent replay: a match, unless there is a `reason`.
     pub(super) fn settle_screened(&self, suspect: Suspect, reason: Option<InconclusiveReason>) {
+        if reason.is_none() && !suspect.screened.slow_calls.is_empty() {
+            let (screened, mut routes) = (&suspect.screened, self.context.routes.borrow_mut());
+            routes.get_mut(screened.route).tested_latencies.add_calls(&screened.slow_calls);
+        }
         let ScreenedRequest { sequence, screening, contentions, refusals, follows_failure, .. } =
             suspect.screened;
         // An inconclusive verdict says itself that the request's effects were not compared.
@@ -351,6 +355,12 @@ impl Partition {
                     .filter_map(Effect::as_refusal)
                     .map(|to| (side, to.to_owned())),
             );
+        }
+        // A difference that the concurrent replay lacks may have been caused by the latency.
+        let has_deviation =
+            verdict == VerdictKind::Mismatch || reexecution.has_unexplained_deviation();
+        if !has_deviation || screened.may_differ() {
+            history.tested_latencies.add_calls(&screened.slow_calls);
         }
         let has_effect_deviation = reexecution.has_effect_deviation();
         let is_cleared = verdict == VerdictKind::Match

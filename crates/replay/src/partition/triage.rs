@@ -177,7 +177,9 @@ impl Partition {
             || (!is_suspected
                 && (has_lanes || may_be_unchecked)
                 && history.select_for_verification(&header, has_lanes));
-        let need = match (is_suspected, suspect.is_verified) {
+        let has_untested_latency =
+            screened.slow_calls.iter().any(|call| history.tested_latencies.is_untested(call));
+        let need = match (is_suspected, suspect.is_verified || has_untested_latency) {
             (true, _) => Some(Need::Suspicion),
             (false, is_verified) => is_verified.then_some(Need::Verification),
         };
