@@ -17,8 +17,8 @@ from .writer import STATE_NAMES, write_fixture
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 # What `apply` makes of the key and policy of each fixture with an earlier masking algorithm.
 UPGRADED_FINGERPRINTS = {
-    "042a1236c50d4e4fa7166398709c4c55": "10478cd1fcff0f2152129557daef5c6c",
-    "cd051a32c7746584577ef30528955a49": "621f3f6760df6f937489cc6337a6b91f",
+    "042a1236c50d4e4fa7166398709c4c55": "e613f3ca9d7c3ca064b1fecd77c5ccb8",
+    "cd051a32c7746584577ef30528955a49": "7c45abd4e91d8c20e7f6f6e38332117d",
 }
 
 

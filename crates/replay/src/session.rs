@@ -39,6 +39,8 @@ pub(crate) struct Session {
     pub last_late_work_at: Cell<Timestamp>,
     /// When that work is expected to have ended in the concurrent replay.
     pub late_work_ends_at: Cell<Option<Instant>>,
+    /// When a side last made a call there for one of its closed requests.
+    pub last_call_at: Cell<Option<Instant>>,
     /// When production answered its last request that may have written.
     pub last_write_at: Cell<Timestamp>,
     /// When production answered its last executed request, and that request's route.

@@ -64,7 +64,7 @@ def test_case(cluster):
     actual = {"control": count_verdicts(cluster)}
     cluster.run_command("run", "start", "--range-of", "2", "--no-control", "--wait")
     actual["no_control"] = count_verdicts(cluster)
-    exit_with_result(dict.fromkeys(actual, {"match": 12}), actual)
+    exit_with_result({name: {"match": 12} for name in actual}, actual)
 
 
 case.run_test(test_case)

@@ -132,6 +132,7 @@ impl ScreenedRequest {
 struct AnsweredRequest {
     screened: ScreenedRequest,
     window: WindowId,
+    sent_at: Instant,
     answered_at: Instant,
     /// How many effects each side had when it was screened.
     effect_counts: [usize; 2],
@@ -433,7 +434,7 @@ impl Environment {
             call_delay: None,
             initial_lag,
         };
-        let answered = AnsweredRequest { screened, window, answered_at, effect_counts };
+        let answered = AnsweredRequest { screened, window, sent_at, answered_at, effect_counts };
         self.answered_requests.borrow_mut().push_back(answered);
         Ok(Ok(byte_count))
     }
@@ -548,17 +549,20 @@ impl Environment {
         let close_request = |AnsweredRequest {
                                  mut screened,
                                  window,
+                                 sent_at,
                                  answered_at,
                                  effect_counts,
                              }| {
             screened.has_artificial_race |=
                 screened.screening.do_sides_differ() && pool.windows.is_reordered(window);
+            screened.has_artificial_race |= screened.session.last_call_at.get() > Some(sent_at);
             screened.contentions = pool.windows.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];
             for Instance { side, recorder, .. } in &self.instances {
                 let request = recorder.close_request(screened.request.record.header.id);
                 let delay =
                     request.last_call_at.and_then(|time| time.checked_duration_since(answered_at));
+                screened.session.last_call_at.update(|time| time.max(request.last_call_at));
                 screened.call_delay = screened.call_delay.max(delay);
                 effects[*side as usize] = request.effects;
                 let refusals = effects[*side as usize].iter().filter_map(Effect::as_refusal);

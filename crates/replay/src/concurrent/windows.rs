@@ -119,10 +119,10 @@ impl Windows {
         contentions
     }
 
-    /// Whether the replay has not kept production's order between the request and a write of another
+    /// Whether the replay has not kept production's order between a read and a write of another
     /// route with which it shares a rare value.
     pub fn is_reordered(&self, id: WindowId) -> bool {
-        let Some(own) = self.open.get(&id) else { return false };
+        let Some(own) = self.open.get(&id).filter(|own| !own.is_write) else { return false };
         let neighbors = || self.closed.iter().chain(self.open.values().take(MAX_NEIGHBOR_COUNT));
         let is_overtaken = |first: &Window, second: &Window| {
             first.recorded.end < second.recorded.start
