@@ -32,6 +32,7 @@ An empty cell means that no test shows what is open.
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
 | M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. |  |
+| SIGN-1 | Since the fix of AUDIT-10, `Windows::is_reordered` (`replay/src/concurrent/windows.rs`) exempts a request from the sign test if another route's write that shares a rare value overlapped it, even one without effects. Seen in one run. |  |
 | AUDIT-13 | `settle_reexecuted` (`replay/src/partition/precedence.rs`) takes a crash as explained by a request that fails alone, even if its verdict is inconclusive. | `core/crash_of_inconclusive_request_passes_gate.py` |
 | AUDIT-3 | A job with a period above the probe's 1.5 s is not known as background, and any contender that writes to its table explains its wrong write. | `core/wrong_scheduled_job_passes_gate.py` |
 | M11, in part | A wrong write or call that looks like a background job's belongs to no request (`replay/src/background.rs`). A waiver for that job hides it. | `verdicts/write_like_background_job_matches.py` |
@@ -42,9 +43,10 @@ An empty cell means that no test shows what is open.
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
 | VALUE-2, in part | A code from too few values shows only after 22 repeats. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
+| USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
 | M14, in part | With an unsafe method or without a control, a token that production rejected is replayed with an invalid signature, so a removed revocation check matches. | `connectors/removed_revocation_check_of_write_matches.py` |
 | WIRE-8 | `sign_request` (`replay/src/credentials/jwt/mod.rs`) always gives an expired token a valid signature. |  |
-| M15, VALUE-4, in part | Not compared: the signature in a call's `authorization`, the number of calls that a stub or a context-free recording answers, and such calls without `baggage` or a control. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
+| M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a stub or a context-free recording answers, and such calls without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
 
@@ -89,6 +91,7 @@ An empty cell means that no test shows what is open.
 | AUDIT-5 | A lane has the default in a new column of another session's row, and its mismatch stands. | `core/new_column_of_other_session_is_mismatch.py` |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
 | AUDIT-10, in part | `reorder_window` lets a read overlap an earlier write, and only the slower side sees the row. The sign test counts that unless the two share a rare value. |  |
+| SIGN-2 | Since the fix of AUDIT-2, `late_work_ends_at` is estimated from production's delay. In a saved range, a candidate's slower late work overlaps the session's next request, which counts in the sign test. Seen in one run. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. |  |
 | FIELD-5, in part | By the code, a kept HTML page with a name in the element after its label, as in `<td>Surname:</td><td>Lee</td>`, is inconclusive. The comparison masks each text without its label. |  |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
@@ -165,7 +168,7 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - A database crash that only the candidate causes is `unreplayable`, and passes the gate.
 - Any request that fails alone explains every crash that it contends for.
 - A suspect can match in a session replay while the change log stands still.
-- Without a control, 1 of 12 wrong tokenized dates matched in one of three runs of USER-21's script. Inferred: under that run's key, the wrong date was the real one.
+- Unchecked: whether a wrong boolean that masking version 5 clears can match with a control.
 - Pausing the candidate for 7 s before a late charge gave a match.
 - Production's 429 or degraded 200 responses feed the lanes' backoff.
 - `remove_dominated` (`replay/src/concurrent/windows.rs`) can remove the owner of an extra row that has a concurrent request's identifiers.
@@ -179,10 +182,12 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - A session replay that crosses `max_age` loses history.
 - A rollover at `max_age`, or a suspect that precedes its lane's generation, may lose patches.
 - Sessions share a sandbox service's state.
+- Once, at a load average of 151, production's own version failed the gate with uncompared rows after a sandbox process's pause.
 
 **Wrong counts, and missing verdicts**
 
 - With random fields and no database, 139 of 175 requests needed a session replay, against 19 on ae52d3d. At volume that may end in `budget`.
+- Unchecked: whether masking version 5 fails a snapshot with a partial unique index or a `CHECK` over booleans or intervals.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 
 **Not tested:** Envoy's hot restart, faults during Redis and Kafka replays, a standby as the source, a failover of production, the servers'
