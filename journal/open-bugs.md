@@ -23,17 +23,15 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
-| WIRE-3 = AUDIT-12 | The interceptor sends a recorded response at once, so a timeout below the provider's latency matches. |  |
+| WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. |  |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6 | `execute_in_lane` (`replay/src/partition/lanes.rs`) cancels a verification if a migration refuses a production row or the change log has ended, and the match stands. | `core/lost_lanes_pass_gate.py` |
 | AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |
-| AUDIT-14 | Patches belong to one session, so another session's lane lacks the candidate's wrong value in a new column. | `core/wrong_new_column_of_other_session_is_match.py` |
+| AUDIT-14, in part | Patches belong to one session, so another session's lane lacks the candidate's wrong value in a new column. It matches if the writer is in another partition, or the control has had a race on the route. |  |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
-| M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. |  |
-| SIGN-1 | Since the fix of AUDIT-10, `Windows::is_reordered` (`replay/src/concurrent/windows.rs`) exempts a request from the sign test if another route's write that shares a rare value overlapped it, even one without effects. Seen in one run. |  |
-| AUDIT-13 | `settle_reexecuted` (`replay/src/partition/precedence.rs`) takes a crash as explained by a request that fails alone, even if its verdict is inconclusive. | `core/crash_of_inconclusive_request_passes_gate.py` |
+| M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. | `verdicts/lost_update_of_one_row_passes_gate.py` |
 | AUDIT-3 | A job with a period above the probe's 1.5 s is not known as background, and any contender that writes to its table explains its wrong write. | `core/wrong_scheduled_job_passes_gate.py` |
 | M11, in part | A wrong write or call that looks like a background job's belongs to no request (`replay/src/background.rs`). A waiver for that job hides it. | `verdicts/write_like_background_job_matches.py` |
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. | `verdicts/unlinked_late_row_matches.py` |
@@ -44,8 +42,8 @@ An empty cell means that no test shows what is open.
 | VALUE-2, in part | A code from too few values shows only after 22 repeats. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
-| M14, in part | With an unsafe method or without a control, a token that production rejected is replayed with an invalid signature, so a removed revocation check matches. | `connectors/removed_revocation_check_of_write_matches.py` |
-| WIRE-8 | `sign_request` (`replay/src/credentials/jwt/mod.rs`) always gives an expired token a valid signature. |  |
+| M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. |  |
+| WIRE-8 | `sign_request` (`replay/src/credentials/jwt/mod.rs`) always gives an expired token a valid signature. | `connectors/invalid_signature_regression_matches.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a stub or a context-free recording answers, and such calls without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
@@ -82,7 +80,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. |  |
 | B4 | The map from a rotated cookie to its session is local to one tee. With several, the new session has a gap and lacks the guest's requests. | `promises/known_b4_cookie_rotation.py` |
-| WIRE-7 | After `gateway --replace` that map is empty, so such sessions are split without a gap. |  |
+| WIRE-7 | After `gateway --replace` that map is empty, so such sessions are split without a gap. | `connectors/gateway_restart_splits_session_without_gap.py` |
 
 ## A correct candidate can fail the gate
 
@@ -90,8 +88,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | AUDIT-5 | A lane has the default in a new column of another session's row, and its mismatch stands. | `core/new_column_of_other_session_is_mismatch.py` |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
-| AUDIT-10, in part | `reorder_window` lets a read overlap an earlier write, and only the slower side sees the row. The sign test counts that unless the two share a rare value. |  |
-| SIGN-2 | Since the fix of AUDIT-2, `late_work_ends_at` is estimated from production's delay. In a saved range, a candidate's slower late work overlaps the session's next request, which counts in the sign test. Seen in one run. |  |
+| AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. |  |
 | FIELD-5, in part | By the code, a kept HTML page with a name in the element after its label, as in `<td>Surname:</td><td>Lee</td>`, is inconclusive. The comparison masks each text without its label. |  |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
@@ -107,9 +104,9 @@ An empty cell means that no test shows what is open.
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
-| WIRE-5 | `fetch_context_free_calls` (`replay/src/run_log.rs`) reads the newest 1,024 calls of all routes together, so a busy route displaces a token's recording. |  |
+| WIRE-5 | `fetch_context_free_calls` (`replay/src/run_log.rs`) reads the newest 1,024 calls of all routes together, so a busy route displaces a token's recording. | `core/busy_route_displaces_token_recording.py` |
 | WIRE-4, in part | A context-free route's 304 is replayed if the partition has not read the 200 before it. |  |
-| WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. |  |
+| WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. |  |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |
 | DATABASE-7 = TABLE-5, in part | A keyless table of fixed-width columns has its rows twice in the follower if one transaction truncates, fills and rewrites it, or the rewrite is read after a later truncation. | `a_rewrite_is_noticed_in_the_transaction_that_reloads_a_table_of_fixed_width` |
