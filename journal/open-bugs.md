@@ -22,6 +22,7 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| GROUP-2 | Since the fix of S2, a boolean with an unknown name is `false` in captures and snapshots, so a candidate that always answers `false` matches. | `masking/cleared_boolean_regression_matches.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. |  |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
@@ -165,7 +166,6 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - A database crash that only the candidate causes is `unreplayable`, and passes the gate.
 - Any request that fails alone explains every crash that it contends for.
 - A suspect can match in a session replay while the change log stands still.
-- Unchecked: whether a wrong boolean that masking version 5 clears can match with a control.
 - Pausing the candidate for 7 s before a late charge gave a match.
 - Production's 429 or degraded 200 responses feed the lanes' backoff.
 - `remove_dominated` (`replay/src/concurrent/windows.rs`) can remove the owner of an extra row that has a concurrent request's identifiers.

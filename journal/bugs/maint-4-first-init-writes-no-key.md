@@ -6,3 +6,6 @@
 - **Fix:** Only the directory of a configured node counts.
 - **Cost:** None.
 - **Test:** `operations/first_init_on_mounted_disk.py`, `operations/teardown_directories.py`.
+
+The first fix still took an empty directory of a node, such as its disk's mount point, for a cluster's. The fault test
+showed that, and such a directory now counts only if it has files.

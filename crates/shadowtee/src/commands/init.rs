@@ -84,12 +84,15 @@ pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns the directory of the credentials if it has files, or else that of the data if a configured
 /// node has used it.
 fn find_cluster_directory(config: &Config) -> Option<&PathBuf> {
-    let has_files = |path: &&PathBuf| path.read_dir().is_ok_and(|mut files| files.next().is_some());
+    // Each of them may be the mount point of a new disk.
+    let has_files = |path: &&PathBuf| {
+        path.read_dir().into_iter().flatten().flatten().any(|file| file.file_name() != "lost+found")
+    };
     let mut nodes = (config.log_nodes.keys().map(|name| ("log", name)))
         .chain(config.controllers.keys().map(|name| ("controller", name)))
         .chain(config.agents.keys().map(|name| ("agent", name)))
         .chain(config.workers.keys().map(|name| ("worker", name)));
-    let has_data = nodes.any(|(role, name)| config.get_node_directory(role, name).exists());
+    let has_data = nodes.any(|(role, name)| has_files(&&config.get_node_directory(role, name)));
     let credentials_directory = config.cluster.credentials_directory.as_ref().filter(has_files);
     credentials_directory.or(has_data.then_some(&config.cluster.data_directory))
 }
