@@ -245,8 +245,6 @@ pub(crate) struct Routes {
     pub background_probes: Backoff,
     /// Whether an effect of an unknown request had a value that only equal inputs can check.
     pub has_derived_effect: bool,
-    /// Whether the candidate has written a column that production lacks. A lane has only its session's.
-    pub has_added_value: bool,
     /// The latest such delay of any route. Routes usually share a producer.
     producer_delay: Duration,
 }

@@ -500,7 +500,6 @@ impl Environment {
             context.replay_position.get(),
         )?;
         context.routes.borrow_mut().has_derived_effect |= pairing.has_derived_value;
-        context.routes.borrow_mut().has_added_value |= pairing.has_added_value;
         let mut summary = context.summary.borrow_mut();
         summary.add_schema_changes(&pairing.schema_changes);
         summary.add_rule_usage(&pairing.used_rules);

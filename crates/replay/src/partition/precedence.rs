@@ -272,7 +272,6 @@ impl Partition {
     ) {
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
-        let has_added_value = routes.has_added_value;
         let history = routes.get_mut(screened.route);
         reexecution.list_explained_rounds().iter().for_each(|round| history.add_surplus(round));
         let round = reexecution.get_deciding_round();
@@ -297,9 +296,7 @@ impl Partition {
         let has_unreached_effect = screened
             .list_own_effects()
             .any(|effect| !effect.targets.iter().any(|target| targets.contains(target)));
-        let is_unreproduced = (history.has_unlogged_access
-            || lacks_other_rows
-            || has_added_value && !screened.has_artificial_race)
+        let is_unreproduced = (history.has_unlogged_access || lacks_other_rows)
             && !history.has_unreproduced_control
             && (lone_side == Some(Side::Candidate) || has_unreached_effect)
             && verdict == VerdictKind::Match;
