@@ -28,7 +28,7 @@ An empty cell means that no test shows what is open.
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6 | `execute_in_lane` (`replay/src/partition/lanes.rs`) cancels a verification if a migration refuses a production row or the change log has ended, and the match stands. | `core/lost_lanes_pass_gate.py` |
 | AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |
-| AUDIT-14, in part | Patches belong to one session, so another session's lane lacks the candidate's wrong value in a new column. It matches if the writer is in another partition, or the control has had a race on the route. |  |
+| AUDIT-14 | Patches belong to one session, so another session's lane lacks the candidate's wrong value in a new column. The gate fails only from 24 requests on. | `core/wrong_new_column_of_other_session_is_match.py` |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
