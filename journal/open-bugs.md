@@ -187,5 +187,18 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - Unchecked: whether masking version 5 fails a snapshot with a partial unique index or a `CHECK` over booleans or intervals.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 
+**Read from the latest fixes, and not run**
+
+- 14ed31d sends no byte of a slow call's response before its delay ends, so a streamed response may exceed a correct read timeout.
+- Since a085055, a write's regression for an invalid signature may match if the control refuses a valid one too, and other sessions
+  may read memory that an accepted forgery changed.
+- Since 0ce0003, a wrong key in `Token token="KEY", user="NAME"` may match, and unrelated stubbed endpoints may be paired.
+- Since 4cdb7d9, one stall of a route with 24 timeouts may fail production's own version, and the session's next requests can use up
+  a route's two waits for a late commit.
+- An unrelated crash of the control, or an unrelated `production_failed` request, may hide the candidate's crash.
+
+**Slow replays:** in the short accuracy test, one request whose control never reproduced production got at least 18 passes of its
+session, 10 s each, after all others had finished. Three runs of that test took 5, 8 and 15 minutes on a shared machine.
+
 **Not tested:** Envoy's hot restart, faults during Redis and Kafka replays, a standby as the source, a failover of production, the servers'
 check of roles, the installed Debian package and the chart.
