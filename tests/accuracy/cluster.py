@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import tomli_w
-from harness.cluster import Cluster
+from harness.cluster import Cluster, write_fixed_key
 from harness.host import Host, find_free_port, show_progress, stop_process
 from scoring import RegressionFields, Truth, VerdictLine
 
@@ -133,7 +133,7 @@ class ServiceCluster(Cluster):
 
     def start_nodes(self) -> int:
         """Start the cluster, and return the number of its live run of `replay.candidate`."""
-        self.run_command("key generate masking.key")
+        write_fixed_key(self.directory)
         if self.service.policy:
             self.write_file("policy.toml", tomli_w.dumps(self.service.policy))
         else:

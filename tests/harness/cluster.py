@@ -28,6 +28,13 @@ def wait_until(description: str, poll: Callable[[], T | None], interval: float =
     return value
 
 
+def write_fixed_key(directory: Path) -> None:
+    """Creates or replaces `masking.key` in `directory`, so that tokens are equal in every run."""
+    path = directory / "masking.key"
+    path.touch(mode=0o600)
+    path.write_bytes(Path(__file__).with_name("fixed.key").read_bytes())
+
+
 class Cluster:
     """The cluster that `shadowtee.toml` in the directory of `host` describes."""
 

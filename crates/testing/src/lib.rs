@@ -4,7 +4,11 @@ pub mod output;
 pub mod processes;
 pub mod tools;
 
+use std::fs::OpenOptions;
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -61,6 +65,15 @@ pub fn allocate_address() -> SocketAddr {
     let host =
         Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(2..255));
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}
+
+/// Creates or replaces `masking.key` in `directory` with the key that all tests share. Under a
+/// random key, a token can equal a value that a test expects to be absent.
+pub fn write_fixed_key(directory: &Path) {
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).truncate(true).mode(0o600);
+    let mut file = options.open(directory.join("masking.key")).unwrap();
+    file.write_all(include_bytes!("../../../tests/harness/fixed.key")).unwrap();
 }
 
 /// Formats the table `[service.NAME]` for a Python script that listens on `LISTEN_ADDRESS`.

@@ -14,6 +14,11 @@ def exit_with_summary(is_correct, summary):
     sys.exit(0 if is_correct else BUG_EXIT_STATUS)
 
 
+def write_fixed_key(directory):
+    """Replace the random masking key that `init` wrote to `directory` with the tests' key."""
+    shutil.copyfile(Path(__file__).parents[2] / "harness/fixed.key", Path(directory, "masking.key"))
+
+
 def copy_harness(directory):
     """Copy the harness modules to `directory`, where a sandboxed service imports them."""
     for path in Path(__file__).parent.glob("*.py"):

@@ -26,7 +26,7 @@ import threading
 import time
 from pathlib import Path
 
-from case_support import exit_with_summary
+from case_support import exit_with_summary, write_fixed_key
 
 SYSTEM_PYTHON = os.path.realpath(shutil.which("python3", path=os.defpath))
 IS_CONTROL = "--control" in sys.argv
@@ -313,6 +313,7 @@ class Deployment(contextlib.ExitStack):
         self.write_config()
         (self.directory / "policy.toml").write_text(self.policy)
         self.run_command("init", ".")
+        write_fixed_key(self.directory)
         if self.has_database:
             self.start_database()
         self.start_process(

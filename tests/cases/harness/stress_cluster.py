@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 
-from case_support import exit_with_summary
+from case_support import exit_with_summary, write_fixed_key
 
 SHADOWTEE = os.path.abspath(shutil.which(os.environ["SHADOWTEE"]))
 DIRECTORY = tempfile.mkdtemp()
@@ -34,6 +34,7 @@ def exit_with_result(is_correct, observation):
 
 
 run_shadowtee("init", ".", check=True)
+write_fixed_key(DIRECTORY)
 PORT = 17400  # Uses PORT to PORT + 6.
 SERVICE = """import json, os, random, subprocess, time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer

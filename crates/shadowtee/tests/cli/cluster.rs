@@ -9,13 +9,16 @@ use serde_json::Value;
 use shadowtee_config::Config;
 use shadowtee_testing::output::UnwritableOutput;
 use shadowtee_testing::processes::{ChildGuard, ProcessHandle, find_process, list_process_tree};
-use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
+use shadowtee_testing::{
+    allocate_address, assert_contains, run_expecting, wait_until, write_fixed_key,
+};
 
 use crate::build_command;
 
 /// Writes the starter configuration with free addresses and three controllers.
 fn initialize(directory: &Path) {
     run_expecting(0, &mut build_command(directory, &["init"]));
+    write_fixed_key(directory);
     let path = directory.join("shadowtee.toml");
     let mut text = fs::read_to_string(&path).unwrap();
     for port in [8080, 3000, 7400, 7401, 7402, 7403, 7480, 7490] {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use serde_json::Value;
 use shadowtee_testing::processes::ChildGuard;
-use shadowtee_testing::{allocate_address, assert_contains, run_expecting, wait_until};
+use shadowtee_testing::{
+    allocate_address, assert_contains, run_expecting, wait_until, write_fixed_key,
+};
 use tempfile::TempDir;
 
 use crate::build_command;
@@ -29,6 +31,7 @@ impl Cluster {
         let names = [&["log-1"], controller_names].concat();
         names.iter().for_each(|name| cluster.add_section(name));
         cluster.run(0, "init");
+        write_fixed_key(cluster.path());
         names.iter().for_each(|name| cluster.start_node(name, &[]));
         cluster.run_until_success("apply");
         cluster

@@ -10,6 +10,7 @@ use serde_json::Value;
 use shadowtee_cluster::Generation;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
+use shadowtee_testing::write_fixed_key;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -63,14 +64,8 @@ impl Cluster {
             fs::write(path.join(name), content).unwrap();
             fs::set_permissions(path.join(name), fs::Permissions::from_mode(0o644)).unwrap();
         }
-        assert!(
-            create_command(path, "key generate masking.key")
-                .output()
-                .await
-                .unwrap()
-                .status
-                .success()
-        );
+        write_fixed_key(path);
+        chown(path.join("masking.key"), Some(USER_ID), Some(USER_ID)).unwrap();
         let mut up = create_command(path, "up --no-run --json")
             .stdout(Stdio::piped())
             .stderr(Stdio::null())

@@ -294,7 +294,7 @@ async fn follows_partitions_whose_keys_repeat_in_each_other() {
     let query = "TABLE events ORDER BY region, id";
     assert_eq!(lane.query(query).await, "1|east|0\n2|east|0\n1|west|7");
 
-    let masker = Masker::new(&Key::generate(), &Policy::default());
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::default());
     let problems = list_follow_problems(&followed.fixture.builder.config, &masker).await.unwrap();
     assert_contains(&problems.concat(), "a partition key that the policy masks");
 }

@@ -31,7 +31,7 @@ async fn a_draft_keeps_only_the_safe_columns_of_tables_without_personal_data() {
         INSERT INTO channel VALUES ('__default_channel__', 'y')";
     let (_production, database) = sample_schema(schema).await;
     let policy = Policy::parse(&suggest_policy(&[], Some(&database), &[]).await.unwrap()).unwrap();
-    let masker = Masker::new(&Key::generate(), &policy);
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &policy);
     let is_kept = |name: &&str| {
         let (table, column) = name.split_once('.').unwrap();
         masker.create_column_masker("public", table, column, ColumnType::Integer).action()
@@ -82,7 +82,7 @@ async fn calibration_proposes_no_coordinate_one_time_code_or_name() {
         CREATE TABLE quotes (zone int, postal_code int, details jsonb);
         INSERT INTO quotes VALUES (94107, 94107, '{"owner": {"slug": "jane-doe"}}')"#;
     let (_production, database) = sample_schema(schema).await;
-    let masker = Masker::new(&Key::generate(), &Policy::default());
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::default());
     let candidates = list_candidates(&masker, &[], Some(&database));
     let mut actual = Vec::from_iter(candidates.iter().flat_map(|candidate| {
         candidate.fields.iter().map(|field| (&*field.selector, candidate.is_known_safe))

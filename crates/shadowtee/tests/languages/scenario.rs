@@ -14,6 +14,7 @@ use shadowtee_config::ServiceConfig;
 use crate::canaries::enter_test_network;
 use crate::support::*;
 use shadowtee_testing::processes::ChildGuard;
+use shadowtee_testing::write_fixed_key;
 
 const ORDER_COUNT: usize = 8;
 const HOSTS: &str = "127.0.0.1 localhost api.stripe.test api.twilio.test db.test proxy.test\n";
@@ -131,7 +132,7 @@ impl Scenario {
         let config = include_str!("shadowtee.toml").replace("[egress]", &bundle_paths) + &services;
         self.workspace.write_file("shadow/shadowtee.toml", config);
         self.workspace.write_file("shadow/policy.toml", include_str!("policy.toml"));
-        self.run_shadowtee("key generate masking.key");
+        write_fixed_key(self.get_path("shadow").as_ref());
 
         let mut command = self.create_shadowtee_command("up --json");
         command.stdout(Stdio::piped()).stderr(File::create(self.get_path("up.log")).unwrap());

@@ -10,10 +10,9 @@ use shadowtee_capture::ShardId;
 use shadowtee_cluster::{ClusterStatus, ControllerClient};
 use shadowtee_config::Config;
 use shadowtee_log::{Ledger, LogClient};
-use shadowtee_masking::Key;
 use shadowtee_rpc::{Role, Transport, write_credentials_directory};
 use shadowtee_tee::{Tee, TeeOptions};
-use shadowtee_testing::{allocate_address, wait_until_ok};
+use shadowtee_testing::{allocate_address, wait_until_ok, write_fixed_key};
 use tempfile::TempDir;
 
 pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
@@ -50,7 +49,7 @@ impl Cluster {
         let path = directory.path();
         std::fs::write(path.join("shadowtee.toml"), text).unwrap();
         std::fs::write(path.join("policy.toml"), policy).unwrap();
-        Key::generate().save(&path.join("masking.key")).unwrap();
+        write_fixed_key(path);
         write_credentials_directory(&path.join("credentials")).unwrap();
         let config = Config::load(&path.join("shadowtee.toml")).unwrap();
         Self {

@@ -18,6 +18,7 @@ mod setup;
 use std::fs::{self, File};
 use std::process::Command;
 
+use shadowtee_testing::write_fixed_key;
 use tempfile::TempDir;
 
 /// A working directory with the key file `masking.key`.
@@ -27,7 +28,7 @@ impl Workspace {
     fn create() -> Self {
         let workspace = Self(TempDir::new().unwrap());
         workspace.write_file("stdin", "");
-        workspace.run_command("key generate masking.key", 0);
+        write_fixed_key(workspace.0.path());
         workspace
     }
 

@@ -10,7 +10,9 @@ use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use shadowtee_database::find_programs;
-use shadowtee_testing::{PYTHON, allocate_address, assert_contains, format_python_service};
+use shadowtee_testing::{
+    PYTHON, allocate_address, assert_contains, format_python_service, write_fixed_key,
+};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, build_command, wait_until};
@@ -107,7 +109,7 @@ impl Deployment {
         fs::write(directory.join("shadowtee.toml"), config).unwrap();
         fs::write(directory.join("policy.toml"), POLICY).unwrap();
         fs::create_dir(directory.join("tmp")).unwrap();
-        cluster.read_output(&["key", "generate", "masking.key"]);
+        write_fixed_key(&directory);
         let mut command = build_command(env!("CARGO_BIN_EXE_shadowtee"));
         command.args(["up", "--json"]).current_dir(&directory).env("TMPDIR", directory.join("tmp"));
         let stdout = cluster.spawn("up", command.stdout(Stdio::piped())).stdout.take().unwrap();

@@ -8,7 +8,9 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use shadowtee_database::find_programs;
-use shadowtee_testing::{PYTHON, allocate_address, assert_contains, format_python_service};
+use shadowtee_testing::{
+    PYTHON, allocate_address, assert_contains, format_python_service, write_fixed_key,
+};
 
 use crate::cluster::{Cluster, build_command, wait_until};
 use crate::policy::find_action;
@@ -94,6 +96,7 @@ fn start_production(cluster: &mut Cluster, production: &Production) {
     );
     fs::write(cluster.path().join("shadowtee.toml"), config).unwrap();
     cluster.read_output(&["init"]);
+    write_fixed_key(cluster.path());
     let arguments =
         format!("gateway --listen {gateway} --upstream http://{service} --agent-socket tee.sock");
     let mut command = cluster.build_own_command(&Vec::from_iter(arguments.split(' ')));

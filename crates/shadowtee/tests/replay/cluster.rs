@@ -10,7 +10,7 @@ use std::process::{Child, Command, Output, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use shadowtee_testing::processes::{ProcessHandle, list_process_tree};
-use shadowtee_testing::{allocate_address, wait_until_ok};
+use shadowtee_testing::{allocate_address, wait_until_ok, write_fixed_key};
 use tempfile::TempDir;
 
 /// Calls `poll` until it succeeds. Panics with its last error after a timeout.
@@ -80,6 +80,7 @@ impl Cluster {
         std::fs::write(self.path().join("shadowtee.toml"), config).unwrap();
         std::fs::write(self.path().join("policy.toml"), policy).unwrap();
         self.read_output(&["init"]);
+        write_fixed_key(self.path());
         let mut command = self.build_own_command(&["up", "--no-run", "--json"]);
         let stdout = self.spawn("up", command.stdout(Stdio::piped())).stdout.take().unwrap();
         assert!(BufReader::new(stdout).lines().next().is_some(), "`shadowtee up` failed");

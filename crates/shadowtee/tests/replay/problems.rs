@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use shadowtee_testing::{allocate_address, assert_contains};
+use shadowtee_testing::{allocate_address, assert_contains, write_fixed_key};
 
 use crate::cluster::{Cluster, build_command, find_processes, wait_until};
 use crate::fixture::Fixture;
@@ -84,6 +84,7 @@ fn up_is_not_ready_if_no_sandbox_starts() {
     );
     std::fs::write(cluster.path().join("shadowtee.toml"), config).unwrap();
     cluster.read_output(&["init"]);
+    write_fixed_key(cluster.path());
     let mut command = build_command(BINARY);
     command.args(["up", "--json"]).current_dir(cluster.path()).stdout(Stdio::piped());
     let stdout = cluster.spawn("up", &mut command).stdout.take().unwrap();

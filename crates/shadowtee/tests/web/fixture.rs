@@ -10,7 +10,7 @@ use serde_json::Value;
 use shadowtee_config::Config;
 use shadowtee_testing::processes::{ChildGuard, ProcessHandle, list_process_tree};
 use shadowtee_testing::{
-    PYTHON, allocate_address, format_python_service, run_expecting, wait_until,
+    PYTHON, allocate_address, format_python_service, run_expecting, wait_until, write_fixed_key,
 };
 use tempfile::TempDir;
 
@@ -66,6 +66,7 @@ impl Fixture {
         fs::write(&path, format_config(upstream)).unwrap();
         fs::write(directory.path().join("policy.toml"), POLICY).unwrap();
         run_expecting(0, &mut build_command(&directory, "init"));
+        write_fixed_key(directory.path());
         let mut command = Command::new(PYTHON);
         command.arg(SERVICE_PATH).env("LISTEN_ADDRESS", upstream.to_string());
         let production = ChildGuard(command.spawn().unwrap());

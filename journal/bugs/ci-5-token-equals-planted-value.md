@@ -1,0 +1,12 @@
+# A test took another value's token for a leak (CI-5)
+
+- **Found by:** CI.
+- **How it showed:** `a_request_with_masked_hosts_keys_and_emoji_matches` found 💊, which its request has, in the export.
+- **Cause:** The test, not a leak. Each test cluster had a random masking key. Under that run's key, 💊 became 😝, and
+  the 🎉 in the service's response became 💊. Tokens permute 1,361 pictographs, so one of the two becomes 💊 under 2 of
+  1,361 keys. An emoji is not its own token more often than in a random permutation: 300 keys gave 264 such pictographs,
+  against an expected 300.
+- **Fix:** The harnesses of the Rust process tests, the case scripts, the fault test and the accuracy test use
+  `tests/harness/fixed.key`. The tests of `init`, `key generate` and key rotation still generate keys. No assertion changed.
+- **Test:** That test.
+- **Cost:** None for the product. The process tests cover one key instead of a new one in each run.
