@@ -11,8 +11,8 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Only the hypervisor's generation ID differs. Two lost disks and `--trust-disk` can lose entries too. | `promises/known_l1_restored_memory_votes.py` |
 | LOGBUG-8, in part | The last entry, or one of the 30 s before a power loss of every replica, looks like a torn write if it is corrupt everywhere, and ends the log. The file `committed` is not synced. |  |
-| ADMIN-13, in part | If only a split's parent is restored to before the split, the child's captures are unreadable. `status` names the child. | `operations/restored_parent_shard_breaks_log.py` |
-| ADMIN-2, in part | A run that was running at a split that a restore has undone keeps its partitions, so its skipped captures stay pending. A running tee is written off as `gateway_lost`. |  |
+| ADMIN-13, in part | A parent that was restored alone repeats its split only if the child answers within 5 s. Otherwise the child's captures are unreadable, and `status` names it. |  |
+| ADMIN-2, in part | After a restore has undone a split, a running tee is written off as `gateway_lost`. |  |
 | MAINT-1, in part | After a restore of the log, a finished run's requests stay pending, because the controller never reopens a run. The gate fails. |  |
 | REVIEW-23, in part | A controller whose file lists only the nodes of a duplicate group cannot detect it. `capture export` and `ledger` read the duplicate if they reach it first. |  |
 | L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. | `promises/known_l2_generation_of_other_worker.py` |
@@ -53,7 +53,7 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| MAINT-3 | A restored controller sends its older settings, which undoes `apply --disable`. | `operations/restored_controller_undoes_kill_switch.py` |
+| MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. |  |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |
 | S4, in part | Emails, names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
@@ -121,7 +121,6 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `core/store_outage_stalls_live_run.py` |
-| MAINT-2 | `build_options` (`log/src/server/shard_set.rs`) keeps a replaced sole log node in an added shard's `initial_members`, so that shard waits for it after a reboot. | `operations/added_shard_waits_for_removed_node.py` |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |

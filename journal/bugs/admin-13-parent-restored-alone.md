@@ -6,9 +6,13 @@
 
 **Cause.** The restored nodes adopted the split from their peers and announced it, while the parent denied it.
 
-**Fix.** The split is revoked ([ADMIN-2](admin-2-restore-before-split.md)), which ends the loop, and `status` names the child.
+**Fix.** A starting node asks every peer for its splits. Until then, and while it knows a split that the parent lacks and could still commit, the parent's
+leader accepts no record, closes no timestamp and denies no split. If the child confirms the split, the parent commits it again at the same
+timestamp. The commands are those of any split.
 
-**Still true.** The child's captures stay on disk and unreadable. The parent would have to adopt the split before it accepts a record or closes a
-timestamp after it, but must also start while the child is down. Not attempted.
+**Still true.** The parent must also start while the child is down. After 5 s the split is revoked ([ADMIN-2](admin-2-restore-before-split.md)), the child's
+captures stay unreadable, and `status` names it.
 
-**Test.** `operations/restored_parent_shard_breaks_log.py`, which still fails.
+**Cost.** With a silent peer, a node's shards accept no append in its first 500 ms.
+
+**Test.** `a_restored_parent_can_repeat_its_split_until_it_saves_a_later_capture`, `operations/restored_parent_shard_breaks_log.py`.

@@ -10,7 +10,10 @@ file could teach all others the undone split.
 **Fix.** A split that its parent denies in a linearizable read is revoked, and not taken from others again. Of two splits that add one shard, the
 later wins. Workers check at the start of a partition, and log nodes each second. A split refuses a child that already has data.
 
-**Still true.** A run that was running at the undone split keeps its partitions, and its skipped captures stay pending. A running tee is written off
-as `gateway_lost`.
+A running run kept the partitions of the undone split, and compared 5 of 15 requests. The controller now rebuilds its partitions when one has a
+bound that is no split's, or is finished only in the controller.
 
-**Test.** `a_split_that_a_restore_has_undone_is_forgotten_and_can_be_repeated`, `operations/restore_before_split_skips_captures.py`.
+**Still true.** A running tee is written off as `gateway_lost`.
+
+**Test.** `a_split_that_a_restore_has_undone_is_forgotten_and_can_be_repeated`, `operations/restore_before_split_skips_captures.py`,
+`a_run_loses_the_partitions_of_a_split_that_a_restore_has_undone`, `operations/run_keeps_partitions_of_undone_split.py`.

@@ -1,9 +1,11 @@
-# A restored controller undoes the kill switch (MAINT-3, open)
+# A restored controller undid the kill switch (MAINT-3)
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** After `apply --disable` and the restore of an earlier backup of the controller, 50 of 50 requests were copied.
-- **Cause:** The controller sends its settings to every agent that has another version, also a later one.
-- **Why it is open:** There was no time for an attempt. Agents cannot just refuse an older version, since a recreated cluster has one too. The
-  controller would have to withhold its settings until it has seen that the log has no later version, and `apply` would have to ask for
-  `--enable` or `--disable` if it has.
-- **Test:** `operations/restored_controller_undoes_kill_switch.py`, which is expected to fail.
+- **Cause:** The controller sent its settings to every agent that had another version, also a later one.
+- **Fix:** An agent caches and reports the version that turned its kill switch on. A controller that has not passed that version turns the
+  switch on before it answers.
+- **Rejected:** Comparing with the log's version. The log may be down or restored too, and does not know whether a version disabled copying.
+- **Not covered:** Every agent has lost its process and its cache.
+- **Cost:** An agent that was offline during the restore can turn the switch on again after `apply --enable`. So can any agent's certificate.
+- **Test:** `a_restored_controller_takes_the_kill_switch_from_an_agent`, `operations/restored_controller_undoes_kill_switch.py`.

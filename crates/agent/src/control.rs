@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_log::{ClockEstimate, LogClient};
 use shadowtee_tee::ConfigWriter;
@@ -28,6 +29,16 @@ const MAX_NEW_TEE_COUNT: usize = 1024;
 
 /// Settings, with their version, or 0 if they come from the cache.
 pub(crate) type ReceivedSettings = Option<(u64, Arc<Settings>)>;
+
+/// The content of `settings.json`.
+#[derive(Serialize, Deserialize)]
+struct SettingsCache {
+    #[serde(flatten)]
+    settings: Settings,
+    /// See [`AgentHeartbeat::disabled_version`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    disabled_version: Option<u64>,
+}
 
 /// The main thread's end. Dropping it stops the control thread.
 pub(crate) struct Control {
@@ -120,8 +131,9 @@ async fn send_heartbeats(
     cache_path: &Path,
 ) {
     let (mut has_failed, mut sent_fields) = (false, Vec::new());
+    let mut disabled_version = read_cache(cache_path).and_then(|cache| cache.disabled_version);
     for heartbeat_index in 0_u64.. {
-        let mut message = heartbeat.borrow().clone();
+        let mut message = AgentHeartbeat { disabled_version, ..heartbeat.borrow().clone() };
         let is_repeat_due = has_failed || heartbeat_index % FIELD_REPEAT_INTERVAL == 0;
         if is_repeat_due || message.unclassified_fields != sent_fields {
             sent_fields.clone_from(&message.unclassified_fields);
@@ -135,9 +147,11 @@ async fn send_heartbeats(
         let result = controller.send_agent_heartbeat(message).await;
         match &result {
             Ok(Some(received)) => {
+                disabled_version = (!received.settings.capture.enabled).then_some(received.version);
+                let cache = SettingsCache { settings: received.settings.clone(), disabled_version };
                 let received = (received.version, Arc::new(received.settings.clone()));
                 if settings.borrow().as_ref() != Some(&received) {
-                    if let Err(error) = write_cache(cache_path, &received.1) {
+                    if let Err(error) = write_cache(cache_path, &cache) {
                         tracing::warn!(path = %cache_path.display(), %error, "cannot cache settings");
                     }
                     settings.send_replace(Some(received));
@@ -153,21 +167,24 @@ async fn send_heartbeats(
     }
 }
 
-fn write_cache(path: &Path, settings: &Settings) -> io::Result<()> {
+fn read_cache(path: &Path) -> Option<SettingsCache> {
+    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+}
+
+fn write_cache(path: &Path, cache: &SettingsCache) -> io::Result<()> {
     let temporary_path = path.with_extension("new");
-    std::fs::write(&temporary_path, serde_json::to_vec(settings)?)?;
+    std::fs::write(&temporary_path, serde_json::to_vec(cache)?)?;
     std::fs::rename(temporary_path, path)
 }
 
 /// Outdated settings cannot cause a wrong token: the log refuses their fingerprint.
 async fn fall_back_to_cache(settings: &watch::Sender<ReceivedSettings>, path: &Path) {
     sleep(CACHE_DELAY).await;
-    let cached = std::fs::read(path).ok().and_then(|json| serde_json::from_slice(&json).ok());
-    if let Some(cached) = cached
+    if let Some(cache) = read_cache(path)
         && settings.borrow().is_none()
     {
         tracing::info!(path = %path.display(), "using cached settings");
-        settings.send_replace(Some((0, Arc::new(cached))));
+        settings.send_replace(Some((0, Arc::new(cache.settings))));
     }
 }
 

@@ -22,6 +22,9 @@ pub struct AgentHeartbeat {
     pub incarnation: u64,
     /// The version of the settings that the agent has applied, or 0.
     pub settings_version: u64,
+    /// The version of the last settings that the agent received, if their kill switch is on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disabled_version: Option<u64>,
     /// The fingerprint that the agent computed from those settings and its key.
     pub fingerprint: Option<Fingerprint>,
     /// The number of tees that are attached and copying.

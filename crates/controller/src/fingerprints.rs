@@ -3,8 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Fingerprint;
-use shadowtee_cluster::VersionedSettings;
-use shadowtee_log::{ShardHistory, ShardStatus, TimeRange};
+use shadowtee_log::{ActiveFingerprint, ShardHistory, ShardStatus, TimeRange};
 
 /// What the log knows about the masking of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,9 +56,9 @@ pub fn find_range_masking(
 }
 
 /// Whether `shard` has another fingerprint from settings that the controllers have lost.
-pub fn has_lost_fingerprint(shard: &ShardStatus, active: &VersionedSettings) -> bool {
+pub fn has_lost_fingerprint(shard: &ShardStatus, activation: ActiveFingerprint) -> bool {
     shard.active_fingerprint.is_some_and(|it| {
-        it.version >= active.version && it.fingerprint != active.settings.policy.fingerprint
+        it.version >= activation.version && it.fingerprint != activation.fingerprint
     })
 }
 

@@ -111,8 +111,10 @@ impl Call {
         self,
         heartbeat: AgentHeartbeat,
     ) -> Result<Option<VersionedSettings>, Status> {
-        let (controller, agent_version) = (self.controller, heartbeat.settings_version);
+        let (controller, agent_version) = (&self.controller, heartbeat.settings_version);
+        let result = self.restore_kill_switch(&heartbeat).await;
         controller.registry.lock().record_agent(heartbeat, Instant::now());
+        result?;
         let get_other_settings = |state: &State| {
             state.settings.as_ref().filter(|active| active.version != agent_version).cloned()
         };
@@ -121,6 +123,31 @@ impl Call {
             Some(_) => controller.read_state(get_other_settings).await,
             None => Ok(None),
         }
+    }
+
+    /// Turns the kill switch on if the agent has it from settings that the controllers have lost.
+    async fn restore_kill_switch(&self, heartbeat: &AgentHeartbeat) -> Result<(), Status> {
+        let Some(version) = heartbeat.disabled_version else { return Ok(()) };
+        let is_lost = |state: &State| {
+            (state.settings.as_ref())
+                .is_some_and(|active| active.settings.capture.enabled && active.version <= version)
+        };
+        if !self.controller.group.read_state(is_lost)
+            || !self.controller.read_state(is_lost).await?
+        {
+            return Ok(());
+        }
+        let action = format!(
+            "applied enabled = false, which agent {} has from the lost settings version {version}",
+            heartbeat.name
+        );
+        let command = Command::ChangeSettings {
+            change: SettingsChange::Adjust { enabled: Some(false), sample_ratio: None },
+            closed_timestamp: Timestamp::default(),
+            log_version: 0,
+            has_lost_fingerprint: false,
+        };
+        self.propose_audited(action, command).await.map(drop)
     }
 
     async fn handle_worker_heartbeat(
@@ -164,7 +191,7 @@ impl Call {
             }
             (_, SettingsChange::Adjust { .. }) => Vec::new(),
         };
-        let has_lost_fingerprint = (active.as_ref())
+        let has_lost_fingerprint = (controller.group.read_state(State::get_fingerprint_activation))
             .is_some_and(|active| shards.iter().any(|shard| has_lost_fingerprint(shard, active)));
         if active_settings != Some(&expected) || has_lost_fingerprint {
             let closed_timestamp =

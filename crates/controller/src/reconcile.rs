@@ -6,11 +6,12 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use shadowtee_capture::{Epoch, SlotRange};
+use shadowtee_capture::{Epoch, SlotRange, SlotTable};
 use shadowtee_cluster::{Assignment, Run, RunChange, WorkerId};
 use shadowtee_log::{Ledger, LogError, PartitionId, PartitionState, ShardStatus, sum_ledgers};
 use shadowtee_rpc::Status;
 
+use crate::fingerprints::has_lost_fingerprint;
 use crate::placement::{PlacedPartition, plan_moves};
 use crate::registry::Registry;
 use crate::state::{Command, build_partitions};
@@ -46,7 +47,7 @@ impl Controller {
         self.record_progress(&shards, ledger.as_ref());
         let results = tokio::join!(
             self.activate_fingerprint(if may_activate { &shards } else { &[] }, has_every_shard),
-            self.synchronize_runs(&shards),
+            self.synchronize_runs(&shards, has_every_shard),
             self.assign_partitions(&shards),
             async { self.log.announce_producers(&shards).await.map_err(convert_log_error) },
             self.freeze_omissions(&shards, has_every_shard),
@@ -62,7 +63,10 @@ impl Controller {
         has_every_shard: bool,
     ) -> Result<(), Status> {
         let active = self.group.read_state(|state| {
-            let active = state.settings.as_ref()?;
+            // After a restore, only an `apply` of the policy file may replace the log's fingerprint.
+            let activation = state.get_fingerprint_activation()?;
+            let is_lost = shards.iter().any(|shard| has_lost_fingerprint(shard, activation));
+            let active = state.settings.as_ref().filter(|_| !is_lost)?;
             Some((active.version, active.settings.policy.fingerprint, state.is_policy_confirmed()))
         });
         let Some((version, fingerprint, is_confirmed)) = active else { return Ok(()) };
@@ -82,7 +86,11 @@ impl Controller {
     }
 
     /// Opens, ends and deletes runs in the log, and records the partitions that it has finished.
-    async fn synchronize_runs(&self, shards: &[ShardStatus]) -> Result<(), Status> {
+    async fn synchronize_runs(
+        &self,
+        shards: &[ShardStatus],
+        has_every_shard: bool,
+    ) -> Result<(), Status> {
         let (runs, deleted_runs) = self.group.read_state(|state| {
             let lacks_end = |run: &Run| {
                 shards
@@ -94,6 +102,11 @@ impl Controller {
         });
         let slot_table = self.log.get_slot_table();
         for run in &runs {
+            if has_every_shard && run.is_running() && is_ahead_of_log(run, shards, &slot_table) {
+                let slot_table = slot_table.clone();
+                self.propose(Command::ResetPartitions { run: run.id, slot_table }).await?;
+                continue;
+            }
             // This comes first, or else the run would finish with the partitions that a split ends.
             if run.is_running() && build_partitions(run, &slot_table) != run.partitions {
                 self.propose(Command::SplitPartitions {
@@ -235,6 +248,17 @@ impl Controller {
         }
         Ok(())
     }
+}
+
+/// Whether a restore has undone a split of `run`, or the last commit of a finished partition.
+pub(crate) fn is_ahead_of_log(run: &Run, shards: &[ShardStatus], slot_table: &SlotTable) -> bool {
+    let is_undone = |time| slot_table.splits().iter().all(|split| split.after != time);
+    run.partitions.iter().any(|partition| {
+        let id = PartitionId { run: run.id, slots: partition.slots };
+        partition.after.into_iter().chain(partition.through).any(is_undone)
+            || partition.is_finished
+                && find_partition(shards, id).is_some_and(|it| !it.is_finished())
+    })
 }
 
 pub(crate) fn find_partition(shards: &[ShardStatus], id: PartitionId) -> Option<PartitionState> {

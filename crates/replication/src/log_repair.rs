@@ -128,8 +128,7 @@ impl Replica {
 
     /// Asks until a peer has the start of `range`, or those that a rejoin needs lack it.
     async fn ask_for_entries(&self, range: Range<u64>) -> PeerSearch {
-        let known_ids: Vec<_> =
-            self.options.list_known_nodes().map(|node| get_node_id(&node.name)).collect();
+        let known_ids = self.options.list_configured_ids();
         let mut reports = BTreeMap::from([(self.node_id, self.describe_log())]);
         let (mut contacted_ids, mut requests) = (vec![self.node_id], FuturesUnordered::new());
         let start_time = Instant::now();

@@ -20,6 +20,9 @@ pub struct GroupOptions {
     /// Every other node that starts this group. Asking them too keeps a changed `initial_members`
     /// from forming the group a second time.
     pub other_nodes: Vec<Member>,
+    /// The names of the `initial_members` that this node's configuration lacks. Once the group has
+    /// formed, a replica waits for them only while they are voters.
+    pub unconfigured_names: Vec<String>,
     /// The name of the voter that gets the leadership whenever it is healthy.
     pub preferred_leader: Option<String>,
     /// Under load, proposals wait up to this long to share one round of messages and fsyncs, and
@@ -59,6 +62,7 @@ impl GroupOptions {
             name: name.into(),
             initial_members,
             other_nodes: Vec::new(),
+            unconfigured_names: Vec::new(),
             preferred_leader: None,
             commit_interval: Duration::ZERO,
             segment_bytes: 64 << 20,
@@ -75,6 +79,12 @@ impl GroupOptions {
 
     pub(crate) fn list_known_nodes(&self) -> impl Iterator<Item = &Member> {
         self.initial_members.iter().chain(&self.other_nodes)
+    }
+
+    pub(crate) fn list_configured_ids(&self) -> Vec<u64> {
+        let nodes =
+            self.list_known_nodes().filter(|it| !self.unconfigured_names.contains(&it.name));
+        nodes.map(|node| get_node_id(&node.name)).collect()
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {

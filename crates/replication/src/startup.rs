@@ -128,7 +128,7 @@ impl Replica {
     /// Fails if the reports that it needs come from two groups.
     async fn collect_reports(&self) -> Result<Floor, String> {
         let known_nodes: Vec<&Member> = self.options.list_known_nodes().collect();
-        let known_ids: Vec<u64> = known_nodes.iter().map(|node| get_node_id(&node.name)).collect();
+        let known_ids = self.options.list_configured_ids();
         let mut reports = BTreeMap::from([(self.node_id, self.build_report().await)]);
         let own_identity = self.get_identity();
         let mut identities = BTreeMap::from([("this node".to_owned(), own_identity.clone())]);

@@ -14,10 +14,10 @@ clients take the second split for the first one, and keep the first one's timest
 """
 
 import datetime
-import shutil
 import time
 
-from deployment import IS_CONTROL, Deployment, HarnessError, run_check, wait_until
+from deployment import IS_CONTROL, Deployment, HarnessError, run_check
+from log_backup import copy_stopped_log, send_saved_requests
 
 REGRESSED_ITEM_ID = 13
 REGRESSED_COUNT, CORRECT_COUNT = 20, 300
@@ -25,23 +25,6 @@ REGRESSED_COUNT, CORRECT_COUNT = 20, 300
 
 def format_now():
     return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-
-
-def copy_stopped_log(deployment, source, destination):
-    for name in deployment.list_names("log"):
-        deployment.stop_node(name)
-    shutil.rmtree(deployment.directory / destination, ignore_errors=True)
-    shutil.copytree(deployment.directory / source, deployment.directory / destination)
-    for name in deployment.list_names("log"):
-        deployment.start_node("log", name)
-    for name in deployment.list_names("log"):
-        deployment.wait_until_ready("log", name)
-
-
-def send_saved_requests(deployment, request_count, item_id):
-    expected_count = deployment.get_saved_count() + request_count
-    deployment.send_item_requests(request_count, item_id)
-    wait_until(lambda: deployment.get_saved_count() == expected_count, "the captures", 20)
 
 
 def check_replay():

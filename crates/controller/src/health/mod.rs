@@ -65,8 +65,7 @@ impl Controller {
         let is_log_ahead = self.group.read_state(|state| {
             let mut shards = shards.iter().flatten();
             state
-                .settings
-                .as_ref()
+                .get_fingerprint_activation()
                 .is_some_and(|it| shards.any(|shard| has_lost_fingerprint(shard, it)))
         });
         if is_log_ahead {

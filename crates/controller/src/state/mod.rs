@@ -30,6 +30,9 @@ const MAX_AUDIT_ENTRY_COUNT: usize = 1000;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
     pub settings: Option<VersionedSettings>,
+    /// The settings version that activated the fingerprint of `settings`, if that is an earlier one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fingerprint_version: Option<u64>,
     /// Oldest first. The last one belongs to `settings`.
     policy_periods: Vec<PolicyPeriod>,
     /// Ordered by timestamp.
@@ -95,6 +98,11 @@ pub enum Command {
     },
     /// Ends and adds the partitions of `run` that the splits in `slot_table` call for.
     SplitPartitions {
+        run: RunId,
+        slot_table: SlotTable,
+    },
+    /// Replaces the partitions of `run` with unfinished ones for `slot_table`, after a restore of the log.
+    ResetPartitions {
         run: RunId,
         slot_table: SlotTable,
     },
@@ -183,6 +191,9 @@ impl State {
             }
             Command::SplitPartitions { run, slot_table } => {
                 self.split_partitions(run, &slot_table)?
+            }
+            Command::ResetPartitions { run, slot_table } => {
+                self.reset_partitions(run, &slot_table)?
             }
             Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
             Command::RecordOmissions { timestamp, sample, earliest } => {

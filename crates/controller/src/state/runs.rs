@@ -193,6 +193,20 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn reset_partitions(&mut self, id: RunId, table: &SlotTable) -> Result<(), String> {
+        let run = self.get_run_mut(id)?;
+        if run.is_running() {
+            // The restored log has lower epochs than the previous owners, which must be fenced.
+            let epoch = run.partitions.drain(..).map(|it| it.epoch).max().unwrap_or(Epoch(0));
+            run.partitions = build_partitions(run, table);
+            run.partitions.iter_mut().for_each(|partition| partition.epoch = epoch);
+            if run.partitions.is_empty() {
+                run.state = RunState::Finished;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn finish_partition(&mut self, id: RunId, slots: SlotRange) -> Result<(), String> {
         let run = self.get_run_mut(id)?;
         find_partition(run, slots)?.is_finished = true;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::{ActivePolicy, Settings, VersionedSettings};
+use shadowtee_log::ActiveFingerprint;
 
 use super::{Reply, State};
 use crate::fingerprints::RangeMasking;
@@ -37,6 +38,13 @@ impl State {
         self.policy_periods.iter().any(|period| period.start.is_some())
     }
 
+    /// Returns the active fingerprint, with the settings version that activated it.
+    pub fn get_fingerprint_activation(&self) -> Option<ActiveFingerprint> {
+        let active = self.settings.as_ref()?;
+        let version = self.fingerprint_version.unwrap_or(active.version);
+        Some(ActiveFingerprint { fingerprint: active.settings.policy.fingerprint, version })
+    }
+
     /// Returns the version of the settings. `has_lost_fingerprint` says that the log no longer
     /// accepts the fingerprint of the current settings.
     pub(super) fn apply_settings(
@@ -48,7 +56,9 @@ impl State {
     ) -> Reply {
         let current = self.settings.as_ref();
         let version = current.map_or(0, |current| current.version);
-        let current = current.filter(|_| !has_lost_fingerprint || log_version < version);
+        let mut fingerprint_version = self.get_fingerprint_activation().map(|it| it.version);
+        let current =
+            current.filter(|_| !has_lost_fingerprint || Some(log_version) < fingerprint_version);
         if current.is_some_and(|current| current.settings == settings) {
             return Ok(version);
         }
@@ -62,7 +72,9 @@ impl State {
                 end: None,
                 is_first: log_version == 0 && self.settings.is_none(),
             });
+            fingerprint_version = None;
         }
+        self.fingerprint_version = fingerprint_version;
         // The log is ahead only if the controllers have lost their state.
         let version = version.max(log_version) + 1;
         self.settings = Some(VersionedSettings { version, settings });

@@ -12,6 +12,7 @@ use shadowtee_replication::StateMachine;
 use super::*;
 use crate::fingerprints::RangeMasking;
 use crate::health::needs_snapshot_node;
+use crate::reconcile::is_ahead_of_log;
 use crate::registry::Registry;
 
 fn at_hour(hour: u64) -> Timestamp {
@@ -195,6 +196,33 @@ fn the_partitions_after_a_split_wait_for_the_one_that_it_ends() {
         apply(&mut state, Command::FinishPartition { run: RunId(1), slots }).unwrap();
     }
     assert_eq!(list_open_slots(&state), ["0..1024", "1024..2048"]);
+}
+
+#[test]
+fn the_kill_switch_does_not_raise_the_version_of_the_fingerprint() {
+    let mut state = State::default();
+    for (fingerprint_byte, expected_version) in [(1, 1), (2, 4)] {
+        activate_policy(&mut state, fingerprint_byte, 0).unwrap();
+        for enabled in [Some(false), Some(true)] {
+            change_settings(&mut state, SettingsChange::Adjust { enabled, sample_ratio: None });
+            assert_eq!(state.get_fingerprint_activation().unwrap().version, expected_version);
+        }
+    }
+}
+
+#[test]
+fn a_run_loses_the_partitions_of_a_split_that_a_restore_has_undone() {
+    let (mut state, run) = (build_state_with_live_run(), RunId(1));
+    let expected = state.runs[&run].partitions.clone();
+    let restored_table = SlotTable::from(ShardMap { shard_count: 2 });
+    let mut table = restored_table.clone();
+    table.add_split(Split { after: at_hour(20), ..table.plan_split().unwrap() });
+    apply(&mut state, Command::SplitPartitions { run, slot_table: table.clone() }).unwrap();
+    apply(&mut state, Command::FinishPartition { run, slots: expected[0].slots }).unwrap();
+    assert!(!is_ahead_of_log(&state.runs[&run], &[], &table));
+    assert!(is_ahead_of_log(&state.runs[&run], &[], &restored_table));
+    apply(&mut state, Command::ResetPartitions { run, slot_table: restored_table }).unwrap();
+    assert_eq!(state.runs[&run].partitions, expected);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shadowtee_capture::{ShardId, SlotTable, Split};
 use shadowtee_replication::Member;
-use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
+use shadowtee_rpc::{CallError, Client, LeaderClient, Role, Status};
 use tokio::time::sleep;
 
 use super::{LogClient, LogError};
@@ -80,10 +80,21 @@ impl LogClient {
         let nodes = &self.shared.nodes;
         for _ in 0..nodes.len().min(MAX_POLLED_NODE_COUNT) {
             let node = &nodes[self.shared.poll_count.fetch_add(1, Relaxed) % nodes.len()];
-            if let Ok(topology) = node.call(protocol::GET_KNOWN_TOPOLOGY, &(), POLL_TIMEOUT).await {
-                return drop(self.merge_topology(&topology));
+            if self.poll_node(node).await.is_ok() {
+                return;
             }
         }
+    }
+
+    /// Adds the splits of each of `nodes` that answers.
+    pub(crate) async fn poll_topologies(&self, nodes: &[Client]) {
+        join_all(nodes.iter().map(|node| self.poll_node(node))).await;
+    }
+
+    async fn poll_node(&self, node: &Client) -> Result<(), CallError> {
+        let topology = node.call(protocol::GET_KNOWN_TOPOLOGY, &(), POLL_TIMEOUT).await?;
+        _ = self.merge_topology(&topology);
+        Ok(())
     }
 
     /// Finds the added shards and their nodes, even while their parents are down.

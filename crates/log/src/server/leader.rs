@@ -42,6 +42,7 @@ impl Shard {
 
     async fn propose_tick(&self) -> Result<(), Status> {
         self.check_active()?;
+        self.check_lost_splits()?;
         let clock = self.clock.take_sample()?;
         let tick = {
             let mut expected = self.expected_producers.lock();

@@ -5,6 +5,7 @@ mod dictionary_copies;
 mod indexer;
 mod leader;
 mod losses;
+mod lost_splits;
 mod node_clock;
 mod object_upkeep;
 mod objects;
@@ -161,7 +162,9 @@ impl LogServer {
             object_store: object_store.transpose()?,
             section_cache: TierReader::create_cache(),
             build_lock: Arc::default(),
+            has_polled_peers: Arc::default(),
         };
+        let (polling_client, has_polled_peers) = (client.clone(), context.has_polled_peers.clone());
         let mut starter = ShardStarter {
             config: config.clone(),
             directory,
@@ -177,6 +180,11 @@ impl LogServer {
         starter.start_shards().await?;
 
         let mut tasks = JoinSet::new();
+        let polled_peers = peers.clone();
+        tasks.spawn(async move {
+            polling_client.poll_topologies(&polled_peers).await;
+            has_polled_peers.store(true, std::sync::atomic::Ordering::Release);
+        });
         tasks.spawn(starter.follow_topology());
         tasks.spawn(shadowtee_allocator::run_trimming());
         tasks.spawn(shards.get_first_shard().run_dictionary_training());
@@ -286,6 +294,7 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     });
     routes.add(protocol::GET_STATUS, |shard, ()| async move {
         let mut status = shard.clone().get_status(()).await?;
+        shard.check_lost_splits()?;
         let activity = std::mem::take(&mut status.activity);
         let tier = std::mem::take(&mut status.tier);
         Ok((status, activity, shard.read_topology(), tier))

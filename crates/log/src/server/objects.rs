@@ -44,6 +44,8 @@ pub(super) struct NodeContext {
     pub section_cache: SectionCache,
     /// Held while an object is built, so that recompression takes one core at most.
     pub build_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether `log` has the splits of every peer that answered when this node started.
+    pub has_polled_peers: Arc<std::sync::atomic::AtomicBool>,
 }
 
 pub(super) struct ShardObjects {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shadowtee_capture::{DictionaryId, ProducerId, RunId, ShardId, ShardMap, SlotRange};
+use shadowtee_capture::{DictionaryId, ProducerId, RunId, ShardId, ShardMap, SlotRange, Split};
 use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{
     Group, Leadership, ProposeError, RestoreError, SpaceAllocation, StateMachine,
@@ -51,6 +51,8 @@ pub(super) struct Shard {
     /// Locked before the state.
     pub expected_producers: parking_lot::Mutex<ExpectedProducers>,
     pub split_obstacles: SplitObstacles,
+    /// A lost split that this replica has failed to repeat.
+    pub abandoned_split: parking_lot::Mutex<Option<Split>>,
     pub objects: Arc<ShardObjects>,
     pub tier: TierReader,
     pub tier_problems: parking_lot::Mutex<TierProblems>,
@@ -117,6 +119,7 @@ impl Shard {
             read_cache: ReadCache::default(),
             expected_producers: Default::default(),
             split_obstacles: SplitObstacles::default(),
+            abandoned_split: Default::default(),
             tier: TierReader::new(objects.clone(), objects.node.section_cache.clone()),
             objects,
             tier_problems: Default::default(),
@@ -165,7 +168,7 @@ impl Shard {
         if self.group.read_state(|state| state.timeline == 0) {
             return Err(Status::Unavailable("the shard has no cluster time yet".into()));
         }
-        Ok(())
+        self.check_lost_splits()
     }
 
     pub async fn expect_producers(self: Arc<Self>, ids: Vec<ProducerId>) -> Result<(), Status> {

@@ -129,6 +129,7 @@ impl ShardStarter {
             let mut nodes = [options.initial_members, options.other_nodes].concat();
             let take_configured = |member: &Member| {
                 let index = nodes.iter().position(|node| node.name == member.name);
+                options.unconfigured_names.extend(index.is_none().then(|| member.name.clone()));
                 index.map_or_else(|| member.clone(), |index| nodes.remove(index))
             };
             options.initial_members = members.iter().map(take_configured).collect();

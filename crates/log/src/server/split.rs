@@ -88,6 +88,7 @@ impl Shard {
 
     pub async fn get_topology(self: Arc<Self>, (): ()) -> Result<Topology, Status> {
         self.group.wait_for_read_barrier().await?;
+        self.check_lost_splits()?;
         Ok(self.read_topology())
     }
 
@@ -166,6 +167,7 @@ impl Shard {
             self.group.read_state(|state| {
                 self.split_obstacles.record_leadership(term, state, Instant::now())
             });
+            self.repeat_lost_splits(&log).await;
             let result = self.advance_split(&log).await;
             *self.split_obstacles.last_error.lock() = result.err().map(|error| error.to_string());
             sleep(STEP_INTERVAL).await;
@@ -192,7 +194,7 @@ impl Shard {
         Ok(())
     }
 
-    async fn propose_split_step(&self, step: SplitStep) -> Result<(), Status> {
+    pub async fn propose_split_step(&self, step: SplitStep) -> Result<(), Status> {
         self.propose(Command::Split(Box::new(step))).await
     }
 }

@@ -89,12 +89,24 @@ impl ShardState {
         })
     }
 
+    /// Returns the first split of this shard in `table` that the state lacks, if it can still be
+    /// committed at its timestamp.
+    pub fn find_lost_split(&self, table: &SlotTable) -> Option<Split> {
+        let later_splits = table.splits().strip_prefix(self.slot_table().splits())?;
+        let split = *later_splits.iter().find(|split| split.parent == self.shard)?;
+        (self.timeline > 0 && self.get_accepted_through() < split.after).then_some(split)
+    }
+
+    /// No record or gap that the shard has accepted is after this timestamp.
+    fn get_accepted_through(&self) -> Timestamp {
+        self.newest.max(self.closed + LATE_GAP_MARGIN)
+    }
+
     fn commit_split(&mut self, split: Split) -> Result<(), String> {
         self.check_partition_counts(split)?;
         let ownerships = self.slot_table().list_ownerships(self.shard);
         let period_start = ownerships[ownerships.len() - 1].after;
-        // No record or gap that the shard has accepted may be after the split.
-        let latest = self.newest.max(self.closed + LATE_GAP_MARGIN).max(period_start);
+        let latest = self.get_accepted_through().max(period_start);
         let split = Split { after: split.after.max(Timestamp(latest.0 + 1)), ..split };
         self.splits.topology.table.add_split(split);
         let mut child = self.fork_child(split.child);

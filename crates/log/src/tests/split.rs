@@ -197,3 +197,22 @@ fn a_split_is_refused_while_a_run_has_too_many_partitions() {
     };
     assert!(reason.contains("delete run 1 first") && reason.contains("is 1024"), "{reason}");
 }
+
+#[test]
+fn a_restored_parent_can_repeat_its_split_until_it_saves_a_later_capture() {
+    let mut original = Replica::new(ShardId(0));
+    let (split, _) = split_shard(&mut original);
+    let table = original.state.slot_table();
+    assert_eq!(original.state.find_lost_split(table), None);
+    assert_eq!(ShardState::new(ShardId(0)).find_lost_split(table), None);
+
+    let mut restored = Replica::new(ShardId(0));
+    assert_eq!(restored.state.find_lost_split(table), Some(split));
+    plan_split(&mut restored);
+    apply_step(&mut restored, SplitStep::Commit(CHILD, split.after));
+    assert_eq!(restored.state.slot_table(), table);
+
+    let mut diverged = Replica::new(ShardId(0));
+    diverged.append(build_header(0, 1), &[build_later_record(split, 0, MOVED_SESSION)]);
+    assert_eq!(diverged.state.find_lost_split(table), None);
+}

@@ -77,7 +77,9 @@ pub(crate) fn decide_rejoin(
     let is_silent = |id: &u64| !reports.contains_key(id);
     let Some(membership) = find_membership(reports) else {
         // One empty disk is a loss; only all of them together are a new group.
-        let silent_ids: Vec<u64> = known_ids.iter().copied().filter(is_silent).collect();
+        let founder_ids = reports[&own_id].initial_membership.members.keys();
+        let ids = known_ids.iter().chain(founder_ids.filter(|id| !known_ids.contains(id)));
+        let silent_ids: Vec<u64> = ids.copied().filter(is_silent).collect();
         if !silent_ids.is_empty() {
             return Decision::Wait(silent_ids);
         }

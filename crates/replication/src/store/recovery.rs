@@ -84,7 +84,7 @@ pub(super) fn recover_store(
     let has_corruption = archive.list_segments().last().is_some_and(|range| {
         range.end > end_index && (range.start > end_index || archive.is_sealed(range.start))
     });
-    if has_corruption && options.list_known_nodes().count() == 1 && !options.should_trust_disk {
+    if has_corruption && options.list_configured_ids().len() == 1 && !options.should_trust_disk {
         return Err(build_loss_error(end_index));
     }
     if detached_ids.is_empty() {

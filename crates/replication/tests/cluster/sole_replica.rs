@@ -164,3 +164,27 @@ async fn a_learner_beside_the_only_voter_restarts_without_its_segments() {
     cluster.write_commands(10).await;
     cluster.assert_complete(1).await;
 }
+
+#[tokio::test]
+async fn the_only_voter_waits_for_an_unconfigured_founder_only_with_an_empty_disk() {
+    let mut cluster = Cluster::start(1, 2).await;
+    cluster.write_commands(10).await;
+    cluster.change_members(1..2).await.unwrap();
+    cluster.stop_node(0).await;
+    cluster.write_commands(10).await;
+    cluster.stop_node(1).await;
+    cluster.options.unconfigured_names = vec![get_member(0).name];
+    // Without its vote, the replica consults its peers as it does after a reboot.
+    fs::remove_file(cluster.get_group_directory(1).join("vote")).unwrap();
+    cluster.start_node(1).await;
+    cluster.wait_until_active(1).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(1).await;
+
+    cluster.stop_node(1).await;
+    cluster.directory_suffix = "-empty";
+    cluster.options.initial_members.append(&mut cluster.options.other_nodes);
+    cluster.start_node(1).await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert_eq!(cluster.get_group(1).get_status().phase, crate::ReplicaPhase::Consulting);
+}

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use shadowtee_capture::Timestamp;
-use shadowtee_testing::{assert_contains, run_expecting};
+use shadowtee_testing::{assert_contains, run_expecting, wait_until_ok};
 
 use crate::cluster::Cluster;
 use crate::traffic::*;
@@ -62,4 +62,41 @@ async fn a_restored_controller_mixes_no_fingerprints_and_activates_its_own_again
     cluster.apply_settings().await;
     assert_eq!(get_fingerprint(&cluster).await, first_fingerprint);
     assert_contains(&start_run(&cluster, Timestamp(0)).await.unwrap_err(), "cannot mix tokens");
+}
+
+#[tokio::test]
+async fn a_restored_controller_takes_the_kill_switch_from_an_agent() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    let cache_path = cluster.config.get_node_directory("agent", "agent-1").join("settings.json");
+    let wait_for_cache = async |pointer: &str, expected: serde_json::Value| {
+        wait_until_ok(async || {
+            let json = std::fs::read_to_string(&cache_path).unwrap_or_default();
+            let cache: serde_json::Value = serde_json::from_str(&json).unwrap_or_default();
+            (cache.pointer(pointer) == Some(&expected)).then_some(()).ok_or(json)
+        })
+        .await;
+    };
+    let apply = async |cluster: &Cluster, option: &str| {
+        assert!(cluster.run(&["apply", option]).await.status.success());
+    };
+    change_disk(&mut cluster, "cp -a controller backup");
+    cluster.spawn("agent-1");
+    for should_restart_agent in [false, true] {
+        cluster.apply_settings().await;
+        apply(&cluster, "--sample-ratio=0.5").await;
+        apply(&cluster, "--disable").await;
+        wait_for_cache("/capture/enabled", false.into()).await;
+        if should_restart_agent {
+            cluster.stop("agent-1", Signal::KILL);
+        }
+        change_disk(&mut cluster, "rm -r controller && cp -a backup controller");
+        if should_restart_agent {
+            cluster.spawn("agent-1");
+        }
+        wait_for_cache("/capture/sample_ratio", 1.0.into()).await;
+        cluster.apply_settings().await;
+        assert!(!cluster.get_status().await.is_capture_enabled);
+        apply(&cluster, "--enable").await;
+        wait_for_cache("/capture/enabled", true.into()).await;
+    }
 }
