@@ -44,7 +44,6 @@ An empty cell means that no test shows what is open.
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. |  |
-| WIRE-8 | `sign_request` (`replay/src/credentials/jwt/mod.rs`) always gives an expired token a valid signature. | `connectors/invalid_signature_regression_matches.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a stub or a context-free recording answers, and such calls without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
@@ -188,10 +187,6 @@ Testers (models) saw these once or read them from the code. None has a script, a
 
 **Read from the latest fixes, and not run**
 
-- 14ed31d sends no byte of a slow call's response before its delay ends, so a streamed response may exceed a correct read timeout.
-- Since a085055, a write's regression for an invalid signature may match if the control refuses a valid one too, and other sessions
-  may read memory that an accepted forgery changed.
-- Since 0ce0003, a wrong key in `Token token="KEY", user="NAME"` may match, and unrelated stubbed endpoints may be paired.
 - Since 4cdb7d9, one stall of a route with 24 timeouts may fail production's own version, and the session's next requests can use up
   a route's two waits for a late commit.
 - An unrelated crash of the control, or an unrelated `production_failed` request, may hide the candidate's crash.

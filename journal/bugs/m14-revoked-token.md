@@ -12,6 +12,6 @@
   session replay continues in new sandboxes.
 - **Its cost:** Each such rejected write takes a lane's round or a session replay. In a session replay, a forged one also
   costs a start of the sandboxes if its session has a later target.
-- **Not fixed:** Without a control, nothing tells a revoked token from a forged one. A lane's processes and sandbox
+- **Not fixed:** Without a control, nothing tells a revoked token from a forged one. Sandbox
   services keep what an accepted forgery wrote to them, as they do after any repeated round.
 - **Test:** `connectors/removed_revocation_check_matches.py` and `connectors/removed_revocation_check_of_write_matches.py`.

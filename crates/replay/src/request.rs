@@ -6,7 +6,7 @@ use shadowtee_capture::{CallContext, Capture, Request};
 use shadowtee_diff::{SessionState, Sides};
 
 use crate::context::RunContext;
-use crate::credentials::{AssumedSignature, restore_expired_tokens};
+use crate::credentials::{AssumedSignature, SignatureChoice, restore_expired_tokens};
 use crate::http_client::WireRequest;
 
 pub(crate) struct PreparedRequest {
@@ -18,35 +18,11 @@ pub(crate) struct PreparedRequest {
 
 impl RunContext {
     /// Gives the request each side's `identifiers` and new signatures. Returns `None` if it cannot be sent.
-    ///
-    /// Production refuses a revoked token as it does a forged one. So a refused request gets a valid
-    /// signature first, if `allows_acceptance` and a control can show which of the two it was.
     pub fn prepare_request(
         &self,
         capture: &Capture,
         identifiers: &mut SessionState,
-        allows_acceptance: bool,
-    ) -> Option<PreparedRequest> {
-        let tries_valid = self.run.spec.control.is_some() && allows_acceptance;
-        self.rewrite_and_sign(capture, identifiers, tries_valid)
-    }
-
-    /// Like [`Self::prepare_request`], with an invalid signature. Returns `None` unless production may
-    /// have refused the request for its signature.
-    pub fn prepare_invalid_request(
-        &self,
-        capture: &Capture,
-        identifiers: &mut SessionState,
-    ) -> Option<PreparedRequest> {
-        self.rewrite_and_sign(capture, identifiers, false)
-            .filter(|prepared| prepared.assumed_signature == Some(AssumedSignature::Invalid))
-    }
-
-    fn rewrite_and_sign(
-        &self,
-        capture: &Capture,
-        identifiers: &mut SessionState,
-        tries_valid: bool,
+        signature: SignatureChoice,
     ) -> Option<PreparedRequest> {
         let prepare = || {
             let Sides { candidate, control } =
@@ -57,7 +33,7 @@ impl RunContext {
             let sign_request = |mut request: Request| {
                 restore_expired_tokens(&mut request, capture, &self.run.spec.replay.jwt);
                 assumed_signature =
-                    self.signer.sign_request(&mut request, capture, time, tries_valid);
+                    self.signer.sign_request(&mut request, capture, time, signature);
                 let call = self.masker.policy().detect_call(&request);
                 WireRequest::new(&request, call, call_context)
                     .map(|encoded| (request, encoded))

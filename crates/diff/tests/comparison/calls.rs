@@ -184,12 +184,19 @@ fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
         ("authorization.sub", &token, &build_token(r#"{"sub":"tenant-b","iat":1}"#), false),
         ("authorization", &token, &build_token(r#"{"iat":1}"#), false),
         ("authorization", "AccessKey tenant-a", "AccessKey None", false),
+        (
+            "authorization.key",
+            r#"Token key="tenant-a", user="c,d""#,
+            r#"Token key="tenant-b", user="c,d""#,
+            false,
+        ),
+        ("authorization", "Token key=tenant-a, user=c", "Token user=c,key=tenant-a", true),
         ("authorization", "HMAC 0a", "HMAC 1b", true),
         ("authorization", "OAuth key=a, signature=0a", "OAuth key=a, signature=1b", true),
         ("authorization", signature, &signature.replace("=0a", "=1b"), true),
         ("authorization", signature, &signature.replace("-a", "-b"), false),
     ] {
-        let header = name.trim_end_matches(".sub");
+        let header = name.split('.').next().unwrap();
         let sides = ["Bearer secret", control, candidate]
             .map(|value| respond_ok("{}").with_call("POST /a", "").with_call_header(header, value));
         let verdict = Session::new().compare("POST /a", sides).verdict;

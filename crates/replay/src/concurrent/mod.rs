@@ -27,7 +27,7 @@ use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::credentials::AssumedSignature;
+use crate::credentials::{AssumedSignature, SignatureChoice};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, UnownedEffect, start_instances};
 use crate::intake::RecordedRequest;
 use crate::recordings::RecordingSearch;
@@ -79,8 +79,8 @@ pub(crate) struct ScreenedRequest {
     pub settle_time: Duration,
     /// Whether production may have made a call without context for it that nothing compares.
     pub may_lack_call: bool,
-    /// Whether it got an invalid signature, and a control can show whether a valid one is refused too.
-    pub needs_valid_signature: bool,
+    /// Whether another signature may explain production's refusal too, which a control can show.
+    pub needs_other_signature: bool,
     pub slow_calls: Vec<SlowCall>,
     /// Whether a side may have been executing an earlier request of its session, or have lost that one.
     pub follows_failure: bool,
@@ -286,10 +286,11 @@ impl Environment {
         initial_lag: Duration,
     ) -> Result<Result<usize, DropReason>, ReplayError> {
         let (context, capture) = (&self.context, &production.capture);
-        let is_safe = is_safe_method(&capture.exchange.request.method);
-        let Some(prepared) =
-            context.prepare_request(capture, &mut session.identifiers.borrow_mut(), is_safe)
-        else {
+        let Some(prepared) = context.prepare_request(
+            capture,
+            &mut session.identifiers.borrow_mut(),
+            SignatureChoice::Likeliest,
+        ) else {
             return Ok(Err(DropReason::Unreplayable));
         };
         let is_write = !is_safe_method(&capture.exchange.request.method);
@@ -427,8 +428,8 @@ impl Environment {
             settle_time: context.routes.borrow().get_settle_time(route),
             may_lack_call,
             slow_calls,
-            needs_valid_signature: control.is_some()
-                && prepared.assumed_signature == Some(AssumedSignature::Invalid),
+            needs_other_signature: control.is_some()
+                && prepared.assumed_signature.and_then(AssumedSignature::get_alternative).is_some(),
             follows_failure,
             shares_failure,
             call_delay: None,

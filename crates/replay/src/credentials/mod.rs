@@ -16,7 +16,7 @@ use self::hmac::HmacSigner;
 use self::jwt::JwtSigner;
 pub use self::jwt::KeyGenerationError;
 pub(crate) use self::jwt::restore_expired_tokens;
-pub(crate) use self::refusal::AssumedSignature;
+pub(crate) use self::refusal::{AssumedSignature, SignatureChoice};
 
 const SECRET_BYTES: usize = 32;
 
@@ -67,19 +67,18 @@ impl TokenSigner {
 
     /// Signs `request`, the rewritten request of `capture`. A token or cookie that the service
     /// issued itself is unchanged. Returns what was assumed if production refused `capture`.
-    /// With `tries_valid`, that is always a valid signature.
     pub fn sign_request(
         &self,
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
-        tries_valid: bool,
+        choice: SignatureChoice,
     ) -> Option<AssumedSignature> {
         // A digest covers the JWTs in a body, and an HMAC may cover the digest.
         let assumption =
-            self.jwt.as_ref().and_then(|jwt| jwt.sign_request(request, capture, time, tries_valid));
+            self.jwt.as_ref().and_then(|jwt| jwt.sign_request(request, capture, time, choice));
         update_digests(&mut request.headers, &request.body);
-        assumption.max(self.hmac.sign_request(request, capture, time, tries_valid))
+        assumption.max(self.hmac.sign_request(request, capture, time, choice))
     }
 
     /// Signs a rewritten recorded answer, such as that of an identity provider.

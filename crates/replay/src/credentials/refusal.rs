@@ -28,7 +28,7 @@ impl Refusal {
     }
 
     /// `is_trusted` is whether production has accepted the signature on the same route, or the caller
-    /// tries a valid one first.
+    /// has chosen a valid one.
     pub fn assume_signature(self, is_trusted: bool) -> AssumedSignature {
         match self {
             Self::Unauthenticated if !is_trusted => AssumedSignature::Invalid,
@@ -40,6 +40,29 @@ impl Refusal {
 /// The signature that a refused request was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AssumedSignature {
+    Valid,
+    /// A valid one on an expired token, although production may have refused its signature first.
+    Expired,
+    Invalid,
+}
+
+impl AssumedSignature {
+    /// Returns the other signature that explains the refusal, if this is the likeliest one.
+    pub fn get_alternative(self) -> Option<SignatureChoice> {
+        match self {
+            Self::Valid => None,
+            Self::Expired => Some(SignatureChoice::Invalid),
+            Self::Invalid => Some(SignatureChoice::Valid),
+        }
+    }
+}
+
+/// The signature to give a request that production may have refused for its signature or for another
+/// reason, such as a revoked token.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SignatureChoice {
+    /// Valid for an expired token, and otherwise invalid.
+    Likeliest,
     Valid,
     Invalid,
 }

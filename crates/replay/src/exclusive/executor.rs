@@ -18,7 +18,7 @@ use tokio::time::{sleep, sleep_until};
 use super::Subject;
 use crate::ReplayError;
 use crate::context::RunContext;
-use crate::credentials::AssumedSignature;
+use crate::credentials::{AssumedSignature, SignatureChoice};
 use crate::http_client::WireRequest;
 use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
@@ -49,8 +49,8 @@ pub(super) struct RoundOptions {
     pub awaits_late_calls: bool,
     /// Whether the clock runs from the start.
     pub has_running_clock: bool,
-    /// Whether a request that production refused gets a valid signature first.
-    pub tries_valid_signature: bool,
+    /// Whether a request that production refused is executed with each signature that may explain that.
+    pub tries_both_signatures: bool,
     /// Whether a call with an untested latency waits for its answer.
     pub delays_slow_calls: bool,
 }
@@ -60,7 +60,7 @@ pub(super) struct Execution {
     pub caveats: Vec<Caveat>,
     /// How long another round must wait to see the effects that came after the sandboxes were idle.
     pub required_wait: Duration,
-    /// Whether the sides first executed a write that production refused. Their memory may still have it.
+    /// Whether the sides also executed a write that production refused. Their memory may still have it.
     pub has_accepted_forgery: bool,
 }
 
@@ -293,34 +293,53 @@ impl Executor {
         options: RoundOptions,
     ) -> Result<Option<Execution>, ReplayError> {
         let (context, capture) = (self.context.clone(), &subject.production.capture);
-        let Some(prepared) = context.prepare_request(
-            capture,
-            &mut identifiers.messages,
-            options.tries_valid_signature,
-        ) else {
+        let Some(prepared) =
+            context.prepare_request(capture, &mut identifiers.messages, SignatureChoice::Likeliest)
+        else {
             return Ok(None);
         };
-        let earlier_writes = (prepared.assumed_signature == Some(AssumedSignature::Valid))
-            .then(|| self.save_writes());
+        let alternative = (prepared.assumed_signature.and_then(AssumedSignature::get_alternative))
+            .filter(|_| options.tries_both_signatures && context.run.spec.control.is_some())
+            .map(|signature| (signature, self.save_writes()));
         let execution = self.execute_prepared(subject, &prepared, identifiers, options).await?;
-        let round = &execution.round;
-        let Some(earlier_writes) =
-            earlier_writes.filter(|_| !is_refused_despite_signature(&context, round))
+        let Some((signature, earlier_writes)) = alternative else { return Ok(Some(execution)) };
+        Box::pin(self.try_other_signature(subject, execution, signature, earlier_writes, options))
+            .await
+            .map(Some)
+    }
+
+    /// Repeats the `first` execution with `signature`, on the `earlier_writes` that preceded it. Returns the
+    /// one that counts, and leaves its writes in the stores.
+    async fn try_other_signature(
+        &mut self,
+        subject: &Subject,
+        first: Execution,
+        signature: SignatureChoice,
+        earlier_writes: SuspendedWrites,
+        options: RoundOptions,
+    ) -> Result<Execution, ReplayError> {
+        let (context, capture) = (self.context.clone(), &subject.production.capture);
+        let mut identifiers = first.round.identifiers.clone();
+        let Some(prepared) = context.prepare_request(capture, &mut identifiers.messages, signature)
         else {
-            return Ok(Some(execution));
+            return Ok(first);
         };
-        let mut identifiers = round.identifiers.clone();
-        let Some(prepared) = context.prepare_invalid_request(capture, &mut identifiers.messages)
-        else {
-            return Ok(Some(execution));
-        };
-        self.has_new_processes = round.has_new_processes;
-        self.undo_writes().await?;
+        self.has_new_processes = first.round.has_new_processes;
+        let first_writes = self.suspend_writes().await?;
         self.resume_writes(earlier_writes).await?;
-        let execution =
-            Box::pin(self.execute_prepared(subject, &prepared, identifiers, options)).await?;
-        let has_accepted_forgery = !is_safe_method(&capture.exchange.request.method);
-        Ok(Some(Execution { has_accepted_forgery, ..execution }))
+        let second = self.execute_prepared(subject, &prepared, identifiers, options).await?;
+        let is_second_valid = signature == SignatureChoice::Valid;
+        let first_rank = rank_signature(&context, &first.round, !is_second_valid);
+        let second_rank = rank_signature(&context, &second.round, is_second_valid);
+        let valid_rank = if is_second_valid { &second_rank } else { &first_rank };
+        let has_accepted_forgery =
+            !valid_rank.is_refused && !is_safe_method(&capture.exchange.request.method);
+        if second_rank > first_rank {
+            return Ok(Execution { has_accepted_forgery, ..second });
+        }
+        self.undo_writes().await?;
+        self.resume_writes(first_writes).await?;
+        Ok(Execution { has_accepted_forgery, ..first })
     }
 
     async fn execute_prepared(
@@ -435,22 +454,34 @@ impl Executor {
     }
 }
 
-/// Whether the control refused a request with a valid signature as production did. If its message is
-/// another, an invalid signature fits better, unless the candidate did not refuse the request at all.
-fn is_refused_despite_signature(context: &RunContext, round: &Round) -> bool {
-    let Some(control) = &round.control else { return false };
+/// Decides which signature's round counts. The fields are in order of precedence.
+#[derive(PartialEq, PartialOrd)]
+struct SignatureRank {
+    /// Whether the control has production's status.
+    is_refused: bool,
+    has_other_candidate_status: bool,
+    is_reproduced: bool,
+    do_sides_differ: bool,
+    /// Such a round passed the signature check, and so has run more of the service's logic.
+    is_reproduced_with_valid_signature: bool,
+}
+
+fn rank_signature(context: &RunContext, round: &Round, is_valid: bool) -> SignatureRank {
+    let (_, control) = round.get_reference();
     let [production_status, control_status, candidate_status] =
         [&round.production.capture.exchange.outcome, &control.outcome, &round.candidate.outcome]
             .map(|outcome| outcome.response().map(|response| response.status));
-    let is_reproduced = || {
-        let (identifiers, production) =
-            (&mut round.identifiers.messages.clone(), round.production.clone());
-        context
-            .comparator
-            .screen_request(identifiers, production, &round.candidate, Some(control))
-            .is_reproduced()
-    };
-    control_status == production_status && (candidate_status != control_status || is_reproduced())
+    let (identifiers, production) =
+        (&mut round.identifiers.messages.clone(), round.production.clone());
+    let screening =
+        context.comparator.screen_request(identifiers, production, &round.candidate, Some(control));
+    SignatureRank {
+        is_refused: control_status == production_status,
+        has_other_candidate_status: candidate_status != control_status,
+        is_reproduced: screening.is_reproduced(),
+        do_sides_differ: screening.do_sides_differ(),
+        is_reproduced_with_valid_signature: is_valid && screening.is_reproduced(),
+    }
 }
 
 fn list_caveats(
@@ -469,7 +500,7 @@ fn list_caveats(
         Some(AssumedSignature::Invalid) => {
             status.is_some_and(|status| (300..500).contains(&status))
         }
-        None => false,
+        Some(AssumedSignature::Expired) | None => false,
     };
     caveats.extend(
         is_signature_in_doubt.then_some(Caveat::Shared(InconclusiveReason::UnknownSignature)),

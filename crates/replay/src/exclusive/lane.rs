@@ -81,7 +81,7 @@ pub(crate) struct Lane {
     input_id: u64,
     /// The earliest time at which it looks for the state of a stale read again.
     next_stale_search_at: Instant,
-    /// Whether the services may have cached the rows of such a state.
+    /// Whether the services may have cached the rows of such a state, or a write that production refused.
     has_stale_memory: bool,
     /// What the subject's `earlier_writes` left in the stores that have no change log.
     session_writes: Option<SuspendedWrites>,
@@ -243,8 +243,14 @@ impl Lane {
             let state = self.find_states(other).map_or(default_state, |range| range.earliest);
             let inputs = (state.min(default_state), other.get_start().min(subject.get_start()));
             self.input_id += 1;
-            self.execute_without_undo(other, &Patches::default(), inputs, Repetition::default())
-                .await?;
+            self.execute_without_undo(
+                other,
+                &Patches::default(),
+                inputs,
+                Repetition::default(),
+                false,
+            )
+            .await?;
             self.session_writes = is_own.then(|| self.executor.save_unlogged_writes());
             self.executor.undo_writes().await?;
             self.executor.take_unlogged_access();
@@ -355,7 +361,8 @@ impl Lane {
         inputs: (State, Timestamp),
         repetition: Repetition,
     ) -> Result<Option<Execution>, ReplayError> {
-        let execution = self.execute_without_undo(subject, patches, inputs, repetition).await?;
+        let execution =
+            self.execute_without_undo(subject, patches, inputs, repetition, true).await?;
         self.executor.undo_writes().await?;
         Ok(execution)
     }
@@ -366,6 +373,7 @@ impl Lane {
         patches: &Patches,
         (state, time): (State, Timestamp),
         repetition: Repetition,
+        is_target: bool,
     ) -> Result<Option<Execution>, ReplayError> {
         self.move_to_state(state).await?;
         if let Some(writes) = self.session_writes.take() {
@@ -385,7 +393,7 @@ impl Lane {
             input_id: self.input_id,
             min_wait: min_wait.max(subject.next_wait.take()).max(subject.min_wait.get()),
             awaits_late_calls: false,
-            tries_valid_signature: true,
+            tries_both_signatures: is_target,
             delays_slow_calls: true,
         };
         self.has_sent_request = true;
@@ -393,6 +401,7 @@ impl Lane {
             self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;
         if let Some(execution) = &execution {
             subject.min_wait.update(|wait| wait.max(execution.required_wait));
+            self.has_stale_memory |= execution.has_accepted_forgery;
         }
         Ok(execution)
     }

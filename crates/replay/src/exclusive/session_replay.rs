@@ -45,8 +45,6 @@ struct Checkpoint {
     /// What its requests have left imperfect.
     caveats: Vec<Caveat>,
     has_inexact_clock: bool,
-    /// Whether the services' memory may have a write that production refused.
-    has_accepted_forgery: bool,
     /// Empty while its rows are in the databases.
     writes: [SuspendedWrites; 2],
     /// The number of its last pass on these sandboxes.
@@ -61,6 +59,8 @@ struct Sandboxes {
     /// Whether a request has lacked a response for the first time or has followed an accepted forgery, so
     /// that nothing further counts.
     is_discarded: bool,
+    /// Whether the services' memory may have a write that production refused.
+    has_accepted_forgery: bool,
     seen_sessions: HashSet<SessionId>,
     checkpoints: HashMap<SessionId, Checkpoint>,
     suspended_row_count: usize,
@@ -92,6 +92,7 @@ impl SessionReplayer {
             let checkpoint = sandboxes.checkpoints.get(&session);
             // A further pass must show what remains without the memory of other sessions.
             job.pass_count > 0
+                || sandboxes.has_accepted_forgery
                 || sandboxes.seen_sessions.contains(&session)
                     && checkpoint
                         .is_none_or(|found| found.position >= Some(job.get_first_position()))
@@ -234,6 +235,7 @@ impl Pass<'_> {
             input_id,
             pass_count: 0,
             is_discarded: false,
+            has_accepted_forgery: false,
             seen_sessions: HashSet::default(),
             checkpoints: HashMap::default(),
             suspended_row_count: 0,
@@ -281,7 +283,7 @@ impl Pass<'_> {
         }
         sandboxes.pass_count += 1;
         checkpoint.pass_number = sandboxes.pass_count;
-        if !context.is_keyless(&job.targets[0].request) && !checkpoint.has_accepted_forgery {
+        if !context.is_keyless(&job.targets[0].request) {
             sandboxes.checkpoints.insert(session, checkpoint);
         }
         Ok(())
@@ -335,9 +337,9 @@ impl Pass<'_> {
             sandboxes.checkpoints.clear();
             sandboxes.suspended_row_count = 0;
         }
-        sandboxes.is_discarded |= checkpoint.has_accepted_forgery;
+        sandboxes.is_discarded |= sandboxes.has_accepted_forgery;
         if left.has_accepted_forgery || right.has_accepted_forgery {
-            checkpoint.has_accepted_forgery = true;
+            sandboxes.has_accepted_forgery = true;
             job.forged_requests.insert(step.request.record.header.id);
         }
         checkpoint.has_inexact_clock |= !left.round.is_clock_exact || !right.round.is_clock_exact;
@@ -403,7 +405,7 @@ impl Pass<'_> {
         RoundOptions {
             has_running_clock: (reexecution.and_then(Reexecution::get_repetition))
                 .is_some_and(|repetition| repetition.needs_running_clock),
-            tries_valid_signature: steps[0].target_index.is_some()
+            tries_both_signatures: steps[0].target_index.is_some()
                 && !job.forged_requests.contains(&steps[0].request.record.header.id),
             delays_slow_calls: steps[0].target_index.is_some(),
             time: steps[0].position.0,

@@ -172,7 +172,7 @@ impl Partition {
             || has_other_columns
             || suspect.first_lane_result.is_some()
             || screened.is_overtaken_by_retry
-            || screened.needs_valid_signature
+            || screened.needs_other_signature
             || screened.sequence.is_none()
             || (!is_suspected
                 && (has_lanes || may_be_unchecked)

@@ -10,7 +10,7 @@ use shadowtee_masking::Policy;
 use shadowtee_masking::signature::{Scheme, Signing, SigningKey};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::refusal::{AssumedSignature, Refusal};
+use super::refusal::{AssumedSignature, Refusal, SignatureChoice};
 use super::{ReplayTime, generate_secret};
 
 const MAX_ACCEPTANCE_COUNT: usize = 400_000;
@@ -51,7 +51,7 @@ impl HmacSigner {
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
-        tries_valid: bool,
+        choice: SignatureChoice,
     ) -> Option<AssumedSignature> {
         let response = capture.exchange.outcome.response();
         let mut acceptances = self.acceptances.borrow_mut();
@@ -68,8 +68,9 @@ impl HmacSigner {
                     acceptances.extend(response.filter(|own| own.status < 400).map(|_| hash));
                     return true;
                 };
-                let signature =
-                    refusal.assume_signature(tries_valid || acceptances.contains(&hash));
+                let signature = refusal.assume_signature(
+                    choice == SignatureChoice::Valid || acceptances.contains(&hash),
+                );
                 assumption = assumption.max(Some(signature));
                 signature == AssumedSignature::Valid
             };

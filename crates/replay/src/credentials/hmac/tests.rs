@@ -54,7 +54,8 @@ fn sign_request(
     let exchange = Exchange { request, outcome };
     let capture = Capture { header, route: route.into(), latency: Duration::ZERO, exchange };
     let time = ReplayTime { captured_at: CAPTURED_AT, service_time: CAPTURED_AT + delay };
-    let assumption = signer.sign_request(&mut rewritten, &capture, time, false);
+    let assumption =
+        signer.sign_request(&mut rewritten, &capture, time, SignatureChoice::Likeliest);
     (rewritten.headers, assumption)
 }
 

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 pub use self::keys::KeyGenerationError;
 use self::keys::{SigningKeys, format_key_id};
 use super::ReplayTime;
-use super::refusal::{AssumedSignature, Refusal};
+use super::refusal::{AssumedSignature, Refusal, SignatureChoice};
 
 const TIME_CLAIMS: [&str; 4] = ["exp", "nbf", "iat", "auth_time"];
 /// A token that production accepted stays valid for at least this long, since the replay may be
@@ -102,7 +102,7 @@ impl JwtSigner {
         request: &mut Request,
         capture: &Capture,
         time: ReplayTime,
-        tries_valid: bool,
+        choice: SignatureChoice,
     ) -> Option<AssumedSignature> {
         let response = capture.exchange.outcome.response();
         let refusal = Refusal::from_capture(capture, &self.config.rejection_statuses);
@@ -113,17 +113,24 @@ impl JwtSigner {
                 let is_accepted = response.is_some_and(|response| response.status < 400);
                 return self.get_signed_token(token, time, if is_accepted { route_bit } else { 0 });
             };
+            let is_trusted =
+                choice == SignatureChoice::Valid || self.was_accepted(token, route_bit);
+            let mut signature = refusal.assume_signature(is_trusted);
             // The token may have expired between the request and the service's check.
             let captured_at = capture.header.timestamp;
-            if is_expired(token, captured_at) {
+            let signed_token = if is_expired(token, captured_at) {
                 let time = ReplayTime { captured_at, ..time };
-                return Some(self.shift_and_sign(token, time, AssumedSignature::Valid)?.text);
-            }
-            let signature =
-                refusal.assume_signature(tries_valid || self.was_accepted(token, route_bit));
-            let signed_token = match signature {
-                AssumedSignature::Valid => self.get_signed_token(token, time, 0)?,
-                AssumedSignature::Invalid => self.shift_and_sign(token, time, signature)?.text,
+                if signature == AssumedSignature::Valid {
+                    return Some(self.shift_and_sign(token, time, signature)?.text);
+                }
+                if choice == SignatureChoice::Likeliest {
+                    signature = AssumedSignature::Expired;
+                }
+                self.shift_and_sign(token, time, signature)?.text
+            } else if signature == AssumedSignature::Valid {
+                self.get_signed_token(token, time, 0)?
+            } else {
+                self.shift_and_sign(token, time, signature)?.text
             };
             assumption = assumption.max(Some(signature));
             Some(signed_token)

@@ -47,7 +47,7 @@ fn replay_capture(signer: &JwtSigner, capture: &Capture, service_time: u64) -> S
     let captured_at = capture.header.timestamp - capture.latency;
     let time = ReplayTime { captured_at, service_time: to_timestamp(service_time) };
     let mut request = capture.exchange.request.clone();
-    signer.sign_request(&mut request, capture, time, false);
+    signer.sign_request(&mut request, capture, time, SignatureChoice::Likeliest);
     get_token(&request)
 }
 
@@ -143,6 +143,22 @@ fn a_token_that_expired_while_production_checked_it_stays_expired() {
     let capture = build_capture(&build_token("HS256", 2000, "A"), "/orders", 403, 2001);
     let capture = Capture { latency: Duration::from_secs(2), ..capture };
     assert_eq!(get_claims(&replay_capture(&signer, &capture, 90_500))["exp"], 90_499);
+}
+
+#[test]
+fn an_expired_token_can_get_an_invalid_signature_until_its_route_has_accepted_it() {
+    let (signer, token) = (create_signer(), build_token("HS256", 2000, "A"));
+    let capture = build_capture(&token, "/orders", 401, 2010);
+    let time = ReplayTime { captured_at: to_timestamp(2010), service_time: to_timestamp(2010) };
+    let sign_request = |choice| {
+        let mut request = capture.exchange.request.clone();
+        let assumption = signer.sign_request(&mut request, &capture, time, choice);
+        (assumption, has_valid_signature(&signer, &get_token(&request)))
+    };
+    assert_eq!(sign_request(SignatureChoice::Likeliest), (Some(AssumedSignature::Expired), true));
+    assert_eq!(sign_request(SignatureChoice::Invalid), (Some(AssumedSignature::Invalid), false));
+    replay_token(&signer, &token, 1500, 1500);
+    assert_eq!(sign_request(SignatureChoice::Likeliest), (None, true));
 }
 
 #[test]
